@@ -1,0 +1,24 @@
+# gms_pure_go selects go-mysql-server's regular expressions that do not need libicu.
+TAGS := gms_pure_go
+PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
+
+.PHONY: build test lint generate
+
+build:
+	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
+
+test:
+	go test -tags $(TAGS) ./...
+
+lint:
+	go vet -tags $(TAGS) ./...
+	golangci-lint run
+
+# Requires protoc (Debian package protobuf-compiler).
+generate:
+	cd internal/protocol && protoc \
+		--plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
+		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
+		--go_out=paths=source_relative:. \
+		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal:. \
+		$(PROTOS)
