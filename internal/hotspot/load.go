@@ -1,0 +1,28 @@
+package hotspot
+
+import "github.com/hotsplit/hotsplit/internal/protocol"
+
+// A load unit is the CPU cost of one small write on one replica. The weights
+// are rough: placement only compares loads with each other.
+const (
+	// ReadCost is the load of one small read, which only the leader serves.
+	ReadCost = 0.5
+	// bytesPerUnit is the request size that costs as much as one more request.
+	bytesPerUnit = 4096
+)
+
+// GetWriteLoad returns the load that every replica of a partition carries, in
+// load units per second. load may be nil.
+func GetWriteLoad(load *protocol.PartitionLoad) float64 {
+	return load.GetWritesPerSecond() + load.GetWriteBytesPerSecond()/bytesPerUnit
+}
+
+// GetReadLoad returns the load of a partition's reads. load may be nil.
+func GetReadLoad(load *protocol.PartitionLoad) float64 {
+	return ReadCost * (load.GetReadsPerSecond() + load.GetReadBytesPerSecond()/bytesPerUnit)
+}
+
+// GetLoad returns a partition's whole load, in the unit of HotPrefix.Load.
+func GetLoad(load *protocol.PartitionLoad) float64 {
+	return GetWriteLoad(load) + GetReadLoad(load)
+}
