@@ -1,0 +1,168 @@
+package sqlerror
+
+// Code is a MySQL error number.
+type Code uint16
+
+// The codes that hotsplit returns, in numeric order.
+const (
+	DatabaseExists            Code = 1007
+	DropUnknownDatabase       Code = 1008
+	DiskFull                  Code = 1021
+	TooManyConnections        Code = 1040
+	BadHandshake              Code = 1043
+	DatabaseAccessDenied      Code = 1044
+	AccessDenied              Code = 1045
+	NoDatabaseSelected        Code = 1046
+	UnknownCommand            Code = 1047
+	NullNotAllowed            Code = 1048
+	UnknownDatabase           Code = 1049
+	TableExists               Code = 1050
+	DropUnknownTable          Code = 1051
+	AmbiguousColumn           Code = 1052
+	ServerShutdown            Code = 1053
+	UnknownColumn             Code = 1054
+	NotInGroupBy              Code = 1055
+	IdentifierTooLong         Code = 1059
+	DuplicateColumn           Code = 1060
+	DuplicateIndexName        Code = 1061
+	DuplicateKey              Code = 1062
+	WrongColumnSpecifier      Code = 1063
+	Syntax                    Code = 1064
+	EmptyQuery                Code = 1065
+	DuplicateAlias            Code = 1066
+	InvalidDefault            Code = 1067
+	MultiplePrimaryKeys       Code = 1068
+	TooManyIndexes            Code = 1069
+	TooManyKeyColumns         Code = 1070
+	KeyTooLong                Code = 1071
+	UnknownKeyColumn          Code = 1072
+	ColumnLengthTooBig        Code = 1074
+	WrongAutoIncrementKey     Code = 1075
+	CannotDropAllColumns      Code = 1090
+	CannotDropColumnOrIndex   Code = 1091
+	UnknownConnection         Code = 1094
+	WrongDatabaseName         Code = 1102
+	WrongTableName            Code = 1103
+	Unknown                   Code = 1105
+	ColumnSpecifiedTwice      Code = 1110
+	TableWithoutColumns       Code = 1113
+	UnknownCharacterSet       Code = 1115
+	TooManyColumns            Code = 1117
+	RowTooLarge               Code = 1118
+	ValueCountMismatch        Code = 1136
+	TableAccessDenied         Code = 1142
+	UnknownTable              Code = 1146
+	PacketTooLarge            Code = 1153
+	WrongColumnName           Code = 1166
+	BlobInKey                 Code = 1170
+	NullablePrimaryKey        Code = 1171
+	PrimaryKeyRequired        Code = 1173
+	UnknownIndex              Code = 1176
+	OutcomeUnknown            Code = 1180
+	UnknownSystemVariable     Code = 1193
+	TransactionTooLarge       Code = 1197
+	LockWaitTimeout           Code = 1205
+	WrongArguments            Code = 1210
+	Retryable                 Code = 1213
+	PrivilegeRequired         Code = 1227
+	WrongVariableValue        Code = 1231
+	NotSupported              Code = 1235
+	OperandColumnCount        Code = 1241
+	SubqueryRowCount          Code = 1242
+	UnknownStatement          Code = 1243
+	OutOfRange                Code = 1264
+	DataTruncated             Code = 1265
+	IllegalCollationMix       Code = 1267
+	UnknownCollation          Code = 1273
+	WrongIndexName            Code = 1280
+	OptionPreventsStatement   Code = 1290
+	DuplicateEnumValue        Code = 1291
+	IncorrectTemporalValue    Code = 1292
+	InvalidOnUpdate           Code = 1294
+	DoesNotExist              Code = 1305
+	Interrupted               Code = 1317
+	NoDefault                 Code = 1364
+	DivisionByZero            Code = 1365
+	IncorrectValue            Code = 1366
+	TooManyPlaceholders       Code = 1390
+	DataTooLong               Code = 1406
+	TableDefinitionChanged    Code = 1412
+	ScaleTooBig               Code = 1425
+	PrecisionTooBig           Code = 1426
+	ScaleAbovePrecision       Code = 1427
+	NestingTooDeep            Code = 1436
+	TooManyPreparedStatements Code = 1461
+	AutoIncrementExhausted    Code = 1467
+	UnknownPartitionColumn    Code = 1488
+	TooManyPartitions         Code = 1499
+	KeyLacksPartitionColumn   Code = 1503
+	DuplicatePartitionColumn  Code = 1652
+	TooManyPartitionColumns   Code = 1655
+	PartitionColumnType       Code = 1659
+	ArithmeticOverflow        Code = 1690
+	UnknownPartition          Code = 1735
+	TableGroupMismatch        Code = 1736
+	ReadOnlyTransaction       Code = 1792
+	MalformedPacket           Code = 1835
+	QueryTimeout              Code = 3024
+	InvalidJSON               Code = 3140
+	JSONInKey                 Code = 3152
+	CapacityExceeded          Code = 3170
+)
+
+// GetSQLState returns the SQLSTATE that MySQL sends with c.
+func (c Code) GetSQLState() string {
+	switch c {
+	case DataTruncated:
+		return "01000"
+	case TooManyConnections:
+		return "08004"
+	case BadHandshake, UnknownCommand, ServerShutdown, PacketTooLarge:
+		return "08S01"
+	case OperandColumnCount, SubqueryRowCount:
+		return "21000"
+	case ValueCountMismatch:
+		return "21S01"
+	case DataTooLong:
+		return "22001"
+	case OutOfRange, ArithmeticOverflow:
+		return "22003"
+	case IncorrectTemporalValue:
+		return "22007"
+	case DivisionByZero:
+		return "22012"
+	case InvalidJSON:
+		return "22032"
+	case NullNotAllowed, AmbiguousColumn, DuplicateKey:
+		return "23000"
+	case ReadOnlyTransaction:
+		return "25006"
+	case AccessDenied:
+		return "28000"
+	case NoDatabaseSelected:
+		return "3D000"
+	case Retryable:
+		return "40001"
+	case DatabaseAccessDenied, UnknownDatabase, NotInGroupBy, IdentifierTooLong, DuplicateIndexName,
+		WrongColumnSpecifier, Syntax, EmptyQuery, DuplicateAlias, InvalidDefault, MultiplePrimaryKeys,
+		TooManyIndexes, TooManyKeyColumns, KeyTooLong, UnknownKeyColumn, ColumnLengthTooBig,
+		WrongAutoIncrementKey, CannotDropAllColumns, CannotDropColumnOrIndex, WrongDatabaseName,
+		WrongTableName, ColumnSpecifiedTwice, TableWithoutColumns, UnknownCharacterSet, RowTooLarge,
+		TableAccessDenied, WrongColumnName, BlobInKey, NullablePrimaryKey, PrimaryKeyRequired, UnknownIndex,
+		PrivilegeRequired, WrongVariableValue, NotSupported, WrongIndexName, DoesNotExist, ScaleTooBig,
+		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey:
+		return "42000"
+	case TableExists:
+		return "42S01"
+	case DropUnknownTable, UnknownTable:
+		return "42S02"
+	case DuplicateColumn:
+		return "42S21"
+	case UnknownColumn:
+		return "42S22"
+	case Interrupted:
+		return "70100"
+	default:
+		return "HY000"
+	}
+}
