@@ -1,0 +1,52 @@
+// Package transport carries checksummed protobuf frames between nodes.
+//
+// A Pool dials one lazy connection for each address and multiplexes calls and
+// one-way messages on it. A Server dispatches incoming frames to handlers by
+// method. Frames that are queued together share one write.
+//
+// No function blocks on a slow or dead peer, except Pool.Call, which waits
+// until its context ends. Frames of one connection arrive in order and at most
+// once; the transport never resends. An error that wraps ErrNotSent means that
+// no handler saw the request. Every other error leaves the outcome unknown.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+)
+
+// Network opens stream connections. Tests substitute an in-memory one.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// TCP is the production Network.
+type TCP struct {
+	// TLS enables mutual TLS if it is not nil. Certificates is this node's
+	// identity. RootCAs verifies servers, and also clients if ClientCAs is nil.
+	TLS *tls.Config
+}
+
+// Listen implements Network.
+func (t TCP) Listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil || t.TLS == nil {
+		return listener, err
+	}
+	config := t.TLS.Clone()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	if config.ClientCAs == nil {
+		config.ClientCAs = config.RootCAs
+	}
+	return tls.NewListener(listener, config), nil
+}
+
+// Dial implements Network.
+func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if t.TLS == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	return (&tls.Dialer{Config: t.TLS}).DialContext(ctx, "tcp", address)
+}
