@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/hotsplit/hotsplit/internal/cluster"
+)
+
+const defaultControllerAddress = "127.0.0.1:7000"
+
+// The main goroutine stays on the first thread until startNode has applied
+// --cpus, which cluster.PinProcess requires.
+func init() { runtime.LockOSThread() }
+
+// nodeFlags are common to the controller, store and router commands.
+type nodeFlags struct {
+	listenAddress     string
+	httpListenAddress string
+	joinAddresses     []string
+	logPath           string
+	logLevel          slog.Level
+	cpuList           string
+
+	// Controllers and stores only.
+	advertiseAddress string
+	dataDirectory    string
+}
+
+func (f *nodeFlags) addFlags(command *cobra.Command, defaultListenAddress string) {
+	flags := command.Flags()
+	flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`address` to listen on")
+	flags.StringVar(&f.httpListenAddress, "http-listen", "", "`address` for health, metrics and pprof (default: off)")
+	flags.StringSliceVar(&f.joinAddresses, "join", []string{defaultControllerAddress}, "advertised `addresses` of the controllers, comma-separated")
+	flags.StringVar(&f.logPath, "log-file", "", "append logs to this `file` instead of standard error")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&f.cpuList, "cpus", "", "pin the process to this `list` of CPUs, such as 0-3,8")
+}
+
+func (f *nodeFlags) addStorageFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.advertiseAddress, "advertise", "", "`address` at which other nodes reach this one, fixed for the life of its data (default: --listen)")
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` for this node's data")
+	_ = command.MarkFlagRequired("data-dir") // Fails only for an undefined flag.
+}
+
+func (f *nodeFlags) resolveAdvertiseAddress() (string, error) {
+	address := cmp.Or(f.advertiseAddress, f.listenAddress)
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return "", fmt.Errorf("cannot advertise %q: set --advertise to a host:port that other nodes can reach", address)
+	}
+	return address, nil
+}
+
+// node holds what every server process has.
+type node struct {
+	logger  *slog.Logger
+	metrics *prometheus.Registry
+	mux     *http.ServeMux
+	isReady atomic.Bool // Answers GET /ready.
+}
+
+// startNode applies the process-wide flags and starts the HTTP listener.
+func (f *nodeFlags) startNode() (*node, error) {
+	if f.cpuList != "" {
+		cpus, err := cluster.ParseCPUList(f.cpuList)
+		if err != nil {
+			return nil, err
+		}
+		if err := cluster.PinProcess(cpus); err != nil {
+			return nil, err
+		}
+	}
+	runtime.UnlockOSThread()
+	if err := redirectStandardError(f.logPath); err != nil {
+		return nil, err
+	}
+	n := &node{
+		logger:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.logLevel})),
+		metrics: prometheus.NewRegistry(),
+		mux:     http.NewServeMux(),
+	}
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return n, n.serveHTTP(f.httpListenAddress)
+}
+
+// redirectStandardError makes logs and panics go to the file at path, if set.
+func redirectStandardError(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return fmt.Errorf("invalid --log-file: %w", err)
+	}
+	defer file.Close()
+	return unix.Dup2(int(file.Fd()), int(os.Stderr.Fd()))
+}
+
+func (n *node) serveHTTP(address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("invalid --http-listen: %w", err)
+	}
+	n.mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
+	n.mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
+		if !n.isReady.Load() {
+			http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		}
+	})
+	n.mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
+	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: n.mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { n.logger.Error("HTTP listener stopped", "error", server.Serve(listener)) }()
+	return nil
+}
