@@ -53,6 +53,7 @@ const (
 	TableAccessDenied         Code = 1142
 	UnknownTable              Code = 1146
 	PacketTooLarge            Code = 1153
+	PacketsOutOfOrder         Code = 1156
 	WrongColumnName           Code = 1166
 	BlobInKey                 Code = 1170
 	NullablePrimaryKey        Code = 1171
@@ -107,7 +108,9 @@ const (
 	QueryTimeout              Code = 3024
 	InvalidJSON               Code = 3140
 	JSONInKey                 Code = 3152
+	SecureTransportRequired   Code = 3159
 	CapacityExceeded          Code = 3170
+	LocalFilesDisabled        Code = 3948
 )
 
 // GetSQLState returns the SQLSTATE that MySQL sends with c.
@@ -117,7 +120,7 @@ func (c Code) GetSQLState() string {
 		return "01000"
 	case TooManyConnections:
 		return "08004"
-	case BadHandshake, UnknownCommand, ServerShutdown, PacketTooLarge:
+	case BadHandshake, UnknownCommand, ServerShutdown, PacketTooLarge, PacketsOutOfOrder:
 		return "08S01"
 	case OperandColumnCount, SubqueryRowCount:
 		return "21000"

@@ -1,0 +1,172 @@
+// Package mysqlserver speaks the server side of the MySQL client/server
+// protocol and leaves SQL to a Handler.
+//
+// Each connection has one goroutine, which reads a command, runs it and sends
+// the response with one write. Results larger than the output buffer are
+// streamed. See journal/mysql-listener.md for why the listener of
+// go-mysql-server is not used.
+//
+// Byte slices that the server passes to a Session or Statement alias the
+// connection's buffers and are valid only until the call returns.
+package mysqlserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Default limits; see Config.
+const (
+	DefaultMaxConnections        = 10_000
+	DefaultMaxPacketBytes        = 16 << 20
+	DefaultMaxPreparedStatements = 4096
+	DefaultHandshakeTimeout      = 10 * time.Second
+)
+
+const acceptRetryDelay = 50 * time.Millisecond
+
+// Config configures a Server. A zero limit selects its default.
+type Config struct {
+	Handler       Handler
+	ServerVersion string
+	Logger        *slog.Logger
+	// TLS is offered to clients if it is not nil.
+	TLS *tls.Config
+	// RequireTLS refuses clients that do not start TLS.
+	RequireTLS bool
+
+	MaxConnections int
+	// MaxPacketBytes limits one command. It also limits, per connection, the
+	// pending long data and the total text of the prepared statements.
+	MaxPacketBytes int
+	// MaxPreparedStatements limits the open statements of one connection.
+	MaxPreparedStatements int
+	// HandshakeTimeout limits the time from accept to authentication.
+	HandshakeTimeout time.Duration
+}
+
+// Server serves MySQL clients from one listener.
+type Server struct {
+	config     Config
+	listener   net.Listener
+	isDraining atomic.Bool
+	// done is closed when the accept loop and all connections have ended.
+	done chan struct{}
+
+	mu               sync.Mutex
+	connections      map[*connection]struct{} // Guarded by mu.
+	lastConnectionID uint32                   // Guarded by mu.
+}
+
+// Start serves clients of listener, which the Server owns, until Drain or Close.
+func Start(listener net.Listener, config Config) *Server {
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.MaxPacketBytes = cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
+	config.MaxPreparedStatements = cmp.Or(config.MaxPreparedStatements, DefaultMaxPreparedStatements)
+	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	server := &Server{config: config, listener: listener, done: make(chan struct{}), connections: map[*connection]struct{}{}}
+	go server.acceptConnections()
+	return server
+}
+
+func (s *Server) acceptConnections() {
+	var running sync.WaitGroup
+	defer close(s.done)
+	defer running.Wait()
+	for {
+		socket, err := s.listener.Accept()
+		if err != nil {
+			if s.isDraining.Load() || errors.Is(err, net.ErrClosed) {
+				return
+			}
+			s.config.Logger.Warn("accept SQL connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		c := newConnection(s, socket)
+		if err := s.addConnection(c); err != nil {
+			// The packet fits the empty socket buffer, so this does not block.
+			c.sendError(err)
+			c.close()
+			continue
+		}
+		running.Go(func() {
+			defer c.close()
+			defer s.removeConnection(c)
+			c.serve()
+		})
+	}
+}
+
+func (s *Server) addConnection(c *connection) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isDraining.Load() {
+		return errShutdown
+	}
+	if len(s.connections) >= s.config.MaxConnections {
+		return newTooManyConnectionsError(s.config.MaxConnections)
+	}
+	s.lastConnectionID++
+	c.id = s.lastConnectionID
+	s.connections[c] = struct{}{}
+	return nil
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.connections, c)
+}
+
+// GetConnectionCount returns the number of open connections.
+func (s *Server) GetConnectionCount() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.connections)
+}
+
+// IsDraining reports whether Drain or Close has been called.
+func (s *Server) IsDraining() bool {
+	return s.isDraining.Load()
+}
+
+// Drain stops accepting connections and closes each open one as soon as it has
+// no running statement and no open transaction. It returns when all are closed
+// or ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	s.stop((*connection).interruptRead)
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+	}
+}
+
+// Close cancels running statements, closes all connections and waits for their
+// goroutines.
+func (s *Server) Close() {
+	s.stop((*connection).close)
+	<-s.done
+}
+
+func (s *Server) stop(stopConnection func(*connection)) {
+	s.mu.Lock()
+	s.isDraining.Store(true)
+	connections := make([]*connection, 0, len(s.connections))
+	for c := range s.connections {
+		connections = append(connections, c)
+	}
+	s.mu.Unlock()
+	s.listener.Close()
+	for _, c := range connections {
+		stopConnection(c)
+	}
+}
