@@ -21,21 +21,843 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type MutationKind int32
+
+const (
+	MutationKind_MUTATION_UNSPECIFIED MutationKind = 0
+	// Fails with error 1062 if the primary key or a unique index has a duplicate.
+	MutationKind_MUTATION_INSERT MutationKind = 1
+	// Skips the row if it has a duplicate.
+	MutationKind_MUTATION_INSERT_IGNORE MutationKind = 2
+	// Deletes every duplicate, then inserts.
+	MutationKind_MUTATION_REPLACE MutationKind = 3
+	// Applies the assignments to the first duplicate, or else inserts.
+	MutationKind_MUTATION_UPSERT MutationKind = 4
+	// Applies the assignments if the row exists and matches the filter.
+	MutationKind_MUTATION_UPDATE MutationKind = 5
+	// Deletes the row if it exists and matches the filter.
+	MutationKind_MUTATION_DELETE MutationKind = 6
+	// Inserts or overwrites the row. Fails on a duplicate in a unique index.
+	MutationKind_MUTATION_PUT MutationKind = 7
+	// Fails as an insert would on a duplicate primary key, but writes nothing.
+	MutationKind_MUTATION_ASSERT_ABSENT MutationKind = 8
+)
+
+// Enum value maps for MutationKind.
+var (
+	MutationKind_name = map[int32]string{
+		0: "MUTATION_UNSPECIFIED",
+		1: "MUTATION_INSERT",
+		2: "MUTATION_INSERT_IGNORE",
+		3: "MUTATION_REPLACE",
+		4: "MUTATION_UPSERT",
+		5: "MUTATION_UPDATE",
+		6: "MUTATION_DELETE",
+		7: "MUTATION_PUT",
+		8: "MUTATION_ASSERT_ABSENT",
+	}
+	MutationKind_value = map[string]int32{
+		"MUTATION_UNSPECIFIED":   0,
+		"MUTATION_INSERT":        1,
+		"MUTATION_INSERT_IGNORE": 2,
+		"MUTATION_REPLACE":       3,
+		"MUTATION_UPSERT":        4,
+		"MUTATION_UPDATE":        5,
+		"MUTATION_DELETE":        6,
+		"MUTATION_PUT":           7,
+		"MUTATION_ASSERT_ABSENT": 8,
+	}
+)
+
+func (x MutationKind) Enum() *MutationKind {
+	p := new(MutationKind)
+	*p = x
+	return p
+}
+
+func (x MutationKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MutationKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[0].Descriptor()
+}
+
+func (MutationKind) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[0]
+}
+
+func (x MutationKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MutationKind.Descriptor instead.
+func (MutationKind) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{0}
+}
+
+type ScanOrder int32
+
+const (
+	// Storage key order, which starts with the hash vector.
+	ScanOrder_ORDER_STORAGE ScanOrder = 0
+	// Suffix order, merged over hash vectors.
+	ScanOrder_ORDER_ASCENDING  ScanOrder = 1
+	ScanOrder_ORDER_DESCENDING ScanOrder = 2
+)
+
+// Enum value maps for ScanOrder.
+var (
+	ScanOrder_name = map[int32]string{
+		0: "ORDER_STORAGE",
+		1: "ORDER_ASCENDING",
+		2: "ORDER_DESCENDING",
+	}
+	ScanOrder_value = map[string]int32{
+		"ORDER_STORAGE":    0,
+		"ORDER_ASCENDING":  1,
+		"ORDER_DESCENDING": 2,
+	}
+)
+
+func (x ScanOrder) Enum() *ScanOrder {
+	p := new(ScanOrder)
+	*p = x
+	return p
+}
+
+func (x ScanOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScanOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[1].Descriptor()
+}
+
+func (ScanOrder) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[1]
+}
+
+func (x ScanOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScanOrder.Descriptor instead.
+func (ScanOrder) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+type TransactionStep_Action int32
+
+const (
+	TransactionStep_UNSPECIFIED TransactionStep_Action = 0
+	// Evaluates the checks and mutations, and holds the result under locks.
+	// Range checks are not compared: their digests are returned.
+	TransactionStep_PREPARE TransactionStep_Action = 1
+	// Applies the checks and mutations and records the commit, unless an abort
+	// is recorded. Goes to the primary key.
+	TransactionStep_COMMIT TransactionStep_Action = 2
+	// Records an abort unless a commit is recorded, and returns the outcome.
+	TransactionStep_ABORT TransactionStep_Action = 3
+	// Apply or discard everything that the partition has prepared.
+	TransactionStep_RESOLVE_COMMITTED TransactionStep_Action = 4
+	TransactionStep_RESOLVE_ABORTED   TransactionStep_Action = 5
+	// Deletes a commit record, once all its prepared spans are resolved.
+	TransactionStep_FORGET TransactionStep_Action = 6
+)
+
+// Enum value maps for TransactionStep_Action.
+var (
+	TransactionStep_Action_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "PREPARE",
+		2: "COMMIT",
+		3: "ABORT",
+		4: "RESOLVE_COMMITTED",
+		5: "RESOLVE_ABORTED",
+		6: "FORGET",
+	}
+	TransactionStep_Action_value = map[string]int32{
+		"UNSPECIFIED":       0,
+		"PREPARE":           1,
+		"COMMIT":            2,
+		"ABORT":             3,
+		"RESOLVE_COMMITTED": 4,
+		"RESOLVE_ABORTED":   5,
+		"FORGET":            6,
+	}
+)
+
+func (x TransactionStep_Action) Enum() *TransactionStep_Action {
+	p := new(TransactionStep_Action)
+	*p = x
+	return p
+}
+
+func (x TransactionStep_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TransactionStep_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[2].Descriptor()
+}
+
+func (TransactionStep_Action) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[2]
+}
+
+func (x TransactionStep_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TransactionStep_Action.Descriptor instead.
+func (TransactionStep_Action) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7, 0}
+}
+
+// Mutation changes the row at one key.
+type Mutation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  MutationKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=hotsplit.MutationKind" json:"kind,omitempty"`
+	// Zero for a raw key of a reserved table group: only put and delete.
+	TableId      uint32 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableVersion uint64 `protobuf:"varint,3,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	Key          []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Row          []byte `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
+	// Code from package expression.
+	Filter        []byte `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	Assignments   []byte `protobuf:"bytes,7,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mutation) Reset() {
+	*x = Mutation{}
+	mi := &file_command_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mutation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mutation) ProtoMessage() {}
+
+func (x *Mutation) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
+func (*Mutation) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Mutation) GetKind() MutationKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MutationKind_MUTATION_UNSPECIFIED
+}
+
+func (x *Mutation) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *Mutation) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *Mutation) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Mutation) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Mutation) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *Mutation) GetAssignments() []byte {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
+}
+
+// KeySpan is the half-open span of storage keys [start, end).
+type KeySpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySpan) Reset() {
+	*x = KeySpan{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySpan) ProtoMessage() {}
+
+func (x *KeySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
+func (*KeySpan) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeySpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeySpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// Selection is the rows that match filter and have a key or an index entry
+// "hash vector | suffix" in [start, end) with lower <= suffix < upper.
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero selects raw keys; then only start and end are read.
+	TableId      uint32 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableVersion uint64 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	Start        []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	End          []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	// lower starts with the id of the table or of the index that is scanned.
+	Lower         []byte `protobuf:"bytes,5,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper         []byte `protobuf:"bytes,6,opt,name=upper,proto3" json:"upper,omitempty"`
+	Filter        []byte `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Selection) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *Selection) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *Selection) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Selection) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Selection) GetLower() []byte {
+	if x != nil {
+		return x.Lower
+	}
+	return nil
+}
+
+func (x *Selection) GetUpper() []byte {
+	if x != nil {
+		return x.Upper
+	}
+	return nil
+}
+
+func (x *Selection) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// Digest is a 128-bit hash. The digest of a set of rows is the sum of the
+// rows' digests, so it can be computed in pieces.
+type Digest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Low           uint64                 `protobuf:"fixed64,1,opt,name=low,proto3" json:"low,omitempty"`
+	High          uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Digest) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Digest) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+// RowCheck states what a transaction read at one key. The digest of an absent
+// row is zero.
+type RowCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableVersion  uint64                 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Digest        *Digest                `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowCheck) Reset() {
+	*x = RowCheck{}
+	mi := &file_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowCheck) ProtoMessage() {}
+
+func (x *RowCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowCheck.ProtoReflect.Descriptor instead.
+func (*RowCheck) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RowCheck) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *RowCheck) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *RowCheck) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RowCheck) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// RangeCheck states what a transaction read in a selection.
+type RangeCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Digest        *Digest                `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeCheck) Reset() {
+	*x = RangeCheck{}
+	mi := &file_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeCheck) ProtoMessage() {}
+
+func (x *RangeCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
+func (*RangeCheck) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RangeCheck) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *RangeCheck) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// TransactionRef identifies one attempt at a two-phase commit.
+type TransactionRef struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes.
+	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Selects the partition that decides the outcome.
+	PrimaryKey []byte `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
+	// UnixNano. The commit is refused once this is below the expiry floor.
+	StartedAt     int64 `protobuf:"fixed64,3,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionRef) Reset() {
+	*x = TransactionRef{}
+	mi := &file_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionRef) ProtoMessage() {}
+
+func (x *TransactionRef) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionRef.ProtoReflect.Descriptor instead.
+func (*TransactionRef) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TransactionRef) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *TransactionRef) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
+}
+
+func (x *TransactionRef) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+// TransactionStep makes a request part of a two-phase commit.
+type TransactionStep struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Action      TransactionStep_Action `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.TransactionStep_Action" json:"action,omitempty"`
+	Transaction *TransactionRef        `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// For COMMIT: the spans that hold everything that the transaction prepared.
+	PreparedSpans []*KeySpan `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionStep) Reset() {
+	*x = TransactionStep{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionStep) ProtoMessage() {}
+
+func (x *TransactionStep) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionStep.ProtoReflect.Descriptor instead.
+func (*TransactionStep) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TransactionStep) GetAction() TransactionStep_Action {
+	if x != nil {
+		return x.Action
+	}
+	return TransactionStep_UNSPECIFIED
+}
+
+func (x *TransactionStep) GetTransaction() *TransactionRef {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *TransactionStep) GetPreparedSpans() []*KeySpan {
+	if x != nil {
+		return x.PreparedSpans
+	}
+	return nil
+}
+
+// IndexStep processes one page of an index backfill or a purge, from the
+// request's key to the end of the partition.
+type IndexStep struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TableId      uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableVersion uint64                 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// The index to fill; for a purge, the index or table whose keys are deleted.
+	IndexId       uint32 `protobuf:"varint,3,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexStep) Reset() {
+	*x = IndexStep{}
+	mi := &file_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStep) ProtoMessage() {}
+
+func (x *IndexStep) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
+func (*IndexStep) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IndexStep) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *IndexStep) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *IndexStep) GetIndexId() uint32 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
 // WriteRequest is a command that goes through one partition's Raft log. The
 // store reads only fields 1 and 2; package statemachine evaluates the rest.
 type WriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Selects the partition.
+	// Selects the partition. It is the same in every attempt of a request.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// If nonzero, the request is applied only from a log entry of this term.
-	RequiredTerm  uint64 `protobuf:"varint,2,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
+	RequiredTerm uint64 `protobuf:"varint,2,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
+	// The request id; session is zero for an idempotent request. A slot of a
+	// session has one request at a time, and its sequence numbers increase.
+	Session  uint64 `protobuf:"fixed64,3,opt,name=session,proto3" json:"session,omitempty"`
+	Slot     uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// UnixNano. Below the partition's expiry floor the request is never applied.
+	IssuedAt int64 `protobuf:"fixed64,6,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	// Applied atomically and in order, if all checks hold.
+	Mutations   []*Mutation      `protobuf:"bytes,7,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	RowChecks   []*RowCheck      `protobuf:"bytes,8,rep,name=row_checks,json=rowChecks,proto3" json:"row_checks,omitempty"`
+	RangeChecks []*RangeCheck    `protobuf:"bytes,9,rep,name=range_checks,json=rangeChecks,proto3" json:"range_checks,omitempty"`
+	Step        *TransactionStep `protobuf:"bytes,10,opt,name=step,proto3" json:"step,omitempty"`
+	// Installs a schema unless the partition has that version or a newer one.
+	SetSchema *Table `protobuf:"bytes,11,opt,name=set_schema,json=setSchema,proto3" json:"set_schema,omitempty"`
+	// Makes the partition refuse all requests for this table.
+	DropTableId   uint32     `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3" json:"drop_table_id,omitempty"`
+	Backfill      *IndexStep `protobuf:"bytes,13,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	Purge         *IndexStep `protobuf:"bytes,14,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_command_proto_msgTypes[0]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +869,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[0]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +882,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{0}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteRequest) GetKey() []byte {
@@ -77,16 +899,318 @@ func (x *WriteRequest) GetRequiredTerm() uint64 {
 	return 0
 }
 
-type WriteResponse struct {
+func (x *WriteRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetIssuedAt() int64 {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetRowChecks() []*RowCheck {
+	if x != nil {
+		return x.RowChecks
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetRangeChecks() []*RangeCheck {
+	if x != nil {
+		return x.RangeChecks
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetStep() *TransactionStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetSetSchema() *Table {
+	if x != nil {
+		return x.SetSchema
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetDropTableId() uint32 {
+	if x != nil {
+		return x.DropTableId
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetBackfill() *IndexStep {
+	if x != nil {
+		return x.Backfill
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetPurge() *IndexStep {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
+// LockHolder is a prepared transaction that blocks a request.
+type LockHolder struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The locked key, which selects the partition to resolve.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// UnixNano on the leader's clock.
+	PreparedAt    int64 `protobuf:"fixed64,3,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockHolder) Reset() {
+	*x = LockHolder{}
+	mi := &file_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockHolder) ProtoMessage() {}
+
+func (x *LockHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
+func (*LockHolder) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LockHolder) GetTransaction() *TransactionRef {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *LockHolder) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LockHolder) GetPreparedAt() int64 {
+	if x != nil {
+		return x.PreparedAt
+	}
+	return 0
+}
+
+// FailureDetail accompanies a Failure from evaluation.
+type FailureDetail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For SQL_ERROR: the MySQL error code, and the mutation that failed.
+	SqlCode       uint32 `protobuf:"varint,1,opt,name=sql_code,json=sqlCode,proto3" json:"sql_code,omitempty"`
+	MutationIndex uint32 `protobuf:"varint,2,opt,name=mutation_index,json=mutationIndex,proto3" json:"mutation_index,omitempty"`
+	// For SCHEMA_STALE and SCHEMA_MISSING.
+	TableId uint32 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// For LOCKED.
+	Holder *LockHolder `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	// For EXPIRED: a timestamp that the partition accepts.
+	PartitionTime int64 `protobuf:"fixed64,5,opt,name=partition_time,json=partitionTime,proto3" json:"partition_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureDetail) Reset() {
+	*x = FailureDetail{}
+	mi := &file_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureDetail) ProtoMessage() {}
+
+func (x *FailureDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureDetail.ProtoReflect.Descriptor instead.
+func (*FailureDetail) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FailureDetail) GetSqlCode() uint32 {
+	if x != nil {
+		return x.SqlCode
+	}
+	return 0
+}
+
+func (x *FailureDetail) GetMutationIndex() uint32 {
+	if x != nil {
+		return x.MutationIndex
+	}
+	return 0
+}
+
+func (x *FailureDetail) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *FailureDetail) GetHolder() *LockHolder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *FailureDetail) GetPartitionTime() int64 {
+	if x != nil {
+		return x.PartitionTime
+	}
+	return 0
+}
+
+// TransactionRecord is the outcome of a two-phase commit.
+type TransactionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failure       *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	Transaction   *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Committed     bool                   `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	PreparedSpans []*KeySpan             `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionRecord) Reset() {
+	*x = TransactionRecord{}
+	mi := &file_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionRecord) ProtoMessage() {}
+
+func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
+func (*TransactionRecord) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TransactionRecord) GetTransaction() *TransactionRef {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *TransactionRecord) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *TransactionRecord) GetPreparedSpans() []*KeySpan {
+	if x != nil {
+		return x.PreparedSpans
+	}
+	return nil
+}
+
+type WriteResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	Detail  *FailureDetail         `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// MySQL's affected-row count, without and with CLIENT_FOUND_ROWS.
+	AffectedRows uint64 `protobuf:"varint,3,opt,name=affected_rows,json=affectedRows,proto3" json:"affected_rows,omitempty"`
+	FoundRows    uint64 `protobuf:"varint,4,opt,name=found_rows,json=foundRows,proto3" json:"found_rows,omitempty"`
+	// For PREPARE: one digest for each range check.
+	RangeDigests []*Digest `protobuf:"bytes,5,rep,name=range_digests,json=rangeDigests,proto3" json:"range_digests,omitempty"`
+	// For ABORT: the commit was recorded first.
+	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	// For a request that covers a span: the key at which to continue.
+	ResumeKey []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// A commit record whose coordinator seems to have died. The receiver should
+	// resolve its spans and forget it.
+	Abandoned     *TransactionRecord `protobuf:"bytes,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +1222,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +1235,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetFailure() *Failure {
@@ -121,19 +1245,154 @@ func (x *WriteResponse) GetFailure() *Failure {
 	return nil
 }
 
+func (x *WriteResponse) GetDetail() *FailureDetail {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetAffectedRows() uint64 {
+	if x != nil {
+		return x.AffectedRows
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetFoundRows() uint64 {
+	if x != nil {
+		return x.FoundRows
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetRangeDigests() []*Digest {
+	if x != nil {
+		return x.RangeDigests
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *WriteResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetAbandoned() *TransactionRecord {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+// ScanRequest reads one page of a selection, from its start to at most the end
+// of the partition.
+type ScanRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Order     ScanOrder              `protobuf:"varint,2,opt,name=order,proto3,enum=hotsplit.ScanOrder" json:"order,omitempty"`
+	// Zero means as many rows as fit in a page.
+	RowLimit uint32 `protobuf:"varint,3,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
+	// Returns only row_count. Requires ORDER_STORAGE.
+	CountOnly     bool `protobuf:"varint,4,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	ComputeDigest bool `protobuf:"varint,5,opt,name=compute_digest,json=computeDigest,proto3" json:"compute_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ScanRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetOrder() ScanOrder {
+	if x != nil {
+		return x.Order
+	}
+	return ScanOrder_ORDER_STORAGE
+}
+
+func (x *ScanRequest) GetRowLimit() uint32 {
+	if x != nil {
+		return x.RowLimit
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetComputeDigest() bool {
+	if x != nil {
+		return x.ComputeDigest
+	}
+	return false
+}
+
 // ReadRequest is a linearizable read of one partition. The store reads only
 // field 1; package statemachine evaluates the rest.
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Selects the partition.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Selects the partition. Without scan, it is also the first key to read.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Zero for raw keys.
+	TableId      uint32 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableVersion uint64 `protobuf:"varint,3,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// Further keys of the same table.
+	MoreKeys      [][]byte     `protobuf:"bytes,4,rep,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
+	Scan          *ScanRequest `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +1404,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +1417,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRequest) GetKey() []byte {
@@ -168,16 +1427,56 @@ func (x *ReadRequest) GetKey() []byte {
 	return nil
 }
 
+func (x *ReadRequest) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetMoreKeys() [][]byte {
+	if x != nil {
+		return x.MoreKeys
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetScan() *ScanRequest {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failure       *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	Detail  *FailureDetail         `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Packed rows, see ReadPackedRow. A read by key returns one row, without its
+	// key, for each of the leading keys that the partition owns and that fit.
+	Rows     []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	RowCount uint64 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// A scan covered the storage keys below resume_key...
+	ResumeKey []byte `protobuf:"bytes,5,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// ...and in suffix order only up to this suffix inclusive, if it is set.
+	LastSuffix []byte  `protobuf:"bytes,6,opt,name=last_suffix,json=lastSuffix,proto3" json:"last_suffix,omitempty"`
+	Digest     *Digest `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The number of keys that the scan visited in the selection.
+	ExaminedCount uint64 `protobuf:"varint,8,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +1488,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +1501,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -212,20 +1511,360 @@ func (x *ReadResponse) GetFailure() *Failure {
 	return nil
 }
 
+func (x *ReadResponse) GetDetail() *FailureDetail {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetLastSuffix() []byte {
+	if x != nil {
+		return x.LastSuffix
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetExaminedCount() uint64 {
+	if x != nil {
+		return x.ExaminedCount
+	}
+	return 0
+}
+
+// PreparedWrite is a change of one storage key.
+type PreparedWrite struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Deleted bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The change in stored bytes.
+	SizeDelta     int64 `protobuf:"zigzag64,4,opt,name=size_delta,json=sizeDelta,proto3" json:"size_delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedWrite) Reset() {
+	*x = PreparedWrite{}
+	mi := &file_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedWrite) ProtoMessage() {}
+
+func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
+func (*PreparedWrite) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PreparedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PreparedWrite) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PreparedWrite) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *PreparedWrite) GetSizeDelta() int64 {
+	if x != nil {
+		return x.SizeDelta
+	}
+	return 0
+}
+
+// PreparedFragment is what a partition holds for a prepared transaction.
+type PreparedFragment struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	PreparedAt  int64                  `protobuf:"fixed64,2,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
+	// Both sorted by key.
+	Writes        []*PreparedWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	ReadKeys      [][]byte         `protobuf:"bytes,4,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	ReadRanges    []*Selection     `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedFragment) Reset() {
+	*x = PreparedFragment{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedFragment) ProtoMessage() {}
+
+func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
+func (*PreparedFragment) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PreparedFragment) GetTransaction() *TransactionRef {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *PreparedFragment) GetPreparedAt() int64 {
+	if x != nil {
+		return x.PreparedAt
+	}
+	return 0
+}
+
+func (x *PreparedFragment) GetWrites() []*PreparedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *PreparedFragment) GetReadKeys() [][]byte {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return nil
+}
+
+func (x *PreparedFragment) GetReadRanges() []*Selection {
+	if x != nil {
+		return x.ReadRanges
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\x0fpartition.proto\"E\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\xd4\x01\n" +
+	"\bMutation\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
+	"\rtable_version\x18\x03 \x01(\x04R\ftableVersion\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x10\n" +
+	"\x03row\x18\x05 \x01(\fR\x03row\x12\x16\n" +
+	"\x06filter\x18\x06 \x01(\fR\x06filter\x12 \n" +
+	"\vassignments\x18\a \x01(\fR\vassignments\"1\n" +
+	"\aKeySpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb7\x01\n" +
+	"\tSelection\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
+	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
+	"\x05lower\x18\x05 \x01(\fR\x05lower\x12\x14\n" +
+	"\x05upper\x18\x06 \x01(\fR\x05upper\x12\x16\n" +
+	"\x06filter\x18\a \x01(\fR\x06filter\".\n" +
+	"\x06Digest\x12\x10\n" +
+	"\x03low\x18\x01 \x01(\x06R\x03low\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x06R\x04high\"\x86\x01\n" +
+	"\bRowCheck\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
+	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12(\n" +
+	"\x06digest\x18\x04 \x01(\v2\x10.hotsplit.DigestR\x06digest\"i\n" +
+	"\n" +
+	"RangeCheck\x121\n" +
+	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12(\n" +
+	"\x06digest\x18\x02 \x01(\v2\x10.hotsplit.DigestR\x06digest\"`\n" +
+	"\x0eTransactionRef\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
+	"\vprimary_key\x18\x02 \x01(\fR\n" +
+	"primaryKey\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xb8\x02\n" +
+	"\x0fTransactionStep\x128\n" +
+	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
+	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"u\n" +
+	"\x06Action\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\v\n" +
+	"\aPREPARE\x10\x01\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\x02\x12\t\n" +
+	"\x05ABORT\x10\x03\x12\x15\n" +
+	"\x11RESOLVE_COMMITTED\x10\x04\x12\x13\n" +
+	"\x0fRESOLVE_ABORTED\x10\x05\x12\n" +
+	"\n" +
+	"\x06FORGET\x10\x06\"f\n" +
+	"\tIndexStep\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
+	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\xa9\x04\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
-	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\"<\n" +
+	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
+	"\asession\x18\x03 \x01(\x06R\asession\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tissued_at\x18\x06 \x01(\x10R\bissuedAt\x120\n" +
+	"\tmutations\x18\a \x03(\v2\x12.hotsplit.MutationR\tmutations\x121\n" +
+	"\n" +
+	"row_checks\x18\b \x03(\v2\x12.hotsplit.RowCheckR\trowChecks\x127\n" +
+	"\frange_checks\x18\t \x03(\v2\x14.hotsplit.RangeCheckR\vrangeChecks\x12-\n" +
+	"\x04step\x18\n" +
+	" \x01(\v2\x19.hotsplit.TransactionStepR\x04step\x12.\n" +
+	"\n" +
+	"set_schema\x18\v \x01(\v2\x0f.hotsplit.TableR\tsetSchema\x12\"\n" +
+	"\rdrop_table_id\x18\f \x01(\rR\vdropTableId\x12/\n" +
+	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepR\bbackfill\x12)\n" +
+	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepR\x05purge\"{\n" +
+	"\n" +
+	"LockHolder\x12:\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1f\n" +
+	"\vprepared_at\x18\x03 \x01(\x10R\n" +
+	"preparedAt\"\xc1\x01\n" +
+	"\rFailureDetail\x12\x19\n" +
+	"\bsql_code\x18\x01 \x01(\rR\asqlCode\x12%\n" +
+	"\x0emutation_index\x18\x02 \x01(\rR\rmutationIndex\x12\x19\n" +
+	"\btable_id\x18\x03 \x01(\rR\atableId\x12,\n" +
+	"\x06holder\x18\x04 \x01(\v2\x14.hotsplit.LockHolderR\x06holder\x12%\n" +
+	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\"\xa7\x01\n" +
+	"\x11TransactionRecord\x12:\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xe0\x02\n" +
 	"\rWriteResponse\x12+\n" +
-	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\"\x1f\n" +
+	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
+	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
+	"\raffected_rows\x18\x03 \x01(\x04R\faffectedRows\x12\x1d\n" +
+	"\n" +
+	"found_rows\x18\x04 \x01(\x04R\tfoundRows\x125\n" +
+	"\rrange_digests\x18\x05 \x03(\v2\x10.hotsplit.DigestR\frangeDigests\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\a \x01(\fR\tresumeKey\x129\n" +
+	"\tabandoned\x18\b \x01(\v2\x1b.hotsplit.TransactionRecordR\tabandoned\"\xce\x01\n" +
+	"\vScanRequest\x121\n" +
+	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
+	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
+	"\trow_limit\x18\x03 \x01(\rR\browLimit\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
+	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\"\xa7\x01\n" +
 	"\vReadRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\";\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
+	"\rtable_version\x18\x03 \x01(\x04R\ftableVersion\x12\x1b\n" +
+	"\tmore_keys\x18\x04 \x03(\fR\bmoreKeys\x12)\n" +
+	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\"\xae\x02\n" +
 	"\fReadResponse\x12+\n" +
-	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailureB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
+	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x1b\n" +
+	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x05 \x01(\fR\tresumeKey\x12\x1f\n" +
+	"\vlast_suffix\x18\x06 \x01(\fR\n" +
+	"lastSuffix\x12(\n" +
+	"\x06digest\x18\a \x01(\v2\x10.hotsplit.DigestR\x06digest\x12%\n" +
+	"\x0eexamined_count\x18\b \x01(\x04R\rexaminedCount\"p\n" +
+	"\rPreparedWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1d\n" +
+	"\n" +
+	"size_delta\x18\x04 \x01(\x12R\tsizeDelta\"\xf3\x01\n" +
+	"\x10PreparedFragment\x12:\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1f\n" +
+	"\vprepared_at\x18\x02 \x01(\x10R\n" +
+	"preparedAt\x12/\n" +
+	"\x06writes\x18\x03 \x03(\v2\x17.hotsplit.PreparedWriteR\x06writes\x12\x1b\n" +
+	"\tread_keys\x18\x04 \x03(\fR\breadKeys\x124\n" +
+	"\vread_ranges\x18\x05 \x03(\v2\x13.hotsplit.SelectionR\n" +
+	"readRanges*\xdc\x01\n" +
+	"\fMutationKind\x12\x18\n" +
+	"\x14MUTATION_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fMUTATION_INSERT\x10\x01\x12\x1a\n" +
+	"\x16MUTATION_INSERT_IGNORE\x10\x02\x12\x14\n" +
+	"\x10MUTATION_REPLACE\x10\x03\x12\x13\n" +
+	"\x0fMUTATION_UPSERT\x10\x04\x12\x13\n" +
+	"\x0fMUTATION_UPDATE\x10\x05\x12\x13\n" +
+	"\x0fMUTATION_DELETE\x10\x06\x12\x10\n" +
+	"\fMUTATION_PUT\x10\a\x12\x1a\n" +
+	"\x16MUTATION_ASSERT_ABSENT\x10\b*I\n" +
+	"\tScanOrder\x12\x11\n" +
+	"\rORDER_STORAGE\x10\x00\x12\x13\n" +
+	"\x0fORDER_ASCENDING\x10\x01\x12\x14\n" +
+	"\x10ORDER_DESCENDING\x10\x02B0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -239,22 +1878,71 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_command_proto_goTypes = []any{
-	(*WriteRequest)(nil),  // 0: hotsplit.WriteRequest
-	(*WriteResponse)(nil), // 1: hotsplit.WriteResponse
-	(*ReadRequest)(nil),   // 2: hotsplit.ReadRequest
-	(*ReadResponse)(nil),  // 3: hotsplit.ReadResponse
-	(*Failure)(nil),       // 4: hotsplit.Failure
+	(MutationKind)(0),           // 0: hotsplit.MutationKind
+	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
+	(TransactionStep_Action)(0), // 2: hotsplit.TransactionStep.Action
+	(*Mutation)(nil),            // 3: hotsplit.Mutation
+	(*KeySpan)(nil),             // 4: hotsplit.KeySpan
+	(*Selection)(nil),           // 5: hotsplit.Selection
+	(*Digest)(nil),              // 6: hotsplit.Digest
+	(*RowCheck)(nil),            // 7: hotsplit.RowCheck
+	(*RangeCheck)(nil),          // 8: hotsplit.RangeCheck
+	(*TransactionRef)(nil),      // 9: hotsplit.TransactionRef
+	(*TransactionStep)(nil),     // 10: hotsplit.TransactionStep
+	(*IndexStep)(nil),           // 11: hotsplit.IndexStep
+	(*WriteRequest)(nil),        // 12: hotsplit.WriteRequest
+	(*LockHolder)(nil),          // 13: hotsplit.LockHolder
+	(*FailureDetail)(nil),       // 14: hotsplit.FailureDetail
+	(*TransactionRecord)(nil),   // 15: hotsplit.TransactionRecord
+	(*WriteResponse)(nil),       // 16: hotsplit.WriteResponse
+	(*ScanRequest)(nil),         // 17: hotsplit.ScanRequest
+	(*ReadRequest)(nil),         // 18: hotsplit.ReadRequest
+	(*ReadResponse)(nil),        // 19: hotsplit.ReadResponse
+	(*PreparedWrite)(nil),       // 20: hotsplit.PreparedWrite
+	(*PreparedFragment)(nil),    // 21: hotsplit.PreparedFragment
+	(*Table)(nil),               // 22: hotsplit.Table
+	(*Failure)(nil),             // 23: hotsplit.Failure
 }
 var file_command_proto_depIdxs = []int32{
-	4, // 0: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	4, // 1: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
+	6,  // 1: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
+	5,  // 2: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
+	6,  // 3: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
+	2,  // 4: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
+	9,  // 5: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
+	4,  // 6: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
+	3,  // 7: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
+	7,  // 8: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
+	8,  // 9: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
+	10, // 10: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
+	22, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	11, // 12: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
+	11, // 13: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
+	9,  // 14: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	13, // 15: hotsplit.FailureDetail.holder:type_name -> hotsplit.LockHolder
+	9,  // 16: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	4,  // 17: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	23, // 18: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	14, // 19: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 20: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	15, // 21: hotsplit.WriteResponse.abandoned:type_name -> hotsplit.TransactionRecord
+	5,  // 22: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 23: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	17, // 24: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	23, // 25: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	14, // 26: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 27: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	9,  // 28: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	20, // 29: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 30: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -262,19 +1950,21 @@ func file_command_proto_init() {
 	if File_command_proto != nil {
 		return
 	}
+	file_catalog_proto_init()
 	file_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   4,
+			NumEnums:      3,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_command_proto_goTypes,
 		DependencyIndexes: file_command_proto_depIdxs,
+		EnumInfos:         file_command_proto_enumTypes,
 		MessageInfos:      file_command_proto_msgTypes,
 	}.Build()
 	File_command_proto = out.File

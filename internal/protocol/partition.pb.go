@@ -99,20 +99,45 @@ const (
 	FailureCode_INVALID_REQUEST FailureCode = 7
 	// Not applied: the expected generation or required term does not match.
 	FailureCode_STALE_GENERATION FailureCode = 8
+	// A mutation or a filter failed with a MySQL error.
+	FailureCode_SQL_ERROR FailureCode = 16
+	// The partition has a newer version of the table, or the table is dropped.
+	FailureCode_SCHEMA_STALE FailureCode = 17
+	// The partition has an older version of the table, or none.
+	FailureCode_SCHEMA_MISSING FailureCode = 18
+	// The partition owns the request's key but not all its other keys.
+	FailureCode_SPANS_PARTITIONS FailureCode = 19
+	// A prepared transaction holds a conflicting lock.
+	FailureCode_LOCKED FailureCode = 20
+	// Something that the transaction read has changed.
+	FailureCode_CONFLICT FailureCode = 21
+	// The transaction has an abort record.
+	FailureCode_ABORTED FailureCode = 22
+	// This attempt was not applied, and the outcome of earlier attempts is no
+	// longer recorded.
+	FailureCode_EXPIRED FailureCode = 23
 )
 
 // Enum value maps for FailureCode.
 var (
 	FailureCode_name = map[int32]string{
-		0: "FAILURE_UNSPECIFIED",
-		1: "NOT_OWNER",
-		2: "NOT_LEADER",
-		3: "OVERLOADED",
-		4: "UNAVAILABLE",
-		5: "OUTCOME_UNKNOWN",
-		6: "DISK_FULL",
-		7: "INVALID_REQUEST",
-		8: "STALE_GENERATION",
+		0:  "FAILURE_UNSPECIFIED",
+		1:  "NOT_OWNER",
+		2:  "NOT_LEADER",
+		3:  "OVERLOADED",
+		4:  "UNAVAILABLE",
+		5:  "OUTCOME_UNKNOWN",
+		6:  "DISK_FULL",
+		7:  "INVALID_REQUEST",
+		8:  "STALE_GENERATION",
+		16: "SQL_ERROR",
+		17: "SCHEMA_STALE",
+		18: "SCHEMA_MISSING",
+		19: "SPANS_PARTITIONS",
+		20: "LOCKED",
+		21: "CONFLICT",
+		22: "ABORTED",
+		23: "EXPIRED",
 	}
 	FailureCode_value = map[string]int32{
 		"FAILURE_UNSPECIFIED": 0,
@@ -124,6 +149,14 @@ var (
 		"DISK_FULL":           6,
 		"INVALID_REQUEST":     7,
 		"STALE_GENERATION":    8,
+		"SQL_ERROR":           16,
+		"SCHEMA_STALE":        17,
+		"SCHEMA_MISSING":      18,
+		"SPANS_PARTITIONS":    19,
+		"LOCKED":              20,
+		"CONFLICT":            21,
+		"ABORTED":             22,
+		"EXPIRED":             23,
 	}
 )
 
@@ -543,7 +576,7 @@ const file_partition_proto_rawDesc = "" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
 	"\rROLE_OUTGOING\x10\x03\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04*\xb5\x01\n" +
+	"\rROLE_DEMOTING\x10\x04*\xb4\x02\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +
@@ -555,7 +588,16 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\x05\x12\r\n" +
 	"\tDISK_FULL\x10\x06\x12\x13\n" +
 	"\x0fINVALID_REQUEST\x10\a\x12\x14\n" +
-	"\x10STALE_GENERATION\x10\bB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\x10STALE_GENERATION\x10\b\x12\r\n" +
+	"\tSQL_ERROR\x10\x10\x12\x10\n" +
+	"\fSCHEMA_STALE\x10\x11\x12\x12\n" +
+	"\x0eSCHEMA_MISSING\x10\x12\x12\x14\n" +
+	"\x10SPANS_PARTITIONS\x10\x13\x12\n" +
+	"\n" +
+	"\x06LOCKED\x10\x14\x12\f\n" +
+	"\bCONFLICT\x10\x15\x12\v\n" +
+	"\aABORTED\x10\x16\x12\v\n" +
+	"\aEXPIRED\x10\x17B0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
