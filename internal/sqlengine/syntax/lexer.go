@@ -1,0 +1,245 @@
+package syntax
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// Limits on one statement. They are checked before parsing, because the parser
+// and the compiler recurse over the syntax tree.
+const (
+	MaxNestingDepth     = 100
+	MaxExpressionTokens = 50_000
+	MaxStatementTokens  = 4_000_000
+	MaxSetOperators     = 1000
+	MaxParameterCount   = 65535
+)
+
+const (
+	serverVersionNumber = 80036
+	// ExtensionCommentPrefix opens a comment that hotsplit executes and that
+	// MySQL and MariaDB skip. Clients do not strip it, unlike a plain comment.
+	ExtensionCommentPrefix = "/*!99999"
+)
+
+type tokenKind uint8
+
+const (
+	tokenEnd tokenKind = iota
+	tokenWord
+	tokenQuotedName
+	tokenString
+	tokenSymbol
+)
+
+// token is a span of the normalized text.
+type token struct {
+	kind       tokenKind
+	start, end int
+}
+
+// lexer rewrites a statement so that the library's tokenizer reads it as MySQL
+// would. That tokenizer takes "1--1" for a comment, drops the backslash of
+// '\%' and executes comments of any version.
+type lexer struct {
+	input    string
+	position int
+	mode     Mode
+	output   []byte
+
+	inExecutableComment bool
+	// tokens is collected only for statements that this package parses itself.
+	tokens         []token
+	keepsTokens    bool
+	tokenCount     int
+	parameterCount int
+	// expressionTokens counts the tokens since the last comma, including those
+	// of enclosing parentheses, whose counts are in enclosingTokens.
+	expressionTokens int
+	enclosingTokens  []int
+	setOperatorCount int
+}
+
+func (l *lexer) normalize() error {
+	l.output = make([]byte, 0, len(l.input))
+	for l.position < len(l.input) {
+		if err := l.scanNext(); err != nil {
+			return err
+		}
+	}
+	if l.inExecutableComment {
+		return newUnterminatedError("comment")
+	}
+	return nil
+}
+
+func (l *lexer) scanNext() error {
+	rest := l.input[l.position:]
+	character, start := rest[0], len(l.output)
+	kind := tokenSymbol
+	switch {
+	case character == 0:
+		return sqlerror.New(sqlerror.Syntax, "syntax error: NUL byte outside a string at offset %d", l.position)
+	case isSpace(character):
+		if character == '\f' || character == '\v' {
+			character = ' '
+		}
+		l.output = append(l.output, character)
+		l.position++
+		return nil
+	case character == '#' || strings.HasPrefix(rest, "--") && (len(rest) == 2 || rest[2] <= ' '):
+		line, _, _ := strings.Cut(rest, "\n")
+		l.position += len(line)
+		return nil
+	case strings.HasPrefix(rest, "/*"):
+		return l.scanComment(rest)
+	case l.inExecutableComment && strings.HasPrefix(rest, "*/"):
+		l.inExecutableComment = false
+		l.replaceWithSpace(2)
+		return nil
+	case character == '`' || character == '"' && l.mode.ANSIQuotes:
+		kind = tokenQuotedName
+		if err := l.scanQuoted(rest, false); err != nil {
+			return err
+		}
+	case character == '\'' || character == '"':
+		kind = tokenString
+		if err := l.scanQuoted(rest, true); err != nil {
+			return err
+		}
+	case isWordByte(character):
+		kind = tokenWord
+		length := 1
+		for length < len(rest) && isWordByte(rest[length]) {
+			length++
+		}
+		l.copyBytes(length)
+	default:
+		l.copyBytes(1)
+	}
+	scanned := token{kind, start, len(l.output)}
+	if strings.HasPrefix(rest, "--") || strings.HasPrefix(rest, "//") {
+		l.output = append(l.output, ' ')
+	}
+	return l.recordToken(scanned)
+}
+
+func (l *lexer) copyBytes(length int) {
+	l.output = append(l.output, l.input[l.position:l.position+length]...)
+	l.position += length
+}
+
+func (l *lexer) replaceWithSpace(length int) {
+	l.output = append(l.output, ' ')
+	l.position += length
+}
+
+func (l *lexer) scanComment(rest string) error {
+	if body, ok := strings.CutPrefix(rest, "/*!"); ok && !l.inExecutableComment {
+		digits := body[:len(body)-len(strings.TrimLeft(body, "0123456789"))]
+		if len(digits) < 5 {
+			digits = ""
+		}
+		version, _ := strconv.Atoi(digits)
+		if version <= serverVersionNumber || "/*!"+digits == ExtensionCommentPrefix {
+			l.inExecutableComment = true
+			l.replaceWithSpace(len("/*!") + len(digits))
+			return nil
+		}
+	}
+	length := strings.Index(rest[2:], "*/")
+	if length < 0 {
+		return newUnterminatedError("comment")
+	}
+	l.replaceWithSpace(length + len("/**/"))
+	return nil
+}
+
+func (l *lexer) scanQuoted(rest string, isString bool) error {
+	quote := rest[0]
+	l.output = append(l.output, quote)
+	for index := 1; index < len(rest); index++ {
+		character := rest[index]
+		l.output = append(l.output, character)
+		hasNext := index+1 < len(rest)
+		switch {
+		case character == '\\' && isString && hasNext:
+			if next := rest[index+1]; next == '%' || next == '_' {
+				l.output = append(l.output, '\\')
+			} else {
+				l.output = append(l.output, next)
+				index++
+			}
+		case character == quote && hasNext && rest[index+1] == quote:
+			l.output = append(l.output, quote)
+			index++
+		case character == quote:
+			l.position += index + 1
+			return nil
+		}
+	}
+	return newUnterminatedError("quoted string or name")
+}
+
+func (l *lexer) recordToken(scanned token) error {
+	text := l.output[scanned.start:scanned.end]
+	if l.tokenCount == 0 {
+		l.keepsTokens = statementParsers[strings.ToUpper(string(text))] != nil
+	}
+	if l.keepsTokens {
+		l.tokens = append(l.tokens, scanned)
+	}
+	l.tokenCount++
+	l.expressionTokens++
+	switch text[0] {
+	case '?':
+		l.parameterCount++
+	case '(':
+		l.enclosingTokens = append(l.enclosingTokens, l.expressionTokens)
+	case ',', ')':
+		l.expressionTokens = 0
+		if depth := len(l.enclosingTokens); depth > 0 {
+			l.expressionTokens = l.enclosingTokens[depth-1]
+			if text[0] == ')' {
+				l.enclosingTokens = l.enclosingTokens[:depth-1]
+			}
+		}
+	case 'U', 'u', 'E', 'e', 'I', 'i':
+		if word := string(text); strings.EqualFold(word, "union") || strings.EqualFold(word, "except") || strings.EqualFold(word, "intersect") {
+			l.setOperatorCount++
+		}
+	}
+	return l.checkLimits()
+}
+
+func (l *lexer) checkLimits() error {
+	switch {
+	case len(l.enclosingTokens) > MaxNestingDepth:
+		return sqlerror.New(sqlerror.NestingTooDeep, "statement nests more than %d parentheses", MaxNestingDepth)
+	case l.expressionTokens > MaxExpressionTokens:
+		return sqlerror.New(sqlerror.NestingTooDeep, "expression has more than %d tokens; use an IN list or several statements", MaxExpressionTokens)
+	case l.setOperatorCount > MaxSetOperators:
+		return sqlerror.New(sqlerror.NestingTooDeep, "statement has more than %d set operators", MaxSetOperators)
+	case l.tokenCount > MaxStatementTokens:
+		return sqlerror.New(sqlerror.CapacityExceeded, "statement has more than %d tokens; send smaller statements", MaxStatementTokens)
+	case l.parameterCount > MaxParameterCount:
+		return sqlerror.New(sqlerror.TooManyPlaceholders, "statement has more than %d placeholders", MaxParameterCount)
+	}
+	return nil
+}
+
+func newUnterminatedError(what string) error {
+	return sqlerror.New(sqlerror.Syntax, "syntax error: unterminated %s", what)
+}
+
+func isSpace(character byte) bool {
+	return character == ' ' || character >= '\t' && character <= '\r'
+}
+
+func isWordByte(character byte) bool {
+	letter := character | 0x20
+	return letter >= 'a' && letter <= 'z' || character >= '0' && character <= '9' ||
+		character == '_' || character == '$' || character >= 0x80
+}
