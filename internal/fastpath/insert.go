@@ -1,0 +1,174 @@
+package fastpath
+
+import (
+	"context"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/expression"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine"
+)
+
+// insertOperation is INSERT or REPLACE with a VALUES list.
+type insertOperation struct {
+	kind protocol.MutationKind
+	// rows holds a value index for every column of the table.
+	rows        [][]int
+	assignments []expression.Assignment
+	// autoIncrementColumn is a column index, or -1.
+	autoIncrementColumn int
+}
+
+func (p *parser) parseInsert(isReplace bool) operation {
+	insert := &insertOperation{kind: kvclient.Insert}
+	p.plan.privileges = sqlengine.PrivilegeInsert
+	if isReplace {
+		insert.kind = kvclient.Replace
+		p.plan.privileges |= sqlengine.PrivilegeDelete
+	} else if p.acceptKeywords("ignore") {
+		insert.kind = kvclient.InsertIgnore
+	}
+	p.acceptKeywords("into")
+	if p.parseTable(false); p.isRejected() {
+		return nil
+	}
+	insert.rows = p.parseRows(p.parseInsertColumns())
+	if insert.kind == kvclient.Insert && p.acceptKeywords("on", "duplicate", "key", "update") {
+		p.allowsInsertedValues = true
+		insert.kind, insert.assignments = kvclient.Upsert, p.parseAssignments()
+		p.plan.privileges |= sqlengine.PrivilegeSelect | sqlengine.PrivilegeUpdate
+	}
+	insert.autoIncrementColumn = slices.IndexFunc(p.plan.schema.Columns, isAutoIncrement)
+	// The reported id of these statements depends on which rows were inserted.
+	p.require(insert.autoIncrementColumn < 0 || insert.kind == kvclient.Insert || insert.kind == kvclient.Replace)
+	return insert
+}
+
+func isAutoIncrement(column *rowcodec.Column) bool { return column.Definition.AutoIncrement }
+
+func (p *parser) parseInsertColumns() (columnIndexes []int) {
+	if string(p.text) != "(" {
+		for columnIndex := range p.plan.schema.Columns {
+			columnIndexes = append(columnIndexes, columnIndex)
+		}
+		return columnIndexes
+	}
+	p.parseParenthesizedList(func() {
+		columnIndex := p.resolveColumn(qualifiedName{name: p.parseName()})
+		p.require(!slices.Contains(columnIndexes, columnIndex))
+		columnIndexes = append(columnIndexes, columnIndex)
+	})
+	return columnIndexes
+}
+
+func (p *parser) parseRows(columnIndexes []int) (rows [][]int) {
+	columns := p.plan.schema.Columns
+	defaults := slices.Repeat([]int{noValue}, len(columns))
+	p.require(p.acceptKeywords("values") || p.acceptKeywords("value"))
+	p.parseList(func() {
+		row, valueCount := slices.Repeat([]int{noValue}, len(columns)), 0
+		p.parseParenthesizedList(func() {
+			if valueCount++; valueCount > len(columnIndexes) {
+				p.reject()
+			} else if !p.acceptKeywords("default") {
+				row[columnIndexes[valueCount-1]] = p.parseValue()
+			}
+		})
+		p.require(valueCount == len(columnIndexes))
+		for columnIndex, column := range columns {
+			if row[columnIndex] == noValue {
+				if defaults[columnIndex] == noValue {
+					defaults[columnIndex] = p.addDefault(column)
+				}
+				row[columnIndex] = defaults[columnIndex]
+			}
+		}
+		rows = append(rows, row)
+		p.require(len(rows)*len(columns) <= maxValueCount)
+	})
+	return rows
+}
+
+// addDefault returns the value index of a column's default, which must be a
+// literal or the current time.
+func (p *parser) addDefault(column *rowcodec.Column) (valueIndex int) {
+	if column.Definition.DefaultSql == "" {
+		p.require(column.Nullable || isAutoIncrement(column))
+		return p.plan.addConstant(rowcodec.Value{})
+	}
+	defaultParser := parser{plan: p.plan, parameterKind: tokenPlaceholder}
+	defaultParser.reset([]byte(column.Definition.DefaultSql))
+	defaultParser.expectsOperand = true
+	defaultParser.scanToken()
+	valueIndex = defaultParser.parseValue()
+	p.require(defaultParser.kind == tokenEnd)
+	return valueIndex
+}
+
+func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
+	mutation := kvclient.Mutation{Kind: i.kind, Schema: e.schema}
+	if i.assignments != nil {
+		if mutation.Assignments, err = e.compileAssignments(i.assignments); err != nil {
+			return result, err
+		}
+	}
+	if i.autoIncrementColumn >= 0 {
+		if result.LastInsertID, err = i.reserveIDs(ctx, e); err != nil {
+			return result, err
+		}
+	}
+	row := e.resetRow()
+	for rowIndex, valueIndexes := range i.rows {
+		for columnIndex, column := range e.schema.Columns {
+			value := e.values[valueIndexes[columnIndex]]
+			if columnIndex == i.autoIncrementColumn && e.generatedID != 0 {
+				value = rowcodec.NewUint(e.generatedID + uint64(rowIndex))
+			}
+			if row[columnIndex], err = column.Convert(value, rowIndex+1); err != nil {
+				return result, ErrUnsupported
+			}
+		}
+		if mutation.Row, err = e.keepEncoded(e.schema.AppendRow(e.buffer, row)); err != nil {
+			return result, err
+		}
+		mutation.Key = e.keepAppended(e.schema.AppendKey(e.buffer, row))
+		e.mutations = append(e.mutations, mutation)
+	}
+	counts, err := e.applyMutations(ctx)
+	result.AffectedRowCount = e.getAffectedRowCount(counts)
+	return result, err
+}
+
+// reserveIDs generates the AUTO_INCREMENT values of all rows, or raises the
+// table's counter above their explicit values. It returns the id that the client
+// is told: the first generated or the last explicit one.
+func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (reportedID uint64, err error) {
+	var generatedCount int
+	var maxID uint64
+	for _, valueIndexes := range i.rows {
+		value := e.values[valueIndexes[i.autoIncrementColumn]]
+		switch {
+		case value.IsNull() || value.Kind().IsInteger() && value.Int() == 0:
+			generatedCount++
+		case value.Kind().IsInteger() && value.Int() > 0:
+			if _, err := e.schema.Columns[i.autoIncrementColumn].Convert(value, 1); err != nil {
+				return 0, ErrUnsupported
+			}
+			reportedID, maxID = value.Uint(), max(maxID, value.Uint())
+		default:
+			return 0, ErrUnsupported
+		}
+	}
+	switch generatedCount {
+	case 0:
+		return reportedID, e.engine.ObserveAutoIncrement(ctx, e.schema.Table, maxID)
+	case len(i.rows):
+		e.generatedID, err = e.engine.AllocateAutoIncrement(ctx, e.schema.Table, generatedCount)
+		return e.generatedID, err
+	default:
+		return 0, ErrUnsupported
+	}
+}

@@ -1,0 +1,67 @@
+package fastpath
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine"
+)
+
+// plan is a parsed statement bound to one version of the catalog. It is
+// immutable and shared between sessions.
+//
+// Operations refer to values by their index in one list: the statement's
+// parameters, then one value for each of derivedValues.
+type plan struct {
+	catalogVersion uint64
+	// operation is nil if the statement is left to the engine.
+	operation operation
+	// schema is nil if the statement uses no table.
+	schema     *rowcodec.Schema
+	privileges sqlengine.Privilege
+	// columns describes the result of a SELECT.
+	columns []mysqlserver.Column
+
+	parameterCount int
+	derivedValues  []derivedValue
+}
+
+// operation runs one kind of statement. If it returns ErrUnsupported, it has
+// changed no row.
+type operation interface {
+	run(ctx context.Context, e *execution) (mysqlserver.Result, error)
+}
+
+// derivedValue is a constant, or the current time with as many fractional
+// digits as the value at scaleIndex says.
+type derivedValue struct {
+	constant   rowcodec.Value
+	isClock    bool
+	scaleIndex int
+}
+
+func (p *plan) addConstant(value rowcodec.Value) (valueIndex int) {
+	return p.addDerivedValue(derivedValue{constant: value})
+}
+
+func (p *plan) addClock(scaleIndex int) (valueIndex int) {
+	return p.addDerivedValue(derivedValue{isClock: true, scaleIndex: scaleIndex})
+}
+
+func (p *plan) addDerivedValue(value derivedValue) (valueIndex int) {
+	p.derivedValues = append(p.derivedValues, value)
+	return p.parameterCount + len(p.derivedValues) - 1
+}
+
+// transactionControl is BEGIN, COMMIT or ROLLBACK.
+type transactionControl func(*sqlengine.Session, context.Context) error
+
+func (t transactionControl) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
+	return mysqlserver.Result{}, t(e.session, ctx)
+}
+
+func rollBackTransaction(session *sqlengine.Session, _ context.Context) error {
+	session.Rollback()
+	return nil
+}

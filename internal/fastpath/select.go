@@ -1,0 +1,199 @@
+package fastpath
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlengine"
+)
+
+// noValue is the value index of an absent clause.
+const noValue = -1
+
+// selectOperation reads columns of one row or of one index range.
+type selectOperation struct {
+	path          *accessPath
+	order         protocol.ScanOrder
+	limitIndex    int
+	offsetIndex   int
+	columnIndexes []int
+	columns       *mysqlserver.ColumnSet
+}
+
+// selectItem is a column or "*" in the select list.
+type selectItem struct {
+	column qualifiedName
+	alias  string
+}
+
+func (p *parser) parseSelect() operation {
+	var items []selectItem
+	p.parseList(func() {
+		var item selectItem
+		if len(items) > 0 || !p.acceptSymbol("*") {
+			item.column = p.parseQualifiedName()
+		}
+		if item.column.name != "" && (p.acceptKeywords("as") || p.isAtName()) {
+			item.alias = p.parseName()
+		}
+		items = append(items, item)
+	})
+	p.require(p.acceptKeywords("from"))
+	p.parseTable(true)
+	conjuncts := p.parseWhere()
+	s := &selectOperation{order: kvclient.Unordered, limitIndex: noValue, offsetIndex: noValue}
+	orderColumns := p.parseOrder(s, items)
+	p.parseLimit(s)
+	// A transaction validates all its reads at commit, so FOR UPDATE adds nothing.
+	p.acceptKeywords("for", "update")
+	if p.isRejected() {
+		return nil
+	}
+	p.resolveSelectItems(s, items)
+	if s.path = chooseAccessPath(p.plan.schema, conjuncts, orderColumns); s.path == nil {
+		return nil
+	}
+	p.plan.privileges = sqlengine.PrivilegeSelect
+	return s
+}
+
+// parseOrder parses an optional ORDER BY whose columns share one direction.
+func (p *parser) parseOrder(s *selectOperation, items []selectItem) (orderColumns []int) {
+	if !p.acceptKeywords("order", "by") {
+		return nil
+	}
+	p.parseList(func() {
+		column := p.parseQualifiedName()
+		// An alias takes precedence over the table's column of that name.
+		p.require(column.qualifier != "" || !slices.ContainsFunc(items, func(item selectItem) bool {
+			return strings.EqualFold(item.alias, column.name) && !strings.EqualFold(item.column.name, column.name)
+		}))
+		order := kvclient.Ascending
+		if !p.acceptKeywords("asc") && p.acceptKeywords("desc") {
+			order = kvclient.Descending
+		}
+		p.require(len(orderColumns) == 0 || order == s.order)
+		s.order, orderColumns = order, append(orderColumns, p.resolveColumn(column))
+	})
+	return orderColumns
+}
+
+func (p *parser) parseLimit(s *selectOperation) {
+	if !p.acceptKeywords("limit") {
+		return
+	}
+	s.limitIndex = p.parseLiteralOrParameter()
+	if p.acceptSymbol(",") {
+		s.offsetIndex, s.limitIndex = s.limitIndex, p.parseLiteralOrParameter()
+	} else if p.acceptKeywords("offset") {
+		s.offsetIndex = p.parseLiteralOrParameter()
+	}
+}
+
+func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
+	addColumn := func(columnIndex int, name string) {
+		column := mysqlserver.Column(sqlengine.DescribeColumn(p.plan.schema.Table, columnIndex))
+		column.Table, column.Name = p.tableAlias, cmp.Or(name, column.Name)
+		s.columnIndexes, p.plan.columns = append(s.columnIndexes, columnIndex), append(p.plan.columns, column)
+	}
+	for _, item := range items {
+		if item.column.name != "" {
+			addColumn(p.resolveColumn(item.column), cmp.Or(item.alias, item.column.name))
+			continue
+		}
+		p.require(item.column.qualifier == "" || item.column.qualifier == p.tableAlias)
+		for columnIndex := range p.plan.schema.Columns {
+			addColumn(columnIndex, "")
+		}
+	}
+	s.columns = mysqlserver.NewColumnSet(p.plan.columns)
+}
+
+func (s *selectOperation) run(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
+	var limit, offset int
+	if s.limitIndex != noValue {
+		if limit, err = e.getCount(s.limitIndex); err != nil || limit == 0 {
+			return result, ErrUnsupported
+		}
+	}
+	if s.offsetIndex != noValue {
+		if offset, err = e.getCount(s.offsetIndex); err != nil {
+			return result, err
+		}
+	}
+	filter, err := s.path.compileFilter(e)
+	if err != nil {
+		return result, err
+	}
+	if s.path.isPoint(e.schema) && offset == 0 {
+		return result, s.readRow(ctx, e, filter)
+	}
+	keyRange, err := s.path.encodeRange(e)
+	if err != nil {
+		return result, err
+	}
+	// A transaction keeps the filter, to validate the scan at commit.
+	scan := kvclient.Scan{Schema: e.schema, Range: keyRange, Filter: slices.Clone(filter), Order: s.order, Limit: offset + limit}
+	return result, s.scanRows(ctx, e, scan, offset)
+}
+
+func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []byte) error {
+	key, err := s.path.encodeKey(e)
+	if err != nil {
+		return err
+	}
+	row, err := e.getExecutor().Get(ctx, e.schema, key)
+	if err != nil {
+		return err
+	}
+	isMatch := row != nil
+	if isMatch && filter != nil {
+		if isMatch, err = e.evaluator.Match(e.schema, filter, row); err != nil {
+			return err
+		}
+	}
+	e.writer.WriteColumns(s.columns)
+	if !isMatch {
+		return nil
+	}
+	return s.writeRow(e, row)
+}
+
+func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvclient.Scan, offset int) error {
+	scanner := e.getExecutor().Scan(ctx, scan)
+	defer scanner.Close()
+	e.writer.WriteColumns(s.columns)
+	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
+		if offset > 0 {
+			offset--
+		} else if err := s.writeRow(e, row.Value); err != nil {
+			return err
+		}
+	}
+	return scanner.Err()
+}
+
+func (s *selectOperation) writeRow(e *execution, encodedRow []byte) (err error) {
+	if e.row, err = e.schema.DecodeRow(e.row[:0], encodedRow); err != nil {
+		return err
+	}
+	// fieldText is never nil, so an empty string stays distinct from NULL.
+	text, fields := e.fieldText[:0], e.fields[:0]
+	for _, columnIndex := range s.columnIndexes {
+		var field []byte
+		if value := e.row[columnIndex]; !value.IsNull() {
+			start := len(text)
+			text = value.AppendText(text)
+			field = text[start:]
+		}
+		fields = append(fields, field)
+	}
+	e.fieldText, e.fields = text, fields
+	e.returnedRowCount++
+	return e.writer.WriteRow(fields)
+}

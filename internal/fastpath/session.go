@@ -1,0 +1,132 @@
+package fastpath
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// Session runs cached plans for one connection. It is not safe for concurrent use.
+type Session struct {
+	cache           *Cache
+	session         *sqlengine.Session
+	countsFoundRows bool
+
+	// Invariant: grants holds only privileges that the engine confirmed at
+	// catalog version grantsVersion or later. Each GRANT, REVOKE or DROP USER
+	// raises the catalog version, and isAuthorized then forgets them all.
+	// Otherwise a plan cached for one user would outlive a revocation.
+	grants        map[uint32]sqlengine.Privilege // By table id.
+	grantsVersion uint64
+}
+
+// NewSession returns the fast path of session. countsFoundRows is the client's
+// CLIENT_FOUND_ROWS flag.
+func (c *Cache) NewSession(session *sqlengine.Session, countsFoundRows bool) *Session {
+	return &Session{cache: c, session: session, countsFoundRows: countsFoundRows, grants: map[uint32]sqlengine.Privilege{}}
+}
+
+// Query runs a text statement or returns ErrUnsupported.
+func (s *Session) Query(ctx context.Context, statement []byte, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	if !s.session.AllowsFastPath() {
+		return mysqlserver.Result{}, ErrUnsupported
+	}
+	e := s.cache.acquireExecution()
+	defer e.release()
+	database := s.session.GetDatabase()
+	var isSupported bool
+	e.shape, e.values, isSupported = e.lexer.normalizeStatement(statement, appendKeyPrefix(e.shape, tokenLiteral, database), e.values)
+	if !isSupported {
+		return mysqlserver.Result{}, ErrUnsupported
+	}
+	return s.runPlan(ctx, s.cache.getPlan(e.shape, statement, database, s.cache.watcher.Get()), e, writer)
+}
+
+// Statement is a prepared statement. It holds its plan, even after eviction.
+type Statement struct {
+	session  *Session
+	text     string
+	database string
+	plan     *plan
+}
+
+// Prepare binds text to the current database. It does not validate text.
+func (s *Session) Prepare(text string) *Statement {
+	return &Statement{session: s, text: text, database: s.session.GetDatabase()}
+}
+
+func (s *Statement) getPlan() *plan {
+	cache := s.session.cache
+	if snapshot := cache.watcher.Get(); s.plan == nil || s.plan.catalogVersion != snapshot.GetVersion() {
+		key := append(appendKeyPrefix(nil, tokenPlaceholder, s.database), s.text...)
+		s.plan = cache.getPlan(key, key[len(key)-len(s.text):], s.database, snapshot)
+	}
+	return s.plan
+}
+
+// Describe returns the statement's metadata or ErrUnsupported.
+func (s *Statement) Describe() (parameterCount int, columns []mysqlserver.Column, err error) {
+	plan := s.getPlan()
+	if !s.session.session.AllowsFastPath() || plan.operation == nil || !s.session.isAuthorized(plan) {
+		return 0, nil, ErrUnsupported
+	}
+	return plan.parameterCount, plan.columns, nil
+}
+
+// Execute runs the statement or returns ErrUnsupported.
+func (s *Statement) Execute(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	if !s.session.session.AllowsFastPath() {
+		return mysqlserver.Result{}, ErrUnsupported
+	}
+	e := s.session.cache.acquireExecution()
+	defer e.release()
+	e.values = append(e.values, parameters...)
+	return s.session.runPlan(ctx, s.getPlan(), e, writer)
+}
+
+func (s *Session) isAuthorized(plan *plan) bool {
+	if plan.schema == nil {
+		return true
+	}
+	if s.grantsVersion != plan.catalogVersion {
+		clear(s.grants)
+		s.grantsVersion = plan.catalogVersion
+	}
+	table := plan.schema.Table
+	if s.grants[table.Id]&plan.privileges != plan.privileges {
+		if s.session.CheckTablePrivilege(table.Database, table.Name, plan.privileges) != nil {
+			return false
+		}
+		s.grants[table.Id] |= plan.privileges
+	}
+	return true
+}
+
+func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	if plan.operation == nil || len(e.values) != plan.parameterCount || !s.isAuthorized(plan) || e.appendDerivedValues(plan) != nil {
+		return mysqlserver.Result{}, ErrUnsupported
+	}
+	e.session, e.countsFoundRows, e.writer, e.schema = s.session, s.countsFoundRows, writer, plan.schema
+	result, err := plan.operation.run(ctx, e)
+	switch {
+	case err == nil && plan.columns != nil:
+		s.session.RecordFastStatement(-1, e.returnedRowCount, 0)
+		return result, nil
+	case err == nil:
+		s.session.RecordFastStatement(int64(result.AffectedRowCount), 0, e.generatedID)
+		return result, nil
+	case errors.Is(err, ErrUnsupported):
+		return result, err
+	case errors.Is(err, kvclient.ErrStaleSchema) && plan.schema != nil:
+		if writer.Discard() {
+			return result, ErrUnsupported // The engine refreshes the catalog.
+		}
+		err = sqlerror.New(sqlerror.Retryable, "table %s was altered during the scan; retry", plan.schema.Table.Name)
+	}
+	return result, s.session.FailStatement(err)
+}

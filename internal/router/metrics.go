@@ -1,0 +1,109 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// statementKind is an index into statementKindNames.
+type statementKind int
+
+// A statement's kind is its first keyword, or "other".
+var statementKindNames = [...]string{"other", "select", "insert", "update", "delete", "commit"}
+
+func classifyStatement(text []byte) statementKind {
+	const keywordLength = 6
+	text = bytes.TrimLeft(text, " \t\r\n")
+	if len(text) >= keywordLength {
+		var keyword [keywordLength]byte
+		for index := range keyword {
+			keyword[index] = text[index] | 0x20 // ASCII lower case.
+		}
+		for kind, name := range statementKindNames {
+			if string(keyword[:]) == name {
+				return statementKind(kind)
+			}
+		}
+	}
+	return 0
+}
+
+// executionPath is an index into executionPathNames.
+type executionPath int
+
+const (
+	pathCached executionPath = iota
+	pathEngine
+)
+
+var executionPathNames = [...]string{"cached", "engine"}
+
+// latencyBounds are the histogram's upper bounds, in seconds.
+var latencyBounds = []float64{.0001, .00025, .0005, .001, .002, .003, .005, .0075, .01, .015, .025, .05, .1, .25, .5, 1, 2, 5, 10}
+
+// metrics records every statement and summarizes each second.
+type metrics struct {
+	durations *prometheus.HistogramVec
+	// histograms holds the children of durations, so that recording needs no lookup.
+	histograms [len(statementKindNames)][len(executionPathNames)]prometheus.Histogram
+	errors     *prometheus.CounterVec
+	errorCount atomic.Uint64
+
+	summary atomic.Pointer[Summary]
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func startMetrics() *metrics {
+	m := &metrics{
+		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "hotsplit_router_statement_duration_seconds",
+			Help:    "Time to run a statement, by first keyword and by whether a cached plan or the SQL engine ran it.",
+			Buckets: latencyBounds,
+		}, []string{"kind", "path"}),
+		errors: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "hotsplit_router_statement_errors_total",
+			Help: "Failed statements, by MySQL error code.",
+		}, []string{"code"}),
+	}
+	for kind, kindName := range statementKindNames {
+		for path, pathName := range executionPathNames {
+			m.histograms[kind][path] = m.durations.WithLabelValues(kindName, pathName).(prometheus.Histogram)
+		}
+	}
+	m.summary.Store(&Summary{})
+	ctx, cancel := context.WithCancel(context.Background())
+	m.cancel = cancel
+	m.running.Go(func() { m.updateSummaries(ctx) })
+	return m
+}
+
+func (m *metrics) close() {
+	m.cancel()
+	m.running.Wait()
+}
+
+func (m *metrics) register(registerer prometheus.Registerer, getConnectionCount, getPlanCount func() int) {
+	newGauge := func(name, help string, getCount func() int) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getCount()) })
+	}
+	registerer.MustRegister(m.durations, m.errors,
+		newGauge("hotsplit_router_connections", "Open SQL connections.", getConnectionCount),
+		newGauge("hotsplit_router_cached_plans", "Statement shapes in the plan cache.", getPlanCount))
+}
+
+func (m *metrics) recordStatement(kind statementKind, path executionPath, duration time.Duration, err error) {
+	m.histograms[kind][path].Observe(duration.Seconds())
+	if err != nil {
+		m.errorCount.Add(1)
+		m.errors.WithLabelValues(strconv.Itoa(int(sqlerror.From(err).Code))).Inc()
+	}
+}

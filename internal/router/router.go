@@ -1,0 +1,132 @@
+// Package router assembles a SQL node: the MySQL protocol server, the cached
+// plans, the SQL engine and the clients of the stores and the controller.
+//
+// A router has no durable state. It needs the controller to start; afterwards it
+// keeps serving reads and writes without it.
+package router
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/fastpath"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+// Config configures a Router. Listener, Network and Controllers are required.
+type Config struct {
+	// Listener accepts SQL clients. Open takes ownership of it.
+	Listener net.Listener
+	// Network reaches the stores and the controllers.
+	Network     transport.Network
+	Controllers []string
+
+	// TLS is offered to SQL clients if it is not nil.
+	TLS *tls.Config
+	// RequireTLS refuses SQL clients that do not start TLS.
+	RequireTLS bool
+	// RootPassword is the initial password of root. If it is empty, root can log
+	// in from loopback only.
+	RootPassword string
+	// MaxConnections limits SQL clients; zero means mysqlserver.DefaultMaxConnections.
+	MaxConnections int
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Router serves SQL clients.
+type Router struct {
+	server  *mysqlserver.Server
+	metrics *metrics
+	// closers stop the components, in the order in which these were started.
+	closers []func()
+}
+
+// Open loads the catalog, for which it waits until ctx ends, and starts serving.
+func Open(ctx context.Context, config Config) (_ *Router, err error) {
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	r := &Router{}
+	defer func() {
+		if err != nil {
+			config.Listener.Close()
+			r.Close()
+		}
+	}()
+	if config.RequireTLS && config.TLS == nil {
+		return nil, errors.New("open router: TLS is required of SQL clients, but no certificate is configured")
+	}
+	pool := transport.NewPool(config.Network)
+	r.closers = append(r.closers, pool.Close)
+	controller := controlclient.New(pool, config.Controllers)
+	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller, Logger: logger, Metrics: config.Metrics})
+	r.closers = append(r.closers, kv.Close)
+	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes, Logger: logger})
+	if err != nil {
+		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
+	}
+	r.closers = append(r.closers, watcher.Close)
+	engine, err := sqlengine.New(ctx, sqlengine.Config{KV: kv, Controller: controller, Watcher: watcher, RootPassword: config.RootPassword, Logger: logger})
+	if err != nil {
+		return nil, fmt.Errorf("open router: %w", err)
+	}
+	plans := fastpath.NewCache(engine, kv, watcher)
+	r.metrics = startMetrics()
+	r.closers = append(r.closers, r.metrics.close)
+	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
+		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},
+		ServerVersion:  sqlengine.ServerVersion,
+		Logger:         logger,
+		TLS:            config.TLS,
+		RequireTLS:     config.RequireTLS,
+		MaxConnections: config.MaxConnections,
+		MaxPacketBytes: sqlengine.MaxPacketBytes,
+	})
+	r.closers = append(r.closers, r.server.Close)
+	if config.Metrics != nil {
+		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount)
+	}
+	return r, nil
+}
+
+// CheckReady returns an error once the router no longer accepts clients.
+func (r *Router) CheckReady() error {
+	if r.server.IsDraining() {
+		return errors.New("router is shutting down")
+	}
+	return nil
+}
+
+// GetSummary returns the rates and latencies of the last complete second.
+func (r *Router) GetSummary() Summary {
+	summary := *r.metrics.summary.Load()
+	summary.ConnectionCount = r.server.GetConnectionCount()
+	return summary
+}
+
+// Drain stops accepting clients and waits, until ctx ends, for the running
+// statements and open transactions. Call Close afterwards.
+func (r *Router) Drain(ctx context.Context) {
+	r.server.Drain(ctx)
+}
+
+// Close disconnects all clients and stops the router's goroutines.
+func (r *Router) Close() error {
+	for _, closeComponent := range slices.Backward(r.closers) {
+		closeComponent()
+	}
+	r.closers = nil
+	return nil
+}

@@ -1,0 +1,167 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/fastpath"
+	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine"
+)
+
+// handler implements mysqlserver.Handler.
+type handler struct {
+	engine  *sqlengine.Engine
+	plans   *fastpath.Cache
+	metrics *metrics
+}
+
+func (h *handler) GetPasswordHash(user, host string) (hash []byte, found bool) {
+	return h.engine.GetCredential(user, host)
+}
+
+func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mysqlserver.Session, error) {
+	engineSession := h.engine.NewSession(sqlengine.SessionOptions{
+		ConnectionID:    client.ConnectionID,
+		User:            client.User,
+		Host:            client.Host,
+		CollationID:     client.CollationID,
+		FoundRows:       client.CountsFoundRows,
+		OpenLocalFile:   client.OpenLocalFile,
+		CloseConnection: client.Disconnect,
+	})
+	return &session{engine: engineSession, fastPath: h.plans.NewSession(engineSession, client.CountsFoundRows), metrics: h.metrics}, nil
+}
+
+// session implements mysqlserver.Session. Each statement tries the fast path
+// first and then the engine.
+type session struct {
+	engine   *sqlengine.Session
+	fastPath *fastpath.Session
+	metrics  *metrics
+}
+
+func (s *session) UseDatabase(ctx context.Context, name string) error {
+	return s.engine.UseDatabase(ctx, name)
+}
+
+func (s *session) GetStatus() (status mysqlserver.Status) {
+	if s.engine.IsAutocommit() {
+		status |= mysqlserver.StatusAutocommit
+	}
+	if s.engine.InTransaction() {
+		status |= mysqlserver.StatusInTransaction
+	}
+	return status
+}
+
+func (s *session) Reset(context.Context) error {
+	s.engine.Reset()
+	return nil
+}
+
+func (s *session) Close() {
+	s.engine.Close()
+}
+
+func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	start, kind, path := time.Now(), classifyStatement(text), pathCached
+	result, err := s.fastPath.Query(ctx, text, writer)
+	if errors.Is(err, fastpath.ErrUnsupported) {
+		path = pathEngine
+		result, err = s.runOnEngine(ctx, string(text), nil, writer)
+	}
+	s.metrics.recordStatement(kind, path, time.Since(start), err)
+	return result, err
+}
+
+func (s *session) runOnEngine(ctx context.Context, text string, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	result, err := s.engine.Execute(ctx, text, parameters, rowSink{writer})
+	return mysqlserver.Result{
+		AffectedRowCount: result.AffectedRows,
+		LastInsertID:     result.LastInsertID,
+		WarningCount:     result.WarningCount,
+		Info:             result.Info,
+	}, err
+}
+
+// rowSink implements sqlengine.RowSink.
+type rowSink struct {
+	*mysqlserver.ResultWriter
+}
+
+func (r rowSink) WriteColumns(columns []sqlengine.Column) error {
+	r.ResultWriter.WriteColumns(mysqlserver.NewColumnSet(convertColumns(columns)))
+	return nil
+}
+
+func convertColumns(columns []sqlengine.Column) []mysqlserver.Column {
+	converted := make([]mysqlserver.Column, len(columns))
+	for index, column := range columns {
+		converted[index] = mysqlserver.Column(column)
+	}
+	return converted
+}
+
+// statement implements mysqlserver.Statement.
+type statement struct {
+	session  *session
+	fastPath *fastpath.Statement
+	text     string
+	kind     statementKind
+	// database was the current one at Prepare. As in MySQL, it resolves the
+	// statement's table names even after a USE.
+	database       string
+	parameterCount int
+	columns        []mysqlserver.Column
+}
+
+func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.Statement, err error) {
+	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), text: text, kind: classifyStatement([]byte(text)), database: s.engine.GetDatabase()}
+	prepared.parameterCount, prepared.columns, err = prepared.fastPath.Describe()
+	if err != nil {
+		var columns []sqlengine.Column
+		prepared.parameterCount, columns, err = s.engine.Prepare(ctx, text)
+		prepared.columns = convertColumns(columns)
+	}
+	return prepared, err
+}
+
+func (s *statement) GetParameterCount() int { return s.parameterCount }
+
+func (s *statement) GetColumns() []mysqlserver.Column { return s.columns }
+
+func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	start, path := time.Now(), pathCached
+	result, err := s.fastPath.Execute(ctx, parameters, writer)
+	if errors.Is(err, fastpath.ErrUnsupported) {
+		path = pathEngine
+		result, err = s.runOnEngine(ctx, parameters, writer)
+	}
+	s.session.metrics.recordStatement(s.kind, path, time.Since(start), err)
+	return result, err
+}
+
+func (s *statement) runOnEngine(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	engine := s.session.engine
+	if current := engine.GetDatabase(); s.database != "" && current != "" && current != s.database {
+		if err := engine.UseDatabase(ctx, s.database); err != nil {
+			return mysqlserver.Result{}, err
+		}
+		defer engine.UseDatabase(ctx, current)
+	}
+	// The engine may keep a value, as in SET @name = ?, but parameters alias the
+	// connection's input buffer.
+	for index, value := range parameters {
+		switch value.Kind() {
+		case rowcodec.KindString:
+			parameters[index] = rowcodec.NewString(strings.Clone(value.Text()))
+		case rowcodec.KindBytes:
+			parameters[index] = rowcodec.NewBytes([]byte(value.Text()))
+		}
+	}
+	return s.session.runOnEngine(ctx, s.text, parameters, writer)
+}
