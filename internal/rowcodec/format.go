@@ -1,0 +1,121 @@
+package rowcodec
+
+import (
+	"bytes"
+	"strconv"
+)
+
+// AppendText appends v as the MySQL text protocol shows it, and nothing for NULL.
+func (v Value) AppendText(buffer []byte) []byte {
+	switch v.kind {
+	case KindInt:
+		return strconv.AppendInt(buffer, v.Int(), 10)
+	case KindUint:
+		return strconv.AppendUint(buffer, v.number, 10)
+	case KindDecimal:
+		var digits [24]byte
+		if v.isNegative() {
+			buffer = append(buffer, '-')
+		}
+		return appendWithPoint(buffer, v.appendDigits(digits[:0]), v.Scale())
+	case KindFloat:
+		return appendFloatText(buffer, v.Float(), 5)
+	case KindDouble:
+		return appendFloatText(buffer, v.Float(), -1)
+	case KindDate, KindDateTime:
+		year, month, day := v.Time().Date()
+		buffer = appendTwoDigits(appendTwoDigits(buffer, year/100), year%100)
+		buffer = appendTwoDigits(append(buffer, '-'), int(month))
+		buffer = appendTwoDigits(append(buffer, '-'), day)
+		if v.kind == KindDate {
+			return buffer
+		}
+		return appendClock(append(buffer, ' '), v.Int()-floorToDay(v.Int()), v.Scale())
+	case KindTime:
+		if v.Int() < 0 {
+			return appendClock(append(buffer, '-'), -v.Int(), v.Scale())
+		}
+		return appendClock(buffer, v.Int(), v.Scale())
+	default:
+		return append(buffer, v.text...)
+	}
+}
+
+// String returns the text form of v, or "NULL".
+func (v Value) String() string {
+	if v.IsNull() {
+		return "NULL"
+	}
+	return string(v.AppendText(nil))
+}
+
+// formatPlainNumber returns the text of a number without an exponent.
+func (v Value) formatPlainNumber() string {
+	if v.kind.IsExact() {
+		return v.String()
+	}
+	return strconv.FormatFloat(v.Float(), 'f', -1, 64)
+}
+
+// appendWithPoint appends digits / 10^scale.
+func appendWithPoint(buffer, digits []byte, scale int) []byte {
+	integerLength := max(len(digits)-scale, 0)
+	if buffer = append(buffer, digits[:integerLength]...); integerLength == 0 {
+		buffer = append(buffer, '0')
+	}
+	if scale > 0 {
+		buffer = append(buffer, '.')
+	}
+	for range scale - len(digits) {
+		buffer = append(buffer, '0')
+	}
+	buffer = append(buffer, digits[integerLength:]...)
+	for range -scale {
+		buffer = append(buffer, '0')
+	}
+	return buffer
+}
+
+// appendFloatText uses an exponent where MySQL does: below 1e-15, and for
+// integers from 1e15. precision is that of strconv's 'e' format.
+func appendFloatText(buffer []byte, number float64, precision int) []byte {
+	if number == 0 {
+		return append(buffer, '0')
+	}
+	if number < 0 {
+		buffer, number = append(buffer, '-'), -number
+	}
+	var scratch [32]byte
+	mantissa, exponentText, isFinite := bytes.Cut(strconv.AppendFloat(scratch[:0], number, 'e', precision, 64), []byte("e"))
+	if !isFinite {
+		return append(buffer, mantissa...)
+	}
+	exponent, _ := strconv.Atoi(string(exponentText))
+	digits := bytes.TrimRight(append(mantissa[:1], mantissa[min(2, len(mantissa)):]...), "0")
+	scale := len(digits) - 1 - exponent
+	if exponent >= -15 && (exponent < 15 || scale > 0) {
+		return appendWithPoint(buffer, digits, scale)
+	}
+	return strconv.AppendInt(append(appendWithPoint(buffer, digits, len(digits)-1), 'e'), int64(exponent), 10)
+}
+
+func appendTwoDigits(buffer []byte, number int) []byte {
+	if number >= 100 {
+		return strconv.AppendInt(buffer, int64(number), 10)
+	}
+	return append(buffer, byte('0'+number/10), byte('0'+number%10))
+}
+
+func appendClock(buffer []byte, microseconds int64, scale int) []byte {
+	seconds := int(microseconds / microsecondsPerSecond)
+	buffer = appendTwoDigits(buffer, seconds/3600)
+	buffer = appendTwoDigits(append(buffer, ':'), seconds/60%60)
+	buffer = appendTwoDigits(append(buffer, ':'), seconds%60)
+	if scale > 0 {
+		buffer = append(buffer, '.')
+	}
+	for index := range min(scale, maxTemporalScale) {
+		buffer = append(buffer, byte('0'+microseconds/powersOfTen[maxTemporalScale-1-index]%10))
+	}
+	return buffer
+}

@@ -1,0 +1,97 @@
+package rowcodec
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// maxJSONDepth is MySQL's limit on the nesting of a JSON document.
+const maxJSONDepth = 100
+
+// convertJSON validates a document and normalizes it to the text that MySQL
+// prints. Numbers keep their spelling, so no digit is lost.
+func convertJSON(value Value) (Value, sqlerror.Code) {
+	if len(value.text) > MaxRowBytes {
+		return Value{}, sqlerror.DataTooLong
+	}
+	if !value.kind.IsString() || !utf8.ValidString(value.text) || !json.Valid(value.Bytes()) {
+		return Value{}, sqlerror.InvalidJSON
+	}
+	decoder := json.NewDecoder(strings.NewReader(value.text))
+	decoder.UseNumber()
+	var document any
+	if decoder.Decode(&document) != nil {
+		return Value{}, sqlerror.InvalidJSON
+	}
+	var writer jsonWriter
+	if writer.writeNode(document, 0); writer.isTooDeep {
+		return Value{}, sqlerror.InvalidJSON
+	}
+	return NewText(writer.text), noError
+}
+
+type jsonWriter struct {
+	text      []byte
+	isTooDeep bool
+}
+
+func (w *jsonWriter) writeNode(node any, depth int) {
+	if depth > maxJSONDepth {
+		w.isTooDeep = true
+		return
+	}
+	switch node := node.(type) {
+	case string:
+		w.writeString(node)
+	case []any:
+		w.text = append(w.text, '[')
+		for index, element := range node {
+			w.writeSeparator(index)
+			w.writeNode(element, depth+1)
+		}
+		w.text = append(w.text, ']')
+	case map[string]any:
+		w.text = append(w.text, '{')
+		names := slices.SortedFunc(maps.Keys(node), func(left, right string) int {
+			return cmp.Or(len(left)-len(right), strings.Compare(left, right))
+		})
+		for index, name := range names {
+			w.writeSeparator(index)
+			w.writeString(name)
+			w.text = append(w.text, ": "...)
+			w.writeNode(node[name], depth+1)
+		}
+		w.text = append(w.text, '}')
+	default:
+		// A decoded number, boolean or null always has an encoding.
+		scalar, _ := json.Marshal(node)
+		w.text = append(w.text, scalar...)
+	}
+}
+
+func (w *jsonWriter) writeSeparator(index int) {
+	if index > 0 {
+		w.text = append(w.text, ", "...)
+	}
+}
+
+func (w *jsonWriter) writeString(text string) {
+	const hexDigits = "0123456789abcdef"
+	w.text = append(w.text, '"')
+	for _, code := range []byte(text) {
+		if index := strings.IndexByte("\"\\\b\f\n\r\t", code); index >= 0 {
+			w.text = append(w.text, '\\', `"\bfnrt`[index])
+		} else if code < ' ' {
+			w.text = append(w.text, '\\', 'u', '0', '0', hexDigits[code>>4], hexDigits[code&15])
+		} else {
+			w.text = append(w.text, code)
+		}
+	}
+	w.text = append(w.text, '"')
+}
