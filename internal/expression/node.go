@@ -49,6 +49,7 @@ const (
 	Coalesce // one or more operands; also IFNULL
 	If       // condition, then, else
 	Concat   // one or more operands
+	opRescale
 )
 
 // Node is an immutable expression tree, safe for concurrent use.

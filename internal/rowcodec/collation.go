@@ -32,7 +32,8 @@ type Collation struct {
 // BinaryCollation orders binary strings.
 var BinaryCollation = &Collation{"binary", "binary", 63, false, 1, nil}
 
-// collations lists the default collation of each character set first.
+// collations lists the default collation of each character set first. Compiled
+// expressions in the Raft log refer to its indexes, so new entries go at the end.
 var collations = []*Collation{
 	BinaryCollation,
 	{"utf8mb4_general_ci", "utf8mb4", 45, true, 4, generalWeights},
