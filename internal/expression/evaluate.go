@@ -30,7 +30,7 @@ func (e *Evaluator) Match(schema *rowcodec.Schema, filter, row []byte) (bool, er
 	e.schema, e.encodedRow, e.encodedInsertedRow, e.row, e.err = schema, row, nil, e.row[:0], nil
 	value := e.evaluate(&filter, 0)
 	e.requireWellFormed(len(filter) == 0)
-	return e.err == nil && isTrue(value), e.err
+	return e.err == nil && value.IsTrue(), e.err
 }
 
 // Assign applies assignments from left to right, each seeing the results of the
@@ -149,7 +149,7 @@ func (e *Evaluator) evaluateCall(operator Operator, attribute int, operands []by
 		if first.IsNull() {
 			return first
 		}
-		return newBoolean(!isTrue(first))
+		return newBoolean(!first.IsTrue())
 	case And, Or:
 		return e.evaluateConnective(operator == Or, first, operands, depth)
 	case Coalesce:
@@ -159,7 +159,7 @@ func (e *Evaluator) evaluateCall(operator Operator, attribute int, operands []by
 		return first
 	case If:
 		// The compiler wraps each branch in opRescale, so it can be skipped.
-		if !isTrue(first) {
+		if !first.IsTrue() {
 			e.readCall(&operands)
 		}
 		return e.evaluate(&operands, depth)
@@ -184,7 +184,7 @@ func (e *Evaluator) evaluateConnective(decisive bool, value rowcodec.Value, oper
 	for ; ; value = e.evaluate(&operands, depth) {
 		if value.IsNull() {
 			result = value
-		} else if isTrue(value) == decisive {
+		} else if value.IsTrue() == decisive {
 			return newBoolean(decisive)
 		}
 		if !e.hasOperand(operands) {
@@ -213,11 +213,11 @@ func (e *Evaluator) evaluateComparison(operator Operator, collation *rowcodec.Co
 	right := e.evaluate(&operands, depth)
 	switch operator {
 	case NullSafeEqual:
-		return newBoolean(left.IsNull() && right.IsNull() || isTrue(compare(Equal, left, right, collation)))
+		return newBoolean(left.IsNull() && right.IsNull() || compare(Equal, left, right, collation).IsTrue())
 	case Between:
 		isAbove := compare(GreaterOrEqual, left, right, collation)
 		isBelow := compare(LessOrEqual, left, e.evaluate(&operands, depth), collation)
-		if isTrue(isAbove) || isAbove.IsNull() && isBelow == newBoolean(false) {
+		if isAbove.IsTrue() || isAbove.IsNull() && isBelow == newBoolean(false) {
 			return isBelow
 		}
 		return isAbove
@@ -227,7 +227,7 @@ func (e *Evaluator) evaluateComparison(operator Operator, collation *rowcodec.Co
 			if isEqual := compare(Equal, left, right, collation); isEqual != newBoolean(false) {
 				result = isEqual
 			}
-			if isTrue(result) || !e.hasOperand(operands) {
+			if result.IsTrue() || !e.hasOperand(operands) {
 				return result
 			}
 		}
@@ -255,11 +255,4 @@ func newBoolean(condition bool) rowcodec.Value {
 		return rowcodec.NewInt(1)
 	}
 	return rowcodec.NewInt(0)
-}
-
-func isTrue(value rowcodec.Value) bool {
-	if value.Kind().IsInteger() {
-		return value.Int() != 0
-	}
-	return value.Kind().IsNumber() && value.ToDouble() != 0
 }

@@ -47,6 +47,72 @@ func Negate(value Value) (Value, error) {
 	}
 }
 
+// DivisionScaleIncrement is MySQL's default div_precision_increment.
+const DivisionScaleIncrement = 4
+
+// Divide returns left / right: a double if either is one, else a decimal with
+// DivisionScaleIncrement more fractional digits than left. The result is NULL
+// if right is zero or an operand is not a number.
+func Divide(left, right Value) (Value, error) {
+	switch kind := GetArithmeticKind(left.kind, right.kind); {
+	case kind == KindNull || !right.IsTrue():
+		return Value{}, nil
+	case kind == KindDouble:
+		return calculate('/', left, right)
+	default:
+		scale := min(left.Scale()+DivisionScaleIncrement, MaxDecimalScale)
+		quotient, _ := divideExact(left, right, scale+1)
+		return quotient.Rescale(scale), nil
+	}
+}
+
+// IntegerDivide returns left DIV right. See Divide for NULL results.
+func IntegerDivide(left, right Value) (Value, error) {
+	if GetArithmeticKind(left.kind, right.kind) == KindNull || !right.IsTrue() {
+		return Value{}, nil
+	}
+	dividend, isDividendExact := left.ToDecimal()
+	divisor, isDivisorExact := right.ToDecimal()
+	if isDividendExact && isDivisorExact && divisor.IsTrue() {
+		quotient, _ := divideExact(dividend, divisor, 0)
+		quotient, fits := quotient.roundToInteger()
+		isUnsigned := left.kind == KindUint || right.kind == KindUint
+		if fits && isUnsigned && !quotient.isNegative() {
+			return NewUint(quotient.number), nil
+		}
+		if fits && !isUnsigned && quotient.kind == KindInt {
+			return quotient, nil
+		}
+	}
+	return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in '(%s DIV %s)'", left, right)
+}
+
+// Modulo returns left % right, which has the sign of left. See Divide for NULL results.
+func Modulo(left, right Value) (Value, error) {
+	kind := GetArithmeticKind(left.kind, right.kind)
+	switch {
+	case kind == KindNull || !right.IsTrue():
+		return Value{}, nil
+	case kind == KindDouble:
+		return NewDouble(math.Mod(left.ToDouble(), right.ToDouble())), nil
+	}
+	_, remainder := divideExact(left, right, 0)
+	if kind.IsInteger() {
+		remainder, _ = remainder.roundToInteger()
+		remainder.kind = left.kind
+	}
+	return remainder, nil
+}
+
+// divideExact truncates the quotient to scale fractional digits. The remainder
+// is meaningful only for a scale of 0.
+func divideExact(left, right Value, scale int) (quotient, remainder Value) {
+	commonScale := max(left.Scale(), right.Scale())
+	dividend, divisor := left.Rescale(commonScale+scale).GetCoefficient(), right.Rescale(commonScale).GetCoefficient()
+	dividend, rest := dividend.QuoRem(dividend, divisor, new(big.Int))
+	return NewBigDecimal(dividend, scale), NewBigDecimal(rest, commonScale)
+}
+
 func calculate(operator byte, left, right Value) (Value, error) {
 	var result Value
 	var typeName string
@@ -78,6 +144,8 @@ func calculateDouble(operator byte, left, right float64) float64 {
 		return left + right
 	case '-':
 		return left - right
+	case '/':
+		return left / right
 	default:
 		return left * right
 	}

@@ -221,7 +221,7 @@ func (t *Type) convertEnum(value Value) (Value, sqlerror.Code) {
 }
 
 func (t *Type) convertDateTime(value Value) (Value, sqlerror.Code) {
-	value, ok := value.toDateTime()
+	value, ok := value.ToDateTime()
 	microseconds := roundMicroseconds(value.Int(), t.Scale)
 	minimum, maximum := int64(minDateTime), int64(maxDateTime)
 	switch t.Kind {
@@ -237,7 +237,7 @@ func (t *Type) convertDateTime(value Value) (Value, sqlerror.Code) {
 }
 
 func (t *Type) convertTime(value Value) (Value, sqlerror.Code) {
-	value, ok := value.toTime()
+	value, ok := value.ToTime()
 	microseconds := roundMicroseconds(max(value.Int(), -value.Int()), t.Scale)
 	if !ok || microseconds > maxTime {
 		return Value{}, sqlerror.IncorrectTemporalValue

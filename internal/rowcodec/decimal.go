@@ -127,22 +127,6 @@ func compareExact(left, right Value) int {
 	return left.GetCoefficient().Cmp(right.GetCoefficient())
 }
 
-// ToDouble returns the float64 nearest to a value of a number kind.
-func (v Value) ToDouble() float64 {
-	switch v.kind {
-	case KindInt:
-		return float64(v.Int())
-	case KindUint:
-		return float64(v.number)
-	case KindDecimal:
-		var buffer [32]byte
-		number, _ := strconv.ParseFloat(string(v.AppendText(buffer[:0])), 64)
-		return number
-	default:
-		return v.Float()
-	}
-}
-
 // convertDoubleToDecimal returns the shortest decimal that parses to number.
 func convertDoubleToDecimal(number float64) (Value, bool) {
 	if math.IsNaN(number) || math.IsInf(number, 0) {

@@ -32,7 +32,7 @@ func (t *Type) ConvertComparand(value Value) (Value, bool) {
 	case value.kind.IsNumber() && !value.kind.IsInteger():
 		return Value{}, false
 	default:
-		return value.toDateTime()
+		return value.ToDateTime()
 	}
 }
 

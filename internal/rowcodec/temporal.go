@@ -167,8 +167,8 @@ func ParseTime(text string) (Value, bool) {
 	return Value{kind: KindTime, scale: uint8(scale), number: uint64(microseconds)}, rest == "" && fields[1] < 60 && fields[2] < 60
 }
 
-// toDateTime interprets a string or number as KindDate or KindDateTime.
-func (v Value) toDateTime() (Value, bool) {
+// ToDateTime interprets a string or number as KindDate or KindDateTime.
+func (v Value) ToDateTime() (Value, bool) {
 	switch {
 	case v.kind.HasDate():
 		return v, true
@@ -191,8 +191,8 @@ func (v Value) toDateTime() (Value, bool) {
 	}
 }
 
-// toTime interprets a string, number or datetime as KindTime.
-func (v Value) toTime() (Value, bool) {
+// ToTime interprets a string, number or datetime as KindTime.
+func (v Value) ToTime() (Value, bool) {
 	text := v.text
 	switch {
 	case v.kind == KindTime:
@@ -206,7 +206,7 @@ func (v Value) toTime() (Value, bool) {
 		return value, true
 	}
 	if value, ok := ParseDateTime(text); ok && value.kind == KindDateTime {
-		return value.toTime()
+		return value.ToTime()
 	}
 	return Value{}, false
 }
