@@ -373,9 +373,11 @@ type Selection struct {
 	Start        []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End          []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// lower starts with the id of the table or of the index that is scanned.
-	Lower         []byte `protobuf:"bytes,5,opt,name=lower,proto3" json:"lower,omitempty"`
-	Upper         []byte `protobuf:"bytes,6,opt,name=upper,proto3" json:"upper,omitempty"`
-	Filter        []byte `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	Lower  []byte `protobuf:"bytes,5,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper  []byte `protobuf:"bytes,6,opt,name=upper,proto3" json:"upper,omitempty"`
+	Filter []byte `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The length of the group id and the hash vector in each key.
+	VectorLength  uint32 `protobuf:"varint,8,opt,name=vector_length,json=vectorLength,proto3" json:"vector_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *Selection) GetFilter() []byte {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *Selection) GetVectorLength() uint32 {
+	if x != nil {
+		return x.VectorLength
+	}
+	return 0
 }
 
 // Digest is a 128-bit hash. The digest of a set of rows is the sum of the
@@ -1046,6 +1055,61 @@ func (x *LockHolder) GetPreparedAt() int64 {
 	return 0
 }
 
+// LockHorizon covers all locks that a partition held when it refused a read.
+// A retry ignores later locks: their transactions had not committed when the
+// read began, and a steady supply of them would starve it.
+type LockHorizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	PreparedAt    int64                  `protobuf:"fixed64,2,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockHorizon) Reset() {
+	*x = LockHorizon{}
+	mi := &file_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockHorizon) ProtoMessage() {}
+
+func (x *LockHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockHorizon.ProtoReflect.Descriptor instead.
+func (*LockHorizon) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockHorizon) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LockHorizon) GetPreparedAt() int64 {
+	if x != nil {
+		return x.PreparedAt
+	}
+	return 0
+}
+
 // FailureDetail accompanies a Failure from evaluation.
 type FailureDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1055,7 +1119,8 @@ type FailureDetail struct {
 	// For SCHEMA_STALE and SCHEMA_MISSING.
 	TableId uint32 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// For LOCKED.
-	Holder *LockHolder `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holders []*LockHolder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	Horizon *LockHorizon  `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// For EXPIRED: a timestamp that the partition accepts.
 	PartitionTime int64 `protobuf:"fixed64,5,opt,name=partition_time,json=partitionTime,proto3" json:"partition_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1064,7 +1129,7 @@ type FailureDetail struct {
 
 func (x *FailureDetail) Reset() {
 	*x = FailureDetail{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1141,7 @@ func (x *FailureDetail) String() string {
 func (*FailureDetail) ProtoMessage() {}
 
 func (x *FailureDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1154,7 @@ func (x *FailureDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureDetail.ProtoReflect.Descriptor instead.
 func (*FailureDetail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FailureDetail) GetSqlCode() uint32 {
@@ -1113,9 +1178,16 @@ func (x *FailureDetail) GetTableId() uint32 {
 	return 0
 }
 
-func (x *FailureDetail) GetHolder() *LockHolder {
+func (x *FailureDetail) GetHolders() []*LockHolder {
 	if x != nil {
-		return x.Holder
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *FailureDetail) GetHorizon() *LockHorizon {
+	if x != nil {
+		return x.Horizon
 	}
 	return nil
 }
@@ -1139,7 +1211,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1223,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1236,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionRecord) GetTransaction() *TransactionRef {
@@ -1201,16 +1273,17 @@ type WriteResponse struct {
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// For a request that covers a span: the key at which to continue.
 	ResumeKey []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	// A commit record whose coordinator seems to have died. The receiver should
-	// resolve its spans and forget it.
-	Abandoned     *TransactionRecord `protobuf:"bytes,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Commit records and locks whose coordinators seem to have died. The
+	// receiver should resolve them.
+	AbandonedRecords []*TransactionRecord `protobuf:"bytes,8,rep,name=abandoned_records,json=abandonedRecords,proto3" json:"abandoned_records,omitempty"`
+	AbandonedLocks   []*LockHolder        `protobuf:"bytes,9,rep,name=abandoned_locks,json=abandonedLocks,proto3" json:"abandoned_locks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1295,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1308,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetFailure() *Failure {
@@ -1287,9 +1360,16 @@ func (x *WriteResponse) GetResumeKey() []byte {
 	return nil
 }
 
-func (x *WriteResponse) GetAbandoned() *TransactionRecord {
+func (x *WriteResponse) GetAbandonedRecords() []*TransactionRecord {
 	if x != nil {
-		return x.Abandoned
+		return x.AbandonedRecords
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetAbandonedLocks() []*LockHolder {
+	if x != nil {
+		return x.AbandonedLocks
 	}
 	return nil
 }
@@ -1311,7 +1391,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1403,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1416,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1386,13 +1466,14 @@ type ReadRequest struct {
 	// Further keys of the same table.
 	MoreKeys      [][]byte     `protobuf:"bytes,4,rep,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
 	Scan          *ScanRequest `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
+	Horizon       *LockHorizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1485,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1498,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetKey() []byte {
@@ -1455,6 +1536,13 @@ func (x *ReadRequest) GetScan() *ScanRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetHorizon() *LockHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1468,7 +1556,7 @@ type ReadResponse struct {
 	// ...and in suffix order only up to this suffix inclusive, if it is set.
 	LastSuffix []byte  `protobuf:"bytes,6,opt,name=last_suffix,json=lastSuffix,proto3" json:"last_suffix,omitempty"`
 	Digest     *Digest `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The number of keys that the scan visited in the selection.
+	// The number of keys that the scan visited.
 	ExaminedCount uint64 `protobuf:"varint,8,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1476,7 +1564,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1576,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1589,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -1574,7 +1662,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1674,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1687,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -1645,7 +1733,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1745,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1758,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -1723,7 +1811,7 @@ const file_command_proto_rawDesc = "" +
 	"\vassignments\x18\a \x01(\fR\vassignments\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb7\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xdc\x01\n" +
 	"\tSelection\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x14\n" +
@@ -1731,7 +1819,8 @@ const file_command_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
 	"\x05lower\x18\x05 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x06 \x01(\fR\x05upper\x12\x16\n" +
-	"\x06filter\x18\a \x01(\fR\x06filter\".\n" +
+	"\x06filter\x18\a \x01(\fR\x06filter\x12#\n" +
+	"\rvector_length\x18\b \x01(\rR\fvectorLength\".\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\x06R\x03low\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\"\x86\x01\n" +
@@ -1791,17 +1880,24 @@ const file_command_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprepared_at\x18\x03 \x01(\x10R\n" +
-	"preparedAt\"\xc1\x01\n" +
+	"preparedAt\"N\n" +
+	"\vLockHorizon\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vprepared_at\x18\x02 \x01(\x10R\n" +
+	"preparedAt\"\xf4\x01\n" +
 	"\rFailureDetail\x12\x19\n" +
 	"\bsql_code\x18\x01 \x01(\rR\asqlCode\x12%\n" +
 	"\x0emutation_index\x18\x02 \x01(\rR\rmutationIndex\x12\x19\n" +
-	"\btable_id\x18\x03 \x01(\rR\atableId\x12,\n" +
-	"\x06holder\x18\x04 \x01(\v2\x14.hotsplit.LockHolderR\x06holder\x12%\n" +
+	"\btable_id\x18\x03 \x01(\rR\atableId\x12.\n" +
+	"\aholders\x18\x04 \x03(\v2\x14.hotsplit.LockHolderR\aholders\x12/\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
 	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\"\xa7\x01\n" +
 	"\x11TransactionRecord\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xe0\x02\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xae\x03\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -1811,21 +1907,23 @@ const file_command_proto_rawDesc = "" +
 	"\rrange_digests\x18\x05 \x03(\v2\x10.hotsplit.DigestR\frangeDigests\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\a \x01(\fR\tresumeKey\x129\n" +
-	"\tabandoned\x18\b \x01(\v2\x1b.hotsplit.TransactionRecordR\tabandoned\"\xce\x01\n" +
+	"resume_key\x18\a \x01(\fR\tresumeKey\x12H\n" +
+	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
+	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\"\xce\x01\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
 	"\trow_limit\x18\x03 \x01(\rR\browLimit\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
-	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\"\xa7\x01\n" +
+	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\"\xd8\x01\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x03 \x01(\x04R\ftableVersion\x12\x1b\n" +
 	"\tmore_keys\x18\x04 \x03(\fR\bmoreKeys\x12)\n" +
-	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\"\xae\x02\n" +
+	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\x12/\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\"\xae\x02\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -1879,7 +1977,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -1895,16 +1993,17 @@ var file_command_proto_goTypes = []any{
 	(*IndexStep)(nil),           // 11: hotsplit.IndexStep
 	(*WriteRequest)(nil),        // 12: hotsplit.WriteRequest
 	(*LockHolder)(nil),          // 13: hotsplit.LockHolder
-	(*FailureDetail)(nil),       // 14: hotsplit.FailureDetail
-	(*TransactionRecord)(nil),   // 15: hotsplit.TransactionRecord
-	(*WriteResponse)(nil),       // 16: hotsplit.WriteResponse
-	(*ScanRequest)(nil),         // 17: hotsplit.ScanRequest
-	(*ReadRequest)(nil),         // 18: hotsplit.ReadRequest
-	(*ReadResponse)(nil),        // 19: hotsplit.ReadResponse
-	(*PreparedWrite)(nil),       // 20: hotsplit.PreparedWrite
-	(*PreparedFragment)(nil),    // 21: hotsplit.PreparedFragment
-	(*Table)(nil),               // 22: hotsplit.Table
-	(*Failure)(nil),             // 23: hotsplit.Failure
+	(*LockHorizon)(nil),         // 14: hotsplit.LockHorizon
+	(*FailureDetail)(nil),       // 15: hotsplit.FailureDetail
+	(*TransactionRecord)(nil),   // 16: hotsplit.TransactionRecord
+	(*WriteResponse)(nil),       // 17: hotsplit.WriteResponse
+	(*ScanRequest)(nil),         // 18: hotsplit.ScanRequest
+	(*ReadRequest)(nil),         // 19: hotsplit.ReadRequest
+	(*ReadResponse)(nil),        // 20: hotsplit.ReadResponse
+	(*PreparedWrite)(nil),       // 21: hotsplit.PreparedWrite
+	(*PreparedFragment)(nil),    // 22: hotsplit.PreparedFragment
+	(*Table)(nil),               // 23: hotsplit.Table
+	(*Failure)(nil),             // 24: hotsplit.Failure
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -1918,31 +2017,34 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 8: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	8,  // 9: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	10, // 10: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	22, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	23, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	11, // 12: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	11, // 13: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	9,  // 14: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	13, // 15: hotsplit.FailureDetail.holder:type_name -> hotsplit.LockHolder
-	9,  // 16: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	4,  // 17: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	23, // 18: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	14, // 19: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 20: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	15, // 21: hotsplit.WriteResponse.abandoned:type_name -> hotsplit.TransactionRecord
-	5,  // 22: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 23: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	17, // 24: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	23, // 25: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	14, // 26: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 27: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	9,  // 28: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	20, // 29: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 30: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	13, // 15: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	14, // 16: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	9,  // 17: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	4,  // 18: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	24, // 19: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	15, // 20: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 21: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	16, // 22: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	13, // 23: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	5,  // 24: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 25: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	18, // 26: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	14, // 27: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	24, // 28: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	15, // 29: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 30: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	9,  // 31: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	21, // 32: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 33: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1958,7 +2060,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

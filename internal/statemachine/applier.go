@@ -1,0 +1,236 @@
+package statemachine
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/mutation"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+)
+
+// Applier applies write requests. A store has one, used by one goroutine. The
+// requests between two calls of Commit are a run.
+type Applier struct {
+	metadata  metadataWriter
+	writeSet  writeSet
+	evaluator mutation.Evaluator
+	current   evaluation
+}
+
+// evaluation is the context of the request that is being applied. It
+// implements mutation.Storage with ownership and lock checks.
+type evaluation struct {
+	state      *State
+	partition  *protocol.Descriptor
+	timestamp  int64
+	writeSet   *writeSet
+	firstWrite int // The index of the request's first write in writeSet.
+
+	transactionID []byte // Its own locks do not block the request.
+	isPreparing   bool
+	readKeys      [][]byte // Collected only if isPreparing.
+}
+
+// NewApplier returns an Applier for db, which must use the default comparer.
+func NewApplier(db *pebble.DB) *Applier {
+	return &Applier{
+		metadata: metadataWriter{batch: db.NewBatch()},
+		writeSet: writeSet{db: db, latest: map[string]int32{}},
+	}
+}
+
+// Batch returns the batch of the current run, for the store's own keys.
+func (a *Applier) Batch() *pebble.Batch {
+	return a.metadata.batch
+}
+
+// Commit writes the run to the database atomically, without a sync. The
+// Applier then holds no iterator and no reference to a request.
+func (a *Applier) Commit() error {
+	a.current = evaluation{}
+	batch := a.metadata.batch
+	if err := a.writeSet.flush(batch); err != nil || batch.Empty() {
+		return err
+	}
+	err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	a.metadata.batch = a.writeSet.db.NewBatch()
+	return err
+}
+
+// Apply evaluates request, whose key the partition must own, at the leader's
+// timestamp in UnixNano. It returns the change in the bytes of rows and index
+// entries. An error is a storage error, after which the Applier is unusable.
+func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
+	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.writes)}
+	a.writeSet.values = a.writeSet.values[:0]
+	hasExpired := a.expireRecords(state, timestamp)
+	if request.Session == 0 {
+		response, err = toWriteResponse(a.evaluate(request))
+	} else {
+		response, err = a.evaluateOnce(state, request)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if response.Failure != nil {
+		a.writeSet.truncate(a.current.firstWrite)
+	}
+	for index := a.current.firstWrite; index < len(a.writeSet.writes); index++ {
+		sizeDelta += a.writeSet.writes[index].sizeDelta
+	}
+	if hasExpired {
+		state.reportAbandoned(response)
+	}
+	return response, sizeDelta, nil
+}
+
+// IsCleanup reports whether request only ends a transaction, which frees
+// resources: it is exempt from admission control and the disk-full refusal.
+func IsCleanup(request *protocol.WriteRequest) bool {
+	return request.Step.GetAction() >= protocol.TransactionStep_ABORT
+}
+
+// toWriteResponse turns a refusal into a response.
+func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.WriteResponse, error) {
+	if err == nil {
+		return response, nil
+	}
+	if refused := toRefusal(err); refused != nil {
+		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail}, nil
+	}
+	return nil, err
+}
+
+// evaluate changes the State only if it succeeds.
+func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.WriteResponse, err error) {
+	response = &protocol.WriteResponse{}
+	switch {
+	case request.Step != nil:
+		err = a.evaluateStep(request, response)
+	case request.SetSchema != nil:
+		response.ResumeKey, err = a.current.partition.End, a.setSchema(a.current.state, request.SetSchema)
+	case request.DropTableId != 0:
+		response.ResumeKey = a.current.partition.End
+		err = a.setSchema(a.current.state, &protocol.Table{Id: request.DropTableId, Version: droppedVersion})
+	case request.Backfill != nil:
+		response.ResumeKey, err = a.backfillPage(request.Key, request.Backfill)
+	case request.Purge != nil:
+		response.ResumeKey, err = a.purgePage(request.Key, request.Purge)
+	default:
+		err = a.evaluateMutations(request, response)
+	}
+	return response, err
+}
+
+// evaluateMutations verifies the request's checks and applies its mutations to the write set.
+func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
+	if err := checkOwnership(a.current.partition, request); err != nil {
+		return err
+	}
+	if err := a.verifyReads(request, response); err != nil {
+		return err
+	}
+	for index, encoded := range request.Mutations {
+		result, err := a.applyMutation(encoded)
+		if err != nil {
+			if refused := toRefusal(err); refused != nil {
+				refused.detail.MutationIndex = uint32(index)
+				return refused
+			}
+			return err
+		}
+		response.AffectedRows += result.AffectedRows
+		response.FoundRows += result.FoundRows
+	}
+	return nil
+}
+
+// Invariant: a request is evaluated only if the partition owns all its keys at
+// this log index. A split can commit after the request was proposed.
+func checkOwnership(partition *protocol.Descriptor, request *protocol.WriteRequest) error {
+	for _, encoded := range request.Mutations {
+		if !partition.ContainsKey(encoded.Key) {
+			return newSpansPartitions(partition, encoded.Key)
+		}
+	}
+	for _, check := range request.RowChecks {
+		if !partition.ContainsKey(check.Key) {
+			return newSpansPartitions(partition, check.Key)
+		}
+	}
+	for _, check := range request.RangeChecks {
+		if start := check.Selection.GetStart(); !partition.ContainsKey(start) {
+			return newSpansPartitions(partition, start)
+		}
+		if end := check.Selection.GetEnd(); string(end) > string(partition.End) {
+			return newSpansPartitions(partition, end)
+		}
+	}
+	return nil
+}
+
+func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, error) {
+	schema, err := a.current.state.getSchemaForKey(encoded.TableId, encoded.TableVersion, encoded.Key)
+	if err != nil {
+		return mutation.Result{}, err
+	}
+	if schema == nil {
+		return mutation.Result{}, a.applyRawMutation(encoded)
+	}
+	id, _ := rowcodec.GetIndexID(schema.Table.Layout, encoded.Key)
+	needsRow := encoded.Kind != protocol.MutationKind_MUTATION_UPDATE && encoded.Kind != protocol.MutationKind_MUTATION_DELETE
+	if id != encoded.TableId || needsRow != (len(encoded.Row) > 0) {
+		return mutation.Result{}, newInvalidRequest("%v of key %x in table %d has a row of %d bytes", encoded.Kind, encoded.Key, encoded.TableId, len(encoded.Row))
+	}
+	return a.evaluator.Apply(&a.current, &mutation.Mutation{
+		Kind: encoded.Kind, Schema: schema, Key: encoded.Key, Row: encoded.Row, Filter: encoded.Filter, Assignments: encoded.Assignments,
+	})
+}
+
+func (a *Applier) applyRawMutation(encoded *protocol.Mutation) error {
+	var value []byte
+	switch encoded.Kind {
+	case protocol.MutationKind_MUTATION_PUT:
+		value = append([]byte{}, encoded.Row...)
+	case protocol.MutationKind_MUTATION_DELETE:
+	default:
+		return newInvalidRequest("%v is not valid for raw key %x", encoded.Kind, encoded.Key)
+	}
+	oldValue, err := a.current.Get(nil, encoded.Key)
+	if err != nil {
+		return err
+	}
+	return a.current.Set(nil, encoded.Key, oldValue, value)
+}
+
+// Get implements mutation.Storage.
+func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
+	if err := e.checkLocks(key, writesKey); err != nil {
+		return nil, err
+	}
+	if e.isPreparing {
+		e.readKeys = append(e.readKeys, key)
+	}
+	return e.writeSet.get(key)
+}
+
+// Set implements mutation.Storage.
+func (e *evaluation) Set(_ *rowcodec.Schema, key, oldValue, value []byte) error {
+	if !e.partition.ContainsKey(key) {
+		return newInvalidRequest("index entry %x has a different hash vector from its row", key)
+	}
+	if err := e.checkLocks(key, locksKey); err != nil {
+		return err
+	}
+	e.writeSet.add(key, value, getStoredSize(key, value)-getStoredSize(key, oldValue))
+	return nil
+}
+
+func getStoredSize(key, value []byte) int64 {
+	if value == nil {
+		return 0
+	}
+	return int64(len(key) + len(value))
+}

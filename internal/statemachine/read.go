@@ -1,0 +1,108 @@
+package statemachine
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+)
+
+// Limits on the work of one read.
+const (
+	maxPageBytes       = 256 << 10 // A page ends with the row that passes this size.
+	maxPageVisitedKeys = 16384
+	maxPointReadKeys   = 8
+)
+
+// ReadPlan is a read that has passed the checks against a State.
+type ReadPlan struct {
+	partition *protocol.Descriptor
+	request   *protocol.ReadRequest
+	schema    *rowcodec.Schema // Nil for raw keys.
+}
+
+// IsPointRead reports whether request is cheap enough to run in line with others.
+func IsPointRead(request *protocol.ReadRequest) bool {
+	return request.Scan == nil && len(request.MoreKeys) < maxPointReadKeys
+}
+
+// PlanRead checks request, whose key the partition must own, against the
+// schemas and locks. A non-nil response is the answer to the request.
+func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
+	plan := ReadPlan{partition: partition, request: request}
+	var err error
+	switch {
+	case request.Scan == nil:
+		plan.schema, err = s.getSchemaForKey(request.TableId, request.TableVersion, request.Key)
+	case !bytes.Equal(request.Key, request.Scan.Selection.GetStart()):
+		err = newInvalidRequest("scan starts at %x, not at the request's key %x", request.Scan.Selection.GetStart(), request.Key)
+	default:
+		plan.schema, err = s.getSchemaForSelection(request.Scan.Selection)
+	}
+	if err == nil && len(s.prepared) > 0 {
+		err = s.checkReadLocks(partition, request)
+	}
+	response, _ := toReadResponse(nil, err)
+	return plan, response
+}
+
+func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.Schema, error) {
+	if bytes.Compare(selection.GetStart(), selection.GetEnd()) >= 0 {
+		return nil, newInvalidRequest("selection [%x, %x) is empty", selection.GetStart(), selection.GetEnd())
+	}
+	if selection.TableId == 0 {
+		return s.getSchemaForKey(0, 0, selection.Start)
+	}
+	schema, err := s.getSchema(selection.TableId, selection.TableVersion)
+	if err != nil {
+		return nil, err
+	}
+	if int(selection.VectorLength) != hashvector.GetVectorLength(schema.Table.Layout) || schema.FindIndex(getScannedID(selection)) == nil ||
+		bytes.Compare(selection.Upper, hashvector.GetPrefixEnd(selection.Lower[:4])) > 0 {
+		return nil, newInvalidRequest("suffixes [%x, %x) are not inside one index of table %d", selection.Lower, selection.Upper, selection.TableId)
+	}
+	return schema, nil
+}
+
+// Execute reads from iterator, which must be unbounded and must have been
+// opened on the applied state that PlanRead checked. An error is a storage error.
+func (p ReadPlan) Execute(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {
+	scan := p.request.Scan
+	if scan == nil {
+		return p.readKeys(iterator)
+	}
+	selection := scan.Selection.Clip(p.partition.Start, p.partition.End)
+	return toReadResponse(scanPage(iterator, p.schema, selection, scan, maxPageVisitedKeys))
+}
+
+func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {
+	response := &protocol.ReadResponse{}
+	for key, rest := p.request.Key, p.request.MoreKeys; ; key, rest = rest[0], rest[1:] {
+		value, err := seekValue(iterator, key)
+		if err != nil {
+			return nil, err
+		}
+		if response.Rows == nil {
+			response.Rows = make([]byte, 0, len(value)+8)
+		}
+		response.Rows = protocol.AppendPackedRow(response.Rows, protocol.PackedRow{Value: value})
+		response.RowCount++
+		if len(rest) == 0 || len(response.Rows) >= maxPageBytes || response.RowCount == maxPageVisitedKeys || !p.partition.ContainsKey(rest[0]) {
+			return response, nil
+		}
+	}
+}
+
+// toReadResponse turns a refusal into a response.
+func toReadResponse(response *protocol.ReadResponse, err error) (*protocol.ReadResponse, error) {
+	if err == nil {
+		return response, nil
+	}
+	if refused := toRefusal(err); refused != nil {
+		return &protocol.ReadResponse{Failure: refused.failure, Detail: refused.detail}, nil
+	}
+	return nil, err
+}

@@ -1,0 +1,90 @@
+package statemachine
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// Split returns one State for each piece; pieces[0] keeps the partition id of
+// state, which must not be used afterwards. Schemas, deduplication records and
+// abort records are copied. Locks and commit records follow their keys.
+func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
+	states := []*State{state}
+	for _, piece := range pieces[1:] {
+		child := newState(piece.PartitionId)
+		a.copyMetadata(child, state, piece)
+		states = append(states, child)
+	}
+	for _, record := range state.records {
+		if !belongsTo(record, pieces[0]) {
+			a.deleteRecord(state, record.Transaction.Id)
+		}
+	}
+	for _, fragment := range slices.Clone(state.prepared) {
+		a.removeFragment(state, fragment.Transaction.Id)
+		a.addFragment(state, clipFragment(fragment, pieces[0]))
+	}
+	return states, nil
+}
+
+// Merge returns the State of merged, which keeps the partition id of left, and
+// deletes the metadata of right. Neither may be used afterwards.
+func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
+	a.copyMetadata(left, right, merged)
+	// Every kind byte is below 0xff.
+	return left, a.metadata.batch.DeleteRange(right.prefix, append(slices.Clone(right.prefix), 0xff), nil)
+}
+
+// copyMetadata unites target with the part of source that belongs to partition.
+func (a *Applier) copyMetadata(target, source *State, partition *protocol.Descriptor) {
+	a.raiseExpiryFloor(target, source.expiryFloor)
+	for _, t := range source.tables {
+		a.putTable(target, t)
+	}
+	for id, recorded := range source.outcomes {
+		united := *recorded
+		if existing := target.outcomes[id]; existing != nil {
+			if existing.sequence > recorded.sequence {
+				united = *existing
+			}
+			united.issuedAt = max(existing.issuedAt, recorded.issuedAt)
+		}
+		united.response = slices.Clone(united.response)
+		target.outcomes[id] = &united
+		a.saveOutcome(target, id, &united)
+	}
+	for id, record := range source.records {
+		if belongsTo(record, partition) && !target.records[id].GetCommitted() {
+			a.putRecord(target, record)
+		}
+	}
+	for _, fragment := range source.prepared {
+		a.addFragment(target, clipFragment(fragment, partition))
+	}
+}
+
+func belongsTo(record *protocol.TransactionRecord, partition *protocol.Descriptor) bool {
+	return !record.Committed || partition.ContainsKey(record.Transaction.PrimaryKey)
+}
+
+// clipFragment returns the part of fragment that partition owns.
+func clipFragment(fragment *protocol.PreparedFragment, partition *protocol.Descriptor) *protocol.PreparedFragment {
+	clipped := &protocol.PreparedFragment{Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt}
+	for _, prepared := range fragment.Writes {
+		if partition.ContainsKey(prepared.Key) {
+			clipped.Writes = append(clipped.Writes, prepared)
+		}
+	}
+	for _, key := range fragment.ReadKeys {
+		if partition.ContainsKey(key) {
+			clipped.ReadKeys = append(clipped.ReadKeys, key)
+		}
+	}
+	for _, selection := range fragment.ReadRanges {
+		if part := selection.Clip(partition.Start, partition.End); part != nil {
+			clipped.ReadRanges = append(clipped.ReadRanges, part)
+		}
+	}
+	return clipped
+}
