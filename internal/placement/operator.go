@@ -65,6 +65,9 @@ type HotValue struct {
 	// PartitionCount is the number of partitions that hold the value's rows,
 	// and StoreCount the number of stores with a replica of one of them.
 	PartitionCount, StoreCount int
+	// IsHot is set if the load is high enough for a split. The other values are
+	// the largest ordinary ones.
+	IsHot bool
 	// IsUnsplittable is set if Prefix is a whole hash vector.
 	IsUnsplittable bool
 }

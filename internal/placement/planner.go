@@ -1,58 +1,63 @@
 package placement
 
 import (
-	"errors"
+	"cmp"
 	"time"
-
-	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 // Planner plans one round at a time. It is not safe for concurrent use.
 type Planner struct {
 	config Config
+
+	startTime, lastRoundTime time.Time
+	roundNumber              uint64
+	partitionHistories       map[uint64]*partitionHistory
+	valueHistories           map[string]*valueHistory
+	// nextBalanceTimes holds the stores for which balancing found no move.
+	nextBalanceTimes map[uint64]time.Time
+	// manualHoldTimes holds the end of each manually moved partition's hold.
+	manualHoldTimes map[uint64]time.Time
+
+	// The large slices of a round are reused by the next one.
+	partitionBuffer []partition
+	voterBuffer     []*store
 }
+
+// manualHoldDuration is how long balancing and merges respect a manual move.
+const manualHoldDuration = time.Hour
 
 // NewPlanner returns a planner with an empty memory.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config}
+	config.MaxPartitionBytes = cmp.Or(config.MaxPartitionBytes, DefaultMaxPartitionBytes)
+	return &Planner{
+		config:             config,
+		partitionHistories: map[uint64]*partitionHistory{},
+		valueHistories:     map[string]*valueHistory{},
+		nextBalanceTimes:   map[uint64]time.Time{},
+		manualHoldTimes:    map[uint64]time.Time{},
+	}
 }
 
-// PlanRound returns the operators to start now.
+// PlanRound returns the operators to start now. Its steps run in order of
+// priority: each one sees the operators of the earlier steps as complete.
 func (p *Planner) PlanRound(cluster *Cluster) Plan {
-	return Plan{}
+	r := p.startRound(cluster)
+	r.measureValues()
+	r.splitHotValues()
+	r.spreadSurgingPartitions()
+	r.splitLargePartitions()
+	r.repairPartitions()
+	r.relieveFullStores()
+	if !r.hasUrgentOperator {
+		r.mergeColdPartitions()
+		r.balanceStores()
+	}
+	p.deleteStaleHistories(cluster.Now)
+	return r.plan
 }
 
 // RecordManualMove keeps balancing and merges away from a partition that a user
-// has just placed.
-func (p *Planner) RecordManualMove(partitionID uint64, now time.Time) {}
-
-// GetDefaultPartitionCount returns the initial partition count of a table group
-// without a PARTITIONS clause.
-func GetDefaultPartitionCount(storeCount int) int {
-	return max(1, storeCount)
-}
-
-// PlaceGroup cuts a new table group into equal hash ranges and places them.
-func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, group Group) ([]InitialPartition, error) {
-	var storeIDs []uint64
-	for _, store := range cluster.Stores {
-		if store.State == StoreUp && !store.IsDraining {
-			storeIDs = append(storeIDs, store.ID)
-		}
-	}
-	if len(storeIDs) < group.ReplicaCount {
-		return nil, errors.New("fewer stores are up than the replication factor")
-	}
-	start, end := hashvector.GetGroupSpan(groupID)
-	var partitions []InitialPartition
-	for index, boundary := range append(hashvector.DividePrefix(layout, start, 0, group.InitialPartitionCount), end) {
-		partition := InitialPartition{Start: start, End: boundary}
-		for offset := range group.ReplicaCount {
-			partition.StoreIDs = append(partition.StoreIDs, storeIDs[(index+offset)%len(storeIDs)])
-		}
-		partitions = append(partitions, partition)
-		start = boundary
-	}
-	return partitions, nil
+// has just placed. Repair and hot splits still apply.
+func (p *Planner) RecordManualMove(partitionID uint64, now time.Time) {
+	p.manualHoldTimes[partitionID] = now.Add(manualHoldDuration)
 }

@@ -1,0 +1,196 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// balanceStartDelay lets a new planner's averages settle.
+	balanceStartDelay = 3 * time.Second
+	// balanceSearchInterval separates the searches on a store that had no move.
+	balanceSearchInterval = 3 * time.Second
+	// These bound the time that one round spends on balancing.
+	maxSourceCount       = 128
+	maxOperatorsPerStore = 4
+	// overloadFactor is the average load, over the mean, from which a store that
+	// no move can relieve has its hottest partition split.
+	overloadFactor = 1.1
+)
+
+var routineDimensions = []int{averageLoadDimension, sizeDimension, leaderCountDimension}
+
+// balanceStores evens out average load, size and leaders. On each store it
+// prefers a transfer of leadership, which copies nothing, to a move.
+func (r *round) balanceStores() {
+	if r.now < balanceStartDelay || len(r.activeStores) < 2 {
+		return
+	}
+	o := r.newRoutineObjective()
+	for _, source := range r.listSources(o) {
+		r.indexReplicas()
+		operatorCount := 0
+		for operatorCount < maxOperatorsPerStore && !r.isAtOperatorLimit() && (r.transferLeadership(o, source) || r.moveReplica(o, source)) {
+			operatorCount++
+		}
+		if operatorCount == 0 && source.copyCount == 0 && !r.isAtOperatorLimit() {
+			r.nextBalanceTimes[source.ID] = r.cluster.Now.Add(balanceSearchInterval)
+			r.splitBlockingPartition(source)
+		}
+	}
+}
+
+// listSources returns the stores that exceed another by more than a margin, the
+// most overloaded first.
+func (r *round) listSources(o *objective) []*store {
+	excesses := make([]float64, len(r.stores))
+	for _, dimension := range routineDimensions {
+		floor := findLeastUsed(r.activeStores, dimension).usage[dimension] + o.margins[dimension]
+		for _, s := range r.activeStores {
+			if excess := s.usage[dimension] - floor; excess > 0 && s.usage[dimension] > r.meanUsage[dimension] {
+				excesses[s.index] += o.weights[dimension] * excess * excess
+			}
+		}
+	}
+	sources := slices.DeleteFunc(slices.Clone(r.activeStores), func(s *store) bool {
+		return excesses[s.index] == 0 || r.cluster.Now.Before(r.nextBalanceTimes[s.ID])
+	})
+	slices.SortStableFunc(sources, func(a, b *store) int { return cmp.Compare(excesses[b.index], excesses[a.index]) })
+	return sources[:min(len(sources), maxSourceCount)]
+}
+
+func findLeastUsed(stores []*store, dimension int) *store {
+	return slices.MinFunc(stores, func(a, b *store) int { return cmp.Compare(a.usage[dimension], b.usage[dimension]) })
+}
+
+func (r *round) canBalance(p *partition) bool {
+	return p.isStable && p.leader != nil && !p.isSurging && r.now >= p.history.cooldownEndTime && r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p)
+}
+
+// getPreference favours the pieces of a split value over partitions with an equal
+// gain, so that a value that is split ahead of its sale is spread too.
+func getPreference(p *partition) float64 {
+	if getEnclosingValue(p.descriptor) != nil {
+		return 1.5
+	}
+	return 1
+}
+
+// transferLeadership adds the best transfer away from source, if any has a gain.
+func (r *round) transferLeadership(o *objective, source *store) bool {
+	var best *partition
+	var bestTarget *store
+	bestGain := 0.0
+	for _, p := range source.partitions {
+		if p.leader != source || !r.canBalance(p) {
+			continue
+		}
+		leadership := getLeadershipUsage(r.getReplicaUsage(p))
+		for _, target := range p.voters {
+			if gain := o.getTransferGain(source, target, &leadership); gain > 0 && gain*getPreference(p) > bestGain {
+				best, bestTarget, bestGain = p, target, gain*getPreference(p)
+			}
+		}
+	}
+	if best != nil {
+		r.addBalancingMove(o, source, best, placement{voters: best.voters, leader: bestTarget})
+	}
+	return best != nil
+}
+
+// moveReplica adds the best move away from source, if any has a gain.
+func (r *round) moveReplica(o *objective, source *store) bool {
+	var best *partition
+	var bestTarget placement
+	bestGain := 0.0
+	for _, p := range r.listMoveCandidates(o, source) {
+		s := r.newSelector(o, p)
+		s.excluded = source
+		// If no store is a peer of the other replicas, they move too.
+		for _, kept := range [][]*store{removeStore(p.voters, source), nil} {
+			target := s.selectPlacement(kept)
+			if !isSafeMove(p, target) || !canStartCopies(p, target) || s.exceedsPeerLimit(target) {
+				continue
+			}
+			if gain := r.getMoveGain(o, p, target) * getPreference(p) / float64(countNewVoters(p.placement, target)); gain > bestGain {
+				best, bestTarget, bestGain = p, target, gain
+			}
+		}
+	}
+	if best != nil {
+		r.addBalancingMove(o, source, best, bestTarget)
+	}
+	return best != nil
+}
+
+// listMoveCandidates returns the few partitions of source that are worth a full
+// search: those that gain most from a move to one of the least used stores.
+func (r *round) listMoveCandidates(o *objective, source *store) []*partition {
+	receivers := slices.DeleteFunc(slices.Clone(r.activeStores), func(s *store) bool {
+		return s.copyCount >= maxCopiesPerStore || !s.canReceive(0)
+	})
+	// With as many zones as replicas, a replica can move only within its zone.
+	zoneReceivers := slices.DeleteFunc(slices.Clone(receivers), func(s *store) bool { return s.zoneNumber != source.zoneNumber })
+	var targets []*store
+	for _, stores := range [][]*store{receivers, zoneReceivers} {
+		for _, dimension := range routineDimensions {
+			if len(stores) > 0 && !slices.Contains(targets, findLeastUsed(stores, dimension)) {
+				targets = append(targets, findLeastUsed(stores, dimension))
+			}
+		}
+	}
+	candidates := make([]*partition, len(targets))
+	gains := make([]float64, len(targets))
+	for _, p := range source.partitions {
+		if !r.canBalance(p) || !canSendCopy(p) {
+			continue
+		}
+		moved, leaderUsage := r.getReplicaUsage(p)
+		if p.leader == source {
+			moved = leaderUsage
+		}
+		for index, target := range targets {
+			gain := o.getTransferGain(source, target, &moved)
+			if gain > 0 && gain*getPreference(p) > gains[index] && !slices.Contains(p.voters, target) && !slices.Contains(candidates, p) {
+				candidates[index], gains[index] = p, gain*getPreference(p)
+			}
+		}
+	}
+	return slices.DeleteFunc(candidates, func(p *partition) bool { return p == nil })
+}
+
+func (r *round) addBalancingMove(o *objective, source *store, p *partition, target placement) {
+	// The reason names the dimension in which the move gains most.
+	moved, leaderUsage := r.getReplicaUsage(p)
+	receiver := target.leader
+	if index := slices.IndexFunc(target.voters, func(s *store) bool { return !slices.Contains(p.voters, s) }); index < 0 {
+		moved = getLeadershipUsage(moved, leaderUsage)
+	} else if receiver = target.voters[index]; p.leader == source {
+		moved = leaderUsage
+	}
+	getGain := func(dimension int) float64 {
+		return o.weights[dimension] * moved[dimension] * (source.usage[dimension] - receiver.usage[dimension])
+	}
+	dimension := slices.MaxFunc(routineDimensions, func(a, b int) int { return cmp.Compare(getGain(a), getGain(b)) })
+	name := map[int]string{averageLoadDimension: "load", sizeDimension: "data", leaderCountDimension: "leader count"}[dimension]
+	mean := max(r.meanUsage[dimension], 1e-9)
+	p.history.startCooldown(r.now)
+	r.addMove(p, target, Operator{Reason: fmt.Sprintf("store %d has %.2f times the mean %s and store %d has %.2f",
+		source.ID, source.usage[dimension]/mean, name, receiver.ID, receiver.usage[dimension]/mean)})
+}
+
+// splitBlockingPartition splits the hottest partition of an overloaded store
+// from which nothing can be moved.
+func (r *round) splitBlockingPartition(source *store) {
+	if source.usage[averageLoadDimension] < overloadFactor*r.meanUsage[averageLoadDimension] || len(source.partitions) == 0 {
+		return
+	}
+	hottest := slices.MaxFunc(source.partitions, func(a, b *partition) int {
+		return cmp.Compare(a.history.averageLoad.getLeaderCost(), b.history.averageLoad.getLeaderCost())
+	})
+	if r.canBalance(hottest) {
+		r.splitByLoad(hottest, blockingFraction)
+	}
+}

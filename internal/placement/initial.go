@@ -1,0 +1,79 @@
+package placement
+
+import (
+	"fmt"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// GetDefaultPartitionCount returns the initial partition count of a table group
+// without a PARTITIONS clause.
+func GetDefaultPartitionCount(storeCount int) int {
+	return min(max(1, 2*storeCount), 1024)
+}
+
+// PlaceGroup cuts a new table group into equal hash ranges and spreads their
+// replicas and leaders evenly. It fails if fewer than a majority of
+// group.ReplicaCount stores can receive replicas; with a majority, the missing
+// replicas are added once there are stores for them.
+func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, group Group) ([]InitialPartition, error) {
+	r := NewPlanner(Config{}).startRound(cluster)
+	r.indexReplicas()
+	// The new group is balanced by itself, in the load dimension, which is
+	// cleared for the purpose. Existing replicas and leaders break the ties.
+	for _, s := range r.stores {
+		s.usage[currentLoadDimension] = 0
+		s.reservedBytes /= 4 // An empty replica fits on any store that is not full.
+	}
+	r.meanUsage[currentLoadDimension] = 0
+	o := r.newObjective(usage{1, 0, 1e-6, 1e-6}, usage{})
+
+	start, groupEnd := hashvector.GetGroupSpan(groupID)
+	var partitions []InitialPartition
+	var placements []placement
+	for _, end := range append(hashvector.DividePrefix(layout, start, 0, group.InitialPartitionCount), groupEnd) {
+		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group, plannedLoad: load{write: minBalancedLoad}}
+		s := r.newSelector(o, p)
+		s.peerLimit, s.isUrgent = initialPeerLimit, true
+		target := s.selectPlacement(nil)
+		if len(target.voters) <= group.ReplicaCount/2 {
+			return nil, fmt.Errorf("place table group %d: replication factor is %d, but only %d stores are up and have disk space",
+				groupID, group.ReplicaCount, len(target.voters))
+		}
+		target.leader = nil
+		r.applyPlacement(p, target)
+		placements = append(placements, target)
+		partitions = append(partitions, InitialPartition{Start: start, End: end})
+		start = end
+	}
+	assignLeaders(placements)
+	for index, target := range placements {
+		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, listStoreIDs(removeStore(target.voters, target.leader))...)
+	}
+	return partitions, nil
+}
+
+// assignLeaders gives each placement the voter that leads the fewest of them,
+// and among those the one that leads the fewest existing partitions. Later
+// passes correct early choices.
+func assignLeaders(placements []placement) {
+	const passCount = 3
+	leaderCounts := map[*store]int{}
+	for range passCount {
+		for index := range placements {
+			target := &placements[index]
+			previous := target.leader
+			leaderCounts[previous]--
+			target.leader = nil
+			for _, s := range target.voters {
+				best := target.leader
+				if best == nil || leaderCounts[s] < leaderCounts[best] ||
+					(leaderCounts[s] == leaderCounts[best] && s.usage[leaderCountDimension] < best.usage[leaderCountDimension]) {
+					target.leader = s
+				}
+			}
+			leaderCounts[target.leader]++
+		}
+	}
+}

@@ -1,0 +1,277 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// maxOperatorCount limits the running operators that are not urgent.
+const maxOperatorCount = 1024
+
+// round is the working state of one call of PlanRound.
+type round struct {
+	*Planner
+	cluster *Cluster
+	// now is the offset from the first round, interval from the previous one.
+	now, interval time.Duration
+
+	stores, activeStores        []*store
+	storesByID                  map[uint64]*store
+	zoneNumbers, machineNumbers map[string]int
+	partitions                  []partition
+	// meanUsage is the cluster's usage divided by the number of active stores.
+	meanUsage usage
+	// totalLoad counts each request once.
+	totalLoad float64
+	values    []*value
+	// sharedCounts[a*len(stores)+b] is the number of partitions with voters on
+	// both stores. It is nil until indexReplicas is called.
+	sharedCounts []int32
+
+	plan              Plan
+	hasUrgentOperator bool
+}
+
+// partition is a Partition within one round.
+type partition struct {
+	*Partition
+	descriptor *protocol.Descriptor
+	history    *partitionHistory
+	group      Group
+	// See partitionHistory.recordLoad.
+	measuredLoad, plannedLoad load
+	// placement is the target if the partition is moving.
+	placement
+	// operator is running or was planned in this round.
+	operator *Operator
+	// isStable is set if all replicas are voters on active stores and there are
+	// as many as the replication factor.
+	isStable  bool
+	isSurging bool
+}
+
+// placement is the set of a partition's voters. leader is one of them, or nil
+// if unknown.
+type placement struct {
+	voters []*store
+	leader *store
+}
+
+func (p *Planner) startRound(cluster *Cluster) *round {
+	if p.roundNumber == 0 {
+		p.startTime, p.lastRoundTime = cluster.Now, cluster.Now
+	}
+	p.roundNumber++
+	r := &round{
+		Planner:        p,
+		cluster:        cluster,
+		now:            cluster.Now.Sub(p.startTime),
+		interval:       max(0, cluster.Now.Sub(p.lastRoundTime)),
+		storesByID:     make(map[uint64]*store, len(cluster.Stores)),
+		zoneNumbers:    map[string]int{},
+		machineNumbers: map[string]int{},
+		plan:           Plan{StoreLoads: make(map[uint64]float64, len(cluster.Stores))},
+	}
+	p.lastRoundTime = cluster.Now
+	for _, reported := range cluster.Stores {
+		r.addStore(reported)
+	}
+	r.addPartitions()
+	r.addRunningOperators()
+	for _, s := range r.stores {
+		r.meanUsage.add(s.usage, 1/float64(max(1, len(r.activeStores))))
+	}
+	return r
+}
+
+func (r *round) addPartitions() {
+	r.partitions, r.voterBuffer = r.partitionBuffer[:0], r.voterBuffer[:0]
+	measuredLoads := make([]float64, len(r.cluster.Stores))
+	for index := range r.cluster.Partitions {
+		report := &r.cluster.Partitions[index]
+		descriptor := report.Route.Partition
+		group, isManaged := r.cluster.Groups[hashvector.GetGroupID(descriptor.Start)]
+		if !isManaged {
+			continue
+		}
+		r.partitions = append(r.partitions, partition{
+			Partition: report, descriptor: descriptor, group: group,
+			history:  r.loadHistory(r.cluster.Partitions[index:], r.now),
+			isStable: len(descriptor.Replicas) == group.ReplicaCount,
+		})
+		p := &r.partitions[len(r.partitions)-1]
+		p.measuredLoad, p.plannedLoad = p.history.recordLoad(report.Load, r.now, r.interval)
+		r.totalLoad += p.measuredLoad.getTotal()
+		firstVoterIndex := len(r.voterBuffer)
+		for _, replica := range descriptor.Replicas {
+			s := r.getStore(replica.StoreId)
+			p.isStable = p.isStable && replica.Role == protocol.ReplicaRole_ROLE_VOTER && s.isActive()
+			storeLoad := p.measuredLoad.write
+			if replica.IsNewVoter() {
+				r.voterBuffer = append(r.voterBuffer, s)
+				if s.ID == report.Route.LeaderStoreId {
+					p.leader, storeLoad = s, p.measuredLoad.getLeaderCost()
+				}
+			}
+			if s.State == StoreUp {
+				measuredLoads[s.index] += storeLoad
+			}
+		}
+		p.voters = slices.Clip(r.voterBuffer[firstVoterIndex:])
+		r.addUsage(p, 1)
+	}
+	r.partitionBuffer = r.partitions
+	for index, storeLoad := range measuredLoads {
+		r.plan.StoreLoads[r.stores[index].ID] = storeLoad
+	}
+}
+
+// addRunningOperators marks their partitions as busy and counts moves as complete.
+func (r *round) addRunningOperators() {
+	operators := make(map[uint64]*Operator, len(r.cluster.Operators))
+	for index := range r.cluster.Operators {
+		operator := &r.cluster.Operators[index]
+		operators[operator.Partition.GetPartitionId()] = operator
+		if operator.Right != nil {
+			operators[operator.Right.PartitionId] = operator
+		}
+		r.hasUrgentOperator = r.hasUrgentOperator || operator.IsUrgent
+	}
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.operator = operators[p.descriptor.PartitionId]
+		switch {
+		case p.operator == nil && p.history.hasPendingResult:
+			p.history.recordOperatorEnd(p.Route, r.now)
+		case p.operator != nil && len(p.operator.Voters) > 0:
+			var target placement
+			for _, storeID := range p.operator.Voters {
+				s := r.getStore(storeID)
+				target.voters = append(target.voters, s)
+				if storeID == p.operator.LeaderStoreID || (p.operator.LeaderStoreID == 0 && s == p.leader) {
+					target.leader = s
+				}
+				// A copy to a store that has gone would run until its timeout.
+				if s.State != StoreUp && !slices.Contains(p.voters, s) {
+					r.cancelMove(p)
+				}
+			}
+			r.applyPlacement(p, target)
+		}
+	}
+}
+
+// addUsage adds factor times the partition's usage to its stores.
+func (r *round) addUsage(p *partition, factor float64) {
+	followerUsage, leaderUsage := r.getReplicaUsage(p)
+	for _, s := range p.voters {
+		if s == p.leader {
+			s.usage.add(leaderUsage, factor)
+		} else {
+			s.usage.add(followerUsage, factor)
+		}
+	}
+}
+
+// applyPlacement accounts for a move as if it were complete.
+func (r *round) applyPlacement(p *partition, target placement) {
+	for _, s := range target.voters {
+		if !slices.Contains(p.voters, s) {
+			s.copyCount++
+			s.availableBytes -= float64(p.SizeBytes)
+			if p.leader != nil {
+				p.leader.copyCount++
+			}
+		}
+	}
+	for _, s := range p.voters {
+		if !slices.Contains(target.voters, s) {
+			s.availableBytes += float64(p.SizeBytes)
+		}
+	}
+	r.addUsage(p, -1)
+	r.addPeers(p.voters, -1)
+	p.placement = target
+	r.addUsage(p, 1)
+	r.addPeers(p.voters, 1)
+}
+
+// canStartOperator reports whether the partition is idle, has a quorum of
+// stores that are up, and is not waiting after a failure.
+func (r *round) canStartOperator(p *partition, class operatorClass) bool {
+	if p.operator != nil || r.now < p.history.retryTimes[class] {
+		return false
+	}
+	upCount := 0
+	for _, s := range p.voters {
+		if s.State == StoreUp {
+			upCount++
+		}
+	}
+	return upCount > len(p.voters)/2
+}
+
+func (r *round) isAtOperatorLimit() bool {
+	return len(r.cluster.Operators)+len(r.plan.Operators) >= maxOperatorCount
+}
+
+func (r *round) isManuallyPlaced(p *partition) bool {
+	return len(r.manualHoldTimes) > 0 && r.cluster.Now.Before(r.manualHoldTimes[p.descriptor.PartitionId])
+}
+
+func (r *round) addOperator(p *partition, operator Operator) {
+	operator.Partition = p.descriptor
+	p.operator = &operator
+	p.history.hasPendingResult, p.history.pendingClass = true, getOperatorClass(&operator)
+	p.history.pendingGeneration, p.history.pendingLeaderID = p.descriptor.Generation, p.Route.LeaderStoreId
+	r.plan.Operators = append(r.plan.Operators, operator)
+	r.hasUrgentOperator = r.hasUrgentOperator || operator.IsUrgent
+}
+
+// addMove completes operator as a Move or TransferLeader to target and adds it.
+func (r *round) addMove(p *partition, target placement, operator Operator) {
+	operator.Kind, operator.Voters = Move, listStoreIDs(target.voters)
+	if p.isStable && countNewVoters(p.placement, target) == 0 {
+		operator.Kind = TransferLeader
+	}
+	if target.leader != nil {
+		operator.LeaderStoreID = target.leader.ID
+	}
+	r.applyPlacement(p, target)
+	r.addOperator(p, operator)
+}
+
+func (r *round) cancelMove(p *partition) {
+	if partitionID := p.descriptor.PartitionId; p.operator.Kind == Move && !slices.Contains(r.plan.Cancellations, partitionID) {
+		r.plan.Cancellations = append(r.plan.Cancellations, partitionID)
+	}
+}
+
+// countNewVoters returns the number of replicas that a move to target copies.
+func countNewVoters(current, target placement) int {
+	count := 0
+	for _, s := range target.voters {
+		if !slices.Contains(current.voters, s) {
+			count++
+		}
+	}
+	return count
+}
+
+// canStartCopies reports whether every store that a move to target copies from
+// or to is below maxCopiesPerStore.
+func canStartCopies(p *partition, target placement) bool {
+	for _, s := range target.voters {
+		if !slices.Contains(p.voters, s) && (s.copyCount >= maxCopiesPerStore || !canSendCopy(p)) {
+			return false
+		}
+	}
+	return true
+}
+
+func canSendCopy(p *partition) bool {
+	return p.leader == nil || p.leader.copyCount < maxCopiesPerStore
+}

@@ -1,0 +1,213 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Stores that share a partition are peers. Raft traffic is batched for each pair
+// of peers, and fewer pairs also mean fewer combinations of failures that lose a
+// quorum. A new group gives a store up to initialPeerLimit peers, which leaves
+// room for later moves. See journal/scatter-width.md.
+const (
+	initialPeerLimit = 12
+	peerLimit        = 20
+)
+
+// indexReplicas builds the per-store partition lists and peer counts, which a
+// round without moves does not need.
+func (r *round) indexReplicas() {
+	if r.sharedCounts != nil {
+		return
+	}
+	r.sharedCounts = make([]int32, len(r.stores)*len(r.stores))
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		r.addPeers(p.voters, 1)
+		for _, s := range p.voters {
+			s.partitions = append(s.partitions, p)
+		}
+	}
+}
+
+// addPeers adds delta, 1 or -1, to the shared count of each pair of voters.
+func (r *round) addPeers(voters []*store, delta int32) {
+	if r.sharedCounts == nil {
+		return
+	}
+	for _, first := range voters {
+		for _, second := range voters {
+			if first == second {
+				continue
+			}
+			count := &r.sharedCounts[first.index*len(r.stores)+second.index]
+			if *count == 0 || *count+delta == 0 {
+				first.peerCount += int(delta)
+			}
+			*count += delta
+		}
+	}
+}
+
+// selector chooses the stores of one partition.
+type selector struct {
+	*round
+	objective *objective
+	partition *partition
+	peerLimit int
+	// isUrgent ignores the limit on copies.
+	isUrgent bool
+	// excluded is never chosen. It may be nil.
+	excluded *store
+}
+
+func (r *round) newSelector(o *objective, p *partition) selector {
+	r.indexReplicas()
+	return selector{round: r, objective: o, partition: p, peerLimit: peerLimit}
+}
+
+// rank orders the candidates for one replica; lower is better, and each field
+// outweighs the later ones.
+type rank struct {
+	conflictCount   int
+	excessPeerCount int
+	busyCount       int
+	cost            float64
+}
+
+func (a rank) isBetter(b rank) bool {
+	return cmp.Or(a.conflictCount-b.conflictCount, a.excessPeerCount-b.excessPeerCount, a.busyCount-b.busyCount, cmp.Compare(a.cost, b.cost)) < 0
+}
+
+// selectPlacement extends kept to the replication factor, or as far as there
+// are stores, and chooses the leader. Current members are preferred by the
+// objective's margin.
+func (s selector) selectPlacement(kept []*store) placement {
+	p := s.partition
+	followerUsage, leaderUsage := s.getReplicaUsage(p)
+	s.addUsage(p, -1)
+	defer s.addUsage(p, 1)
+
+	target := placement{voters: slices.Clone(kept)}
+	for len(target.voters) < p.group.ReplicaCount {
+		// The first store, or the one that replaces the leader, may have to lead.
+		added := &followerUsage
+		if len(target.voters) == len(kept) && !slices.Contains(kept, p.leader) {
+			added = &leaderUsage
+		}
+		chosen := s.selectStore(target.voters, added)
+		if chosen == nil {
+			break
+		}
+		target.voters = append(target.voters, chosen)
+	}
+
+	leadership := getLeadershipUsage(followerUsage, leaderUsage)
+	var bestCost float64
+	for _, candidate := range target.voters {
+		cost := s.objective.getCost(&candidate.usage, &leadership)
+		if candidate != p.leader {
+			cost += s.objective.getMarginCost(&leadership) + minMoveCost
+		}
+		if candidate.isActive() && (target.leader == nil || cost < bestCost) {
+			target.leader, bestCost = candidate, cost
+		}
+	}
+	return target
+}
+
+// minMoveCost decides ties in favour of the current placement.
+const minMoveCost = 1e-12
+
+// selectStore returns the best store to join voters, or nil.
+func (s selector) selectStore(voters []*store, added *usage) *store {
+	p := s.partition
+	copyCost := s.objective.getMarginCost(added) + minMoveCost
+	var best *store
+	var bestRank rank
+	for _, candidate := range s.stores {
+		isMember := slices.Contains(p.voters, candidate)
+		isEligible := candidate.canReceive(p.SizeBytes) || (isMember && candidate.canKeepReplicas())
+		if !isEligible || candidate == s.excluded || slices.Contains(voters, candidate) {
+			continue
+		}
+		candidateRank := rank{conflictCount: countConflictsWith(candidate, voters)}
+		if best != nil && candidateRank.conflictCount > bestRank.conflictCount {
+			continue
+		}
+		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
+		candidateRank.cost = s.objective.getCost(&candidate.usage, added)
+		if !isMember {
+			candidateRank.cost += copyCost
+		}
+		if candidate.State != StoreUp || (!isMember && !s.isUrgent && candidate.copyCount >= maxCopiesPerStore) {
+			candidateRank.busyCount = 1
+		}
+		if best == nil || candidateRank.isBetter(bestRank) {
+			best, bestRank = candidate, candidateRank
+		}
+	}
+	return best
+}
+
+// countExcessPeers returns the number of voters with which candidate would form
+// a new pair of peers although one of the two has no room for it.
+func (s selector) countExcessPeers(candidate *store, voters []*store) int {
+	excessCount, newPeerCount := 0, 0
+	for _, voter := range voters {
+		if s.sharedCounts[voter.index*len(s.stores)+candidate.index] == 0 {
+			newPeerCount++
+			if candidate.peerCount+newPeerCount > s.peerLimit || voter.peerCount >= s.peerLimit {
+				excessCount++
+			}
+		}
+	}
+	return excessCount
+}
+
+// exceedsPeerLimit reports whether target adds a pair of peers beyond the limit.
+func (s selector) exceedsPeerLimit(target placement) bool {
+	for index, voter := range target.voters {
+		if s.countExcessPeers(voter, target.voters[:index]) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// zoneConflictWeight makes one shared zone worse than any number of shared
+// machines among five replicas.
+const zoneConflictWeight = 16
+
+// countConflictsWith counts the voters in candidate's zone and on its machine.
+func countConflictsWith(candidate *store, voters []*store) int {
+	count := 0
+	for _, voter := range voters {
+		if voter.zoneNumber == candidate.zoneNumber {
+			count += zoneConflictWeight
+		}
+		if voter.machineNumber == candidate.machineNumber {
+			count++
+		}
+	}
+	return count
+}
+
+// countConflicts counts the pairs of voters that share a zone or a machine.
+func countConflicts(voters []*store) int {
+	count := 0
+	for index, voter := range voters {
+		count += countConflictsWith(voter, voters[:index])
+	}
+	return count
+}
+
+// isSafeMove reports whether target has as many voters as the partition has now
+// and tolerates the loss of a zone or machine equally well.
+func isSafeMove(p *partition, target placement) bool {
+	return target.leader != nil && len(target.voters) >= len(p.voters) && countConflicts(target.voters) <= countConflicts(p.voters)
+}
+
+func removeStore(stores []*store, removed *store) []*store {
+	return slices.DeleteFunc(slices.Clone(stores), func(s *store) bool { return s == removed })
+}

@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// firstSpreadMargin applies to the first placement of a new piece, which has
+	// no earlier decision to be stable against.
+	firstSpreadMargin = 0.02
+	// A surging partition is moved again only if one of its stores is more than
+	// surgeTolerance above the mean, and after urgentCooldown.
+	surgeTolerance = 0.12
+	urgentCooldown = time.Second
+)
+
+// spreadSurgingPartitions moves the pieces of hot values to the stores with the
+// least current load, all at once and without the limit on copies.
+func (r *round) spreadSurgingPartitions() {
+	var partitions []*partition
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		if r.now-p.history.creationTime > surgeDuration {
+			p.history.needsSpreading = false
+		}
+		if p.history.needsSpreading || p.isSurging {
+			partitions = append(partitions, p)
+		}
+	}
+	slices.SortStableFunc(partitions, func(a, b *partition) int {
+		return cmp.Compare(b.plannedLoad.getLeaderCost(), a.plannedLoad.getLeaderCost())
+	})
+	meanLoad := max(minBalancedLoad, r.meanUsage[currentLoadDimension])
+	tolerance := surgeTolerance + 2/math.Sqrt(meanLoad)
+	for _, p := range partitions {
+		if !r.canStartOperator(p, urgentClass) || len(p.voters) != p.group.ReplicaCount || r.isManuallyPlaced(p) {
+			continue
+		}
+		busiest := slices.MaxFunc(p.voters, func(a, b *store) int {
+			return cmp.Compare(a.usage[currentLoadDimension], b.usage[currentLoadDimension])
+		})
+		loadRatio, margin := busiest.usage[currentLoadDimension]/meanLoad, firstSpreadMargin
+		if !p.history.needsSpreading {
+			if loadRatio < 1+tolerance || r.now < p.history.lastOperatorEndTime+urgentCooldown {
+				continue
+			}
+			margin = tolerance / 2
+		}
+		s := r.newSelector(r.newUrgentObjective(margin), p)
+		s.isUrgent = true
+		target := s.selectPlacement(nil)
+		p.history.needsSpreading = false
+		if !isSafeMove(p, target) || r.getMoveGain(s.objective, p, target) <= 0 {
+			continue
+		}
+		r.addMove(p, target, Operator{IsUrgent: true,
+			Reason: fmt.Sprintf("piece of a hot value; store %d has %.1f times the mean load", busiest.ID, loadRatio)})
+	}
+}

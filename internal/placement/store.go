@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"math"
+	"strconv"
+)
+
+// store is a Store within one round.
+type store struct {
+	Store
+	// index is the position in round.stores. Equal zone or machine numbers mean
+	// equal names.
+	index, zoneNumber, machineNumber int
+	// usage counts every running and planned move as complete.
+	usage usage
+	// availableBytes counts them too. It is infinite if the store has not
+	// reported its disk.
+	availableBytes float64
+	// Below reservedBytes a store receives no replica. Below a quarter of it,
+	// replicas are moved away.
+	reservedBytes float64
+	// copyCount is the number of running snapshots that it sends or receives.
+	copyCount int
+
+	// These are set by round.indexReplicas.
+	partitions []*partition
+	peerCount  int
+}
+
+// maxCopiesPerStore limits the snapshots of moves that are not urgent.
+const maxCopiesPerStore = 4
+
+func (r *round) addStore(reported Store) *store {
+	s := &store{Store: reported, index: len(r.stores), availableBytes: math.Inf(1)}
+	s.zoneNumber = internName(r.zoneNumbers, s.Zone)
+	if s.Machine == "" {
+		s.Machine = "store " + strconv.FormatUint(s.ID, 10)
+	}
+	s.machineNumber = internName(r.machineNumbers, s.Machine)
+	if capacity := s.Statistics.GetDiskCapacityBytes(); capacity > 0 {
+		s.availableBytes = float64(s.Statistics.DiskAvailableBytes)
+		s.reservedBytes = min(float64(capacity)/10, 4*float64(r.config.MaxPartitionBytes))
+	}
+	r.stores = append(r.stores, s)
+	r.storesByID[s.ID] = s
+	if s.isActive() {
+		r.activeStores = append(r.activeStores, s)
+	}
+	return s
+}
+
+func internName(numbers map[string]int, name string) int {
+	number, exists := numbers[name]
+	if !exists {
+		number = len(numbers)
+		numbers[name] = number
+	}
+	return number
+}
+
+func (r *round) getStore(storeID uint64) *store {
+	if s := r.storesByID[storeID]; s != nil {
+		return s
+	}
+	return r.addStore(Store{ID: storeID, State: StoreLost})
+}
+
+// isActive reports whether the store takes part in balancing.
+func (s *store) isActive() bool {
+	return s.State == StoreUp && !s.IsDraining
+}
+
+// canKeepReplicas reports whether the store's voters may stay.
+func (s *store) canKeepReplicas() bool {
+	return s.State <= StoreUnavailable && !s.IsDraining
+}
+
+func (s *store) canReceive(sizeBytes uint64) bool {
+	return s.isActive() && !s.Statistics.GetDiskFull() && s.availableBytes-float64(sizeBytes) >= s.reservedBytes
+}
+
+func (s *store) isFull() bool {
+	return s.Statistics.GetDiskFull() || s.availableBytes < s.reservedBytes/4
+}
+
+func listStoreIDs(stores []*store) []uint64 {
+	var storeIDs []uint64
+	for _, s := range stores {
+		storeIDs = append(storeIDs, s.ID)
+	}
+	return storeIDs
+}

@@ -1,0 +1,219 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// The thresholds compare the load on a value's leader with the mean load of a
+// store. See journal/hot-split.md.
+const (
+	// hotFraction makes a value hot at 15% of the writes of 12 stores.
+	hotFraction = 0.75
+	// A smaller cluster is judged as if it had minStoreCount stores, so that a
+	// hot value's leadership is spread even where its replicas cannot be.
+	minStoreCount = 12
+	// minHotCost is the least leader cost worth a split: 100 writes/s.
+	minHotCost = 150
+	// A value is tracked from trackedFraction of the hot threshold, and keeps its
+	// partitions from merging from warmFraction.
+	trackedFraction = 0.2
+	warmFraction    = 0.7
+
+	// confirmationTime makes a split wait for a second report.
+	confirmationTime = 200 * time.Millisecond
+	// A value surges for surgeDuration once it is hot and at surgeFactor times
+	// its average. Only surging partitions are moved urgently, so noise on a
+	// steady load never is.
+	surgeFactor   = 1.5
+	surgeDuration = 5 * time.Second
+	// saleDuration is how long a value is hot before its pins are released.
+	saleDuration = 10 * time.Second
+
+	maxReportedValueCount = 100
+)
+
+// valueHistory is what the planner remembers about one hash vector prefix.
+type valueHistory struct {
+	lastSeenTime time.Duration
+	sampleKey    []byte
+	averageLoad  load
+	// hotStartTime is valid while isHot is set.
+	isHot        bool
+	hotStartTime time.Duration
+	surgeEndTime time.Duration
+}
+
+// value is a hash vector prefix with noticeable load, within one round.
+type value struct {
+	prefix      []byte
+	columnCount int
+	span        span
+	history     *valueHistory
+	// partitions hold the value's rows, and loads has its load on each.
+	partitions []partition
+	loads      []load
+	totalLoad  load
+}
+
+// getHotCost returns the leader cost from which a value is hot.
+func (r *round) getHotCost() float64 {
+	storeCount := float64(len(r.activeStores))
+	return max(minHotCost, hotFraction*r.meanUsage[currentLoadDimension]*storeCount/max(storeCount, minStoreCount))
+}
+
+// measureValues sums the load of each noticeable value over its partitions.
+func (r *round) measureValues() {
+	hotCost := r.getHotCost()
+	minTrackedLoad := trackedFraction * hotCost / (1 + leaderWriteOverhead)
+	valuesByPrefix := map[string]*value{}
+	track := func(layout *protocol.KeyLayout, prefix []byte, columnCount int) {
+		if valuesByPrefix[string(prefix)] == nil {
+			v := r.measureValue(layout, prefix, columnCount)
+			valuesByPrefix[string(prefix)] = v
+			if v.totalLoad.getTotal() >= minTrackedLoad {
+				r.values = append(r.values, v)
+			}
+		}
+	}
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		if prefix := getEnclosingValue(p.descriptor); prefix != nil && p.measuredLoad != (load{}) {
+			track(p.descriptor.Layout, prefix, 1)
+		}
+		for _, hot := range p.Load.GetHotPrefixes() {
+			// A value that is split on its third column or later is found by any piece.
+			isSplit := len(p.descriptor.Start) > len(hot.Prefix) && bytes.HasPrefix(p.descriptor.Start, hot.Prefix)
+			if (hot.Load >= minTrackedLoad || isSplit) && isValidPrefix(p.descriptor, hot) {
+				track(p.descriptor.Layout, hot.Prefix, int(hot.ColumnCount))
+			}
+		}
+	}
+	slices.SortStableFunc(r.values, func(a, b *value) int { return cmp.Compare(b.totalLoad.getTotal(), a.totalLoad.getTotal()) })
+	for _, v := range r.values {
+		r.updateValueHistory(v, hotCost)
+		if len(r.plan.HotValues) < maxReportedValueCount {
+			r.plan.HotValues = append(r.plan.HotValues, r.describeValue(v))
+		}
+	}
+	maps.DeleteFunc(r.valueHistories, func(_ string, history *valueHistory) bool {
+		history.isHot = history.isHot && history.lastSeenTime == r.now
+		return r.now-history.lastSeenTime > averagingTime
+	})
+}
+
+func isValidPrefix(descriptor *protocol.Descriptor, hot *protocol.HotPrefix) bool {
+	return hot.ColumnCount >= 1 && hot.ColumnCount <= descriptor.Layout.ColumnCount &&
+		len(hot.Prefix) == hashvector.GetPrefixLength(descriptor.Layout, int(hot.ColumnCount)) &&
+		hashvector.GetGroupID(hot.Prefix) == hashvector.GetGroupID(descriptor.Start)
+}
+
+func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCount int) *value {
+	v := &value{prefix: prefix, columnCount: columnCount, span: getPrefixSpan(layout, prefix, columnCount)}
+	firstIndex := sort.Search(len(r.partitions), func(index int) bool {
+		return bytes.Compare(r.partitions[index].descriptor.End, v.span.start) > 0
+	})
+	endIndex := firstIndex
+	for ; endIndex < len(r.partitions) && bytes.Compare(r.partitions[endIndex].descriptor.Start, v.span.end) < 0; endIndex++ {
+		p := &r.partitions[endIndex]
+		share := 0.0
+		if v.span.containsPartition(p.descriptor) {
+			share = 1
+		} else if hot := findHotPrefix(p, prefix); hot != nil && hot.Load > 0 {
+			share = hot.Load / max(hot.Load, p.measuredLoad.getTotal())
+		}
+		v.loads = append(v.loads, p.measuredLoad.scale(share))
+		v.totalLoad = v.totalLoad.add(p.measuredLoad.scale(share))
+	}
+	v.partitions = r.partitions[firstIndex:endIndex]
+	return v
+}
+
+func findHotPrefix(p *partition, prefix []byte) *protocol.HotPrefix {
+	for _, hot := range p.Load.GetHotPrefixes() {
+		if bytes.Equal(hot.Prefix, prefix) {
+			return hot
+		}
+	}
+	return nil
+}
+
+// updateValueHistory also marks the value's partitions as warm or surging.
+func (r *round) updateValueHistory(v *value, hotCost float64) {
+	history := r.valueHistories[string(v.prefix)]
+	if history == nil {
+		history = &valueHistory{}
+		r.valueHistories[string(v.prefix)] = history
+	}
+	v.history, history.lastSeenTime = history, r.now
+	history.averageLoad = history.averageLoad.blend(v.totalLoad, min(1, float64(r.interval)/float64(averagingTime)))
+
+	cost := v.totalLoad.getCertainLeaderCost()
+	if cost >= hotCost && !history.isHot {
+		history.hotStartTime = r.now
+	}
+	history.isHot = cost >= hotCost
+	if history.isHot && cost > surgeFactor*history.averageLoad.getLeaderCost() {
+		history.surgeEndTime = r.now + surgeDuration
+	}
+	if history.isHot && r.now-history.hotStartTime >= saleDuration {
+		r.releasePins(v.span)
+	}
+	for index := range v.partitions {
+		p := &v.partitions[index]
+		if hot := findHotPrefix(p, v.prefix); hot != nil && len(hot.SampleKey) > len(history.sampleKey) {
+			history.sampleKey = hot.SampleKey
+		}
+		if cost >= warmFraction*hotCost {
+			p.history.lastWarmTime = r.now
+		}
+		if r.now < history.surgeEndTime && v.span.containsPartition(p.descriptor) {
+			p.isSurging = true
+			// The average would lag, and routine balancing would undo the urgent moves.
+			r.addUsage(p, -1)
+			p.history.averageLoad = p.history.averageLoad.blend(p.measuredLoad, min(1, r.interval.Seconds()))
+			r.addUsage(p, 1)
+		}
+	}
+}
+
+func (r *round) releasePins(hot span) {
+	for _, pin := range r.cluster.Pins {
+		isReleased := slices.ContainsFunc(r.plan.ReleasedPins, func(other Pin) bool {
+			return bytes.Equal(pin.Start, other.Start) && bytes.Equal(pin.End, other.End)
+		})
+		if !isReleased && bytes.Compare(pin.Start, hot.end) <= 0 && bytes.Compare(hot.start, pin.End) <= 0 {
+			r.plan.ReleasedPins = append(r.plan.ReleasedPins, pin)
+		}
+	}
+}
+
+func (r *round) describeValue(v *value) HotValue {
+	description := HotValue{
+		Prefix: v.prefix, ColumnCount: v.columnCount, SampleKey: v.history.sampleKey,
+		Load: v.totalLoad.getTotal(), Share: v.totalLoad.getTotal() / r.totalLoad,
+		IsHot: v.history.isHot, PartitionCount: len(v.partitions),
+	}
+	storeIDs := map[uint64]bool{}
+	for index, p := range v.partitions {
+		description.IsUnsplittable = v.columnCount == int(p.descriptor.Layout.ColumnCount)
+		if total := p.measuredLoad.getTotal(); total > 0 {
+			description.WritesPerSecond += p.Load.GetWritesPerSecond() * v.loads[index].getTotal() / total
+			description.ReadsPerSecond += p.Load.GetReadsPerSecond() * v.loads[index].getTotal() / total
+		}
+		for _, replica := range p.descriptor.Replicas {
+			if replica.IsNewVoter() {
+				storeIDs[replica.StoreId] = true
+			}
+		}
+	}
+	description.StoreCount = len(storeIDs)
+	return description
+}
