@@ -146,6 +146,17 @@ func TestStatusFlagsAndSessionCommands(t *testing.T) {
 	client.requireClosed()
 }
 
+func TestFailedLoadConsumesTheFile(t *testing.T) {
+	client := startTestServer(t, Config{}).logInRaw(clientLocalFiles)
+	client.sendCommand(commandQuery, "load-then-fail orders.csv")
+	requireEqual(t, string(client.receive()), "\xfborders.csv")
+	client.send([]byte("1,2\n"))
+	client.send(nil)
+	client.requireError(sqlerror.DuplicateKey)
+	client.sendCommand(commandPing, "")
+	client.requireOK()
+}
+
 func TestPipelinedCommands(t *testing.T) {
 	client := startTestServer(t, Config{}).logInRaw(0)
 	const commandCount = 500
