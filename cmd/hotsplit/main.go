@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newClusterCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

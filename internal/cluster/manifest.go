@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,4 +104,20 @@ func writeJSONAtomically(path string, value any) error {
 		return err
 	}
 	return os.Rename(file.Name(), path)
+}
+
+// GroupPIDsByRole returns the nodes' current process ids under the plural of
+// their role. It follows nodes that were started again from their command lines.
+func (m *Manifest) GroupPIDsByRole() map[string][]int {
+	var infos []NodeInfo
+	for _, node := range m.Nodes {
+		infos = append(infos, node.NodeInfo)
+	}
+	found := FindProcesses(infos)
+	groups := make(map[string][]int)
+	for _, node := range m.Nodes {
+		group := string(node.Role) + "s"
+		groups[group] = append(groups[group], cmp.Or(found[node.Name], node.PID))
+	}
+	return groups
 }

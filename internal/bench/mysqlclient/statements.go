@@ -1,0 +1,59 @@
+package mysqlclient
+
+import (
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/bench"
+)
+
+// The arguments of both formats are the database and the type of the key columns.
+const (
+	createOrdersFormat = `CREATE TABLE %[1]s.orders (
+  seller_id %[2]s NOT NULL,
+  order_id %[2]s NOT NULL,
+  buyer_id BIGINT NOT NULL,
+  total DECIMAL(12,2) NOT NULL,
+  created_at DATETIME NOT NULL,
+  note TEXT NOT NULL,
+  version INT NOT NULL,
+  token BIGINT NOT NULL,
+  PRIMARY KEY (seller_id, order_id))`
+	createItemsFormat = `CREATE TABLE %[1]s.order_items (
+  seller_id %[2]s NOT NULL,
+  order_id %[2]s NOT NULL,
+  item_index INT NOT NULL,
+  product_id BIGINT NOT NULL,
+  quantity INT NOT NULL,
+  price DECIMAL(12,2) NOT NULL,
+  PRIMARY KEY (seller_id, order_id, item_index))`
+)
+
+const (
+	orderColumns = "seller_id, order_id, buyer_id, total, created_at, note, version, token"
+	itemColumns  = "seller_id, order_id, item_index, product_id, quantity, price"
+	whereKey     = " WHERE seller_id = ? AND order_id = ?"
+
+	insertOrders = "INSERT INTO orders (" + orderColumns + ") VALUES "
+	orderValues  = "(?, ?, ?, ?, ?, ?, 0, 0)"
+	insertItems  = "INSERT INTO order_items (" + itemColumns + ") VALUES "
+	itemValues   = "(?, ?, ?, ?, ?, ?)"
+
+	updateOrder      = "UPDATE orders SET version = version + 1, token = ?" + whereKey
+	selectOrders     = "SELECT " + orderColumns + " FROM orders"
+	selectItems      = "SELECT " + itemColumns + " FROM order_items"
+	selectOrder      = selectOrders + whereKey
+	selectOrderItems = selectItems + whereKey + " ORDER BY item_index"
+	selectNewest     = selectOrders + " WHERE seller_id = ? ORDER BY order_id DESC LIMIT "
+)
+
+// insertOrderItems[n] inserts n + 1 items.
+var insertOrderItems = func() (statements [bench.MaxItemCount]string) {
+	for index := range statements {
+		statements[index] = formatInsert(insertItems, itemValues, index+1)
+	}
+	return statements
+}()
+
+func formatInsert(prefix, values string, rowCount int) string {
+	return prefix + strings.Repeat(values+", ", rowCount-1) + values
+}

@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/history"
+)
+
+const (
+	defaultRequestTimeout = 10 * time.Second
+	maxConnectionCount    = 20_000
+	connectParallelism    = 16
+)
+
+// Config configures one shard of a run.
+type Config struct {
+	Workload Workload
+	// Shard defaults to the only shard.
+	Shard Shard
+	// ConnectionCount is divided between a pool for writes and one for reads. Zero
+	// selects one for every 100 requests per second, within 32 to 1,024.
+	ConnectionCount int
+	// RequestTimeout limits a request with its retries. The default is 10 s.
+	RequestTimeout time.Duration
+	// KeepSchema uses existing, empty tables.
+	KeepSchema bool
+	// Settle is a pause between the preload and the load.
+	Settle time.Duration
+	// StartAt, if set, is the time at which the load starts.
+	StartAt time.Time
+	// StopAtFailedGate ends the load as soon as a gate has failed.
+	StopAtFailedGate bool
+	// ServerPIDs lists, under any group names, local processes whose CPU time is reported.
+	ServerPIDs map[string][]int
+	// Output, if set, receives progress and the timeline.
+	Output io.Writer
+}
+
+// Run is one execution of a workload. Call Prepare, OfferLoad and Verify once
+// each, in this order, or Execute for all three.
+type Run struct {
+	driver    Driver
+	config    Config
+	dataset   *dataset
+	generator *generator
+	workers   []*worker
+	start     time.Time
+	isAborted atomic.Bool
+	// dispatchedSeconds is the number of seconds whose requests are all queued.
+	dispatchedSeconds atomic.Int64
+	history           *history.Orders
+
+	mu     sync.Mutex
+	result Result // Events, Errors and the spreads are guarded by mu during the load.
+}
+
+// NewRun validates config. The caller must call Close.
+func NewRun(driver Driver, config Config) (*Run, error) {
+	config.Shard.Count = max(config.Shard.Count, 1)
+	if err := config.Workload.Validate(); err != nil {
+		return nil, err
+	}
+	if config.ConnectionCount == 0 {
+		config.ConnectionCount = min(max(config.Workload.Rate/config.Shard.Count/100, 32), 1024)
+	}
+	if config.RequestTimeout == 0 {
+		config.RequestTimeout = defaultRequestTimeout
+	}
+	if config.Output == nil {
+		config.Output = io.Discard
+	}
+	switch {
+	case config.ConnectionCount < 2 || config.ConnectionCount > maxConnectionCount:
+		return nil, fmt.Errorf("invalid --connections %d: expected 2 to %d", config.ConnectionCount, maxConnectionCount)
+	case config.RequestTimeout <= MaxDelay:
+		return nil, fmt.Errorf("invalid --timeout %s: expected more than %s", config.RequestTimeout, MaxDelay)
+	}
+	r := &Run{driver: driver, config: config}
+	r.dataset = newDataset(&r.config.Workload, config.Shard)
+	r.generator = newGenerator(&r.config.Workload, config.Shard)
+	r.result = Result{Workload: config.Workload, ShardCount: config.Shard.Count, Shards: []int{config.Shard.Index}, ConnectionCount: config.ConnectionCount}
+	return r, nil
+}
+
+// Execute prepares the data, offers the load and checks the answers.
+func (r *Run) Execute(ctx context.Context) (*Result, error) {
+	if err := r.Prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.OfferLoad(ctx); err != nil {
+		return nil, err
+	}
+	return r.Verify(ctx)
+}
+
+// Prepare creates the schema, connects and preloads.
+func (r *Run) Prepare(ctx context.Context) error {
+	if !r.config.KeepSchema {
+		if err := r.driver.CreateSchema(ctx); err != nil {
+			return fmt.Errorf("create schema: %w", err)
+		}
+	}
+	r.workers = make([]*worker, r.config.ConnectionCount)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(connectParallelism)
+	for index := 0; index < len(r.workers) && groupCtx.Err() == nil; index++ {
+		group.Go(func() error {
+			client, err := r.driver.Connect(index + r.config.Shard.Index*len(r.workers))
+			if err != nil {
+				return fmt.Errorf("open connection %d of %d: %w", index+1, len(r.workers), err)
+			}
+			r.workers[index] = newWorker(r, client)
+			return nil
+		})
+	}
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := r.preloadOrders(ctx); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	return sleepUntil(ctx, time.Now().Add(r.config.Settle))
+}
+
+// Close closes the connections.
+func (r *Run) Close() {
+	for _, w := range r.workers {
+		if w != nil {
+			w.client.Close()
+		}
+	}
+}
+
+// GetHistory returns the recorded history after Verify.
+func (r *Run) GetHistory() *history.Orders { return r.history }
+
+func (r *Run) getElapsed() time.Duration { return time.Since(r.start) }
+
+// toIssuedKey converts a key that this shard preloaded or tried to place.
+func (r *Run) toIssuedKey(key OrderKey) (history.Key, bool) {
+	sequence := r.dataset.toSequence(key.OrderID)
+	isIssued := key.SellerID > 0 && key.SellerID < int64(len(r.generator.sellers)) && !r.dataset.isForeign(key) &&
+		sequence >= 0 && sequence < int64(r.generator.sellers[key.SellerID].issuedCount.Load())
+	return history.Key{Seller: uint32(key.SellerID), Sequence: uint32(sequence)}, isIssued
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
+	return ctx.Err()
+}
