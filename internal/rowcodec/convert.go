@@ -93,6 +93,9 @@ func (t *Type) convertNumber(value Value) (Value, sqlerror.Code) {
 	case KindEnum:
 		value = NewUint(value.number)
 	case KindDate, KindDateTime, KindTime:
+		if t.ValueKind.IsInteger() {
+			value.number, value.scale = uint64(roundMicroseconds(value.Int(), 0)), 0
+		}
 		value = value.convertTemporalToNumber()
 	}
 	switch {
@@ -117,6 +120,9 @@ func (t *Type) convertNumericString(text string) (Value, sqlerror.Code) {
 	number, isComplete := scanNumericString(text)
 	if number.text == "" {
 		return Value{}, sqlerror.IncorrectValue
+	}
+	if !isComplete && t.ValueKind == KindDecimal {
+		return Value{}, sqlerror.DataTruncated
 	}
 	var value Value
 	var ok bool

@@ -59,7 +59,7 @@ func (v Value) formatPlainNumber() string {
 
 // appendWithPoint appends digits / 10^scale.
 func appendWithPoint(buffer, digits []byte, scale int) []byte {
-	integerLength := max(len(digits)-scale, 0)
+	integerLength := min(max(len(digits)-scale, 0), len(digits))
 	if buffer = append(buffer, digits[:integerLength]...); integerLength == 0 {
 		buffer = append(buffer, '0')
 	}

@@ -82,7 +82,7 @@ func cutDelimitedFields(text string) (fields dateFields, rest string, ok bool) {
 			return fields, rest, false
 		}
 		var digits string
-		if digits, rest = cutDigits(rest); digits == "" || len(digits) > 4 {
+		if digits, rest = cutDigits(rest); digits == "" || len(digits) > 9 {
 			return fields, rest, false
 		}
 		if fields.count == 0 {
@@ -125,7 +125,7 @@ func ParseDateTime(text string) (Value, bool) {
 		year = 1970 + (year+30)%100
 	}
 	instant := time.Date(year, time.Month(month), day, hour, minute, second, 0, time.UTC)
-	if !ok || month < 1 || month > 12 || hour > 23 || minute > 59 || second > 59 || day > 31 || instant.Day() != day {
+	if !ok || year > 9999 || month < 1 || month > 12 || hour > 23 || minute > 59 || second > 59 || day > 31 || instant.Day() != day {
 		return Value{}, false
 	}
 	if fields.count == 3 {

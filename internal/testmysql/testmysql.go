@@ -70,3 +70,13 @@ func Open(t testing.TB, dataSourceName string) *sql.DB {
 	t.Cleanup(func() { _ = database.Close() })
 	return database
 }
+
+// Execute runs statements and fails the test at the first error.
+func Execute(t testing.TB, database *sql.DB, statements ...string) {
+	t.Helper()
+	for _, statement := range statements {
+		if _, err := database.Exec(statement); err != nil {
+			t.Fatalf("%s: %v", statement, err)
+		}
+	}
+}
