@@ -2,10 +2,13 @@
 TAGS := gms_pure_go
 PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
 
-.PHONY: build test lint generate
+.PHONY: build demo test lint generate
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
+
+demo: build
+	bin/hotsplit demo
 
 test:
 	go test -tags $(TAGS) ./...

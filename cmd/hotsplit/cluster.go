@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 
@@ -29,7 +30,7 @@ the ports and the node counts; stores can be added.`,
   hotsplit cluster start --dir data --stores 12 --routers 4 --cpus-per-store 1`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			local, err := startLocalCluster(command, options)
+			local, err := startLocalCluster(command, command.OutOrStdout(), options)
 			if err != nil {
 				return err
 			}
@@ -64,15 +65,16 @@ func addClusterFlags(command *cobra.Command, options *cluster.Options) {
 	addCount(&options.ReplicationFactor, "replication-factor", 3, "replicas of each partition: 1, 3 or 5")
 	addCount(&options.ZoneCount, "zones", 1, "number of zones; store i is in zone i modulo this number")
 	flags.IntVar(&options.CPUsPerStore, "cpus-per-store", 0, "pin each store to this many CPUs of its own, and the other nodes to the remaining CPUs")
-	flags.Var((*byteSize)(&options.StoreMemoryBytes), "memory", "memory budget of each store (default 1GiB)")
-	flags.Var((*byteSize)(&options.MaxPartitionBytes), "max-partition-size", "split partitions above this size (default 1GiB)")
-	flags.Var((*negatedBool)(&options.DisableAutoSplit), "auto-split", "split hot and oversized partitions automatically")
-	flags.Lookup("auto-split").NoOptDefVal = "true"
+	memoryUsage := "memory budget of each store"
+	if options.StoreMemoryBytes == 0 {
+		memoryUsage += " (default 1GiB)"
+	}
+	flags.Var((*byteSize)(&options.StoreMemoryBytes), "memory", memoryUsage)
+	addSplitFlags(command, &options.MaxPartitionBytes, &options.DisableAutoSplit)
 }
 
-// startLocalCluster starts a cluster of this executable and reports it on the
-// command's output.
-func startLocalCluster(command *cobra.Command, options cluster.Options) (*cluster.Cluster, error) {
+// startLocalCluster starts a cluster of this executable and reports it on output.
+func startLocalCluster(command *cobra.Command, output io.Writer, options cluster.Options) (*cluster.Cluster, error) {
 	var err error
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
@@ -84,7 +86,6 @@ func startLocalCluster(command *cobra.Command, options cluster.Options) (*cluste
 	if err != nil {
 		return nil, err
 	}
-	output := command.OutOrStdout()
 	fmt.Fprintf(output, "started %s, %s, %s\n", formatCount(len(local.Controllers), "controller"),
 		formatCount(len(local.Stores), "store"), formatCount(len(local.Routers), "router"))
 	host, port, _ := net.SplitHostPort(local.Routers[0].Address)

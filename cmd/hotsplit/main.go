@@ -36,7 +36,10 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newClusterCommand(),
+		newControllerCommand(),
+		newRouterCommand(),
 		newBenchCommand(),
+		newDemoCommand(),
 	)
 	return root
 }

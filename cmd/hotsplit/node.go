@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,9 +20,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
-const defaultControllerAddress = "127.0.0.1:7000"
+const (
+	defaultControllerAddress = "127.0.0.1:7000"
+	drainTimeout             = 5 * time.Second
+)
 
 // The main goroutine stays on the first thread until startNode has applied
 // --cpus, which cluster.PinProcess requires.
@@ -72,7 +77,8 @@ type node struct {
 	logger  *slog.Logger
 	metrics *prometheus.Registry
 	mux     *http.ServeMux
-	isReady atomic.Bool // Answers GET /ready.
+	// checkReady answers GET /ready. It is nil while the node starts or stops.
+	checkReady atomic.Pointer[func() bool]
 }
 
 // startNode applies the process-wide flags and starts the HTTP listener.
@@ -122,7 +128,7 @@ func (n *node) serveHTTP(address string) error {
 	}
 	n.mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	n.mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
-		if !n.isReady.Load() {
+		if isReady := n.checkReady.Load(); isReady == nil || !(*isReady)() {
 			http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		}
 	})
@@ -133,4 +139,49 @@ func (n *node) serveHTTP(address string) error {
 	server := &http.Server{Handler: n.mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { n.logger.Error("HTTP listener stopped", "error", server.Serve(listener)) }()
 	return nil
+}
+
+// storageService is a running controller or store.
+type storageService interface {
+	Failed() <-chan error
+	Drain(ctx context.Context)
+	Close() error
+}
+
+// serveUntilStopped runs service until ctx ends or the service fails, and then
+// closes it and its server.
+func (n *node) serveUntilStopped(ctx context.Context, service storageService, server *transport.Server) error {
+	select {
+	case err := <-service.Failed():
+		// A failed disk can block Close, and nothing acknowledged depends on it.
+		return err
+	case <-ctx.Done():
+	}
+	n.drain(service.Drain)
+	err := service.Close()
+	server.Close()
+	return err
+}
+
+// drain withdraws readiness and gives drainService a limited time.
+func (n *node) drain(drainService func(context.Context)) {
+	n.logger.Info("stopping")
+	n.checkReady.Store(nil)
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	drainService(ctx)
+}
+
+// markStarted makes GET /ready answer with isReady.
+func (n *node) markStarted(address string, isReady func() bool) {
+	n.checkReady.Store(&isReady)
+	n.logger.Info("started", "address", address, "pid", os.Getpid())
+}
+
+// ignoreCancellation treats a stop signal during startup as a clean exit.
+func ignoreCancellation(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // err is a consequence of the signal.
+	}
+	return err
 }

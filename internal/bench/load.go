@@ -39,6 +39,7 @@ func (r *Run) OfferLoad(ctx context.Context) error {
 	close(writeQueue)
 	close(readQueue)
 	workers.Wait()
+	r.result.Overrun = max(r.getElapsed()-time.Duration(secondCount)*time.Second, 0)
 	stopMonitors()
 	monitors.Wait()
 	r.result.Timeline = timeline[:secondCount]

@@ -36,15 +36,17 @@ type Summary struct {
 
 // Result is the outcome of a run, or of several shards of one run.
 type Result struct {
-	Summary         Summary        `json:"summary"`
-	Workload        Workload       `json:"workload"`
-	Shards          []int          `json:"shards"`
-	ShardCount      int            `json:"shard_count"`
-	ConnectionCount int            `json:"connections"`
-	StartTime       time.Time      `json:"start_time"`
-	Violations      history.Report `json:"violations"`
-	Checked         CheckedCounts  `json:"checked"`
-	Errors          ErrorTally     `json:"errors,omitempty"`
+	Summary         Summary   `json:"summary"`
+	Workload        Workload  `json:"workload"`
+	Shards          []int     `json:"shards"`
+	ShardCount      int       `json:"shard_count"`
+	ConnectionCount int       `json:"connections"`
+	StartTime       time.Time `json:"start_time"`
+	// Overrun is the time from the end of the schedule to the last answer.
+	Overrun    time.Duration  `json:"overrun_ns"`
+	Violations history.Report `json:"violations"`
+	Checked    CheckedCounts  `json:"checked"`
+	Errors     ErrorTally     `json:"errors,omitempty"`
 	// CPUSeconds holds the CPU time of each group of processes after the warm-up.
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
 	// IsCPUIncomplete is set if a measured process did not last the whole run.
@@ -71,7 +73,7 @@ func (r *Result) isComplete() bool {
 
 func (r *Result) summarize() {
 	total := r.SumMeasuredSeconds().SumTraffic()
-	seconds := float64(max(len(r.Timeline)-r.getWarmupSeconds(), 1))
+	seconds := float64(max(len(r.Timeline)-r.getWarmupSeconds(), 1)) + r.Overrun.Seconds()
 	requestCount := float64(total.AcknowledgedWrites.Load() + total.AcknowledgedReads.Load())
 	r.Summary = Summary{
 		WritesPerSecond:   float64(total.AcknowledgedWrites.Load()) / seconds,
@@ -142,6 +144,7 @@ func (r *Result) merge(other *Result) error {
 	}
 	r.Shards = append(r.Shards, other.Shards...)
 	r.ConnectionCount += other.ConnectionCount
+	r.Overrun = max(r.Overrun, other.Overrun)
 	r.Violations.Merge(other.Violations)
 	r.Errors.Merge(other.Errors)
 	r.Checked.Operations += other.Checked.Operations

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hotsplit/hotsplit/internal/controlclient"
 )
 
 const startTimeout = 2 * time.Minute
@@ -27,8 +29,11 @@ type Cluster struct {
 	Controllers []*Node
 	Stores      []*Node
 	Routers     []*Node
+	// Control reaches the controllers until the cluster stops.
+	Control *controlclient.Client
 
 	options     Options
+	isRestart   bool    // Whether an earlier start created the directory.
 	storeCPUs   [][]int // CPUs of each store; nil without pinning.
 	sharedCPUs  []int   // CPUs of the other nodes; nil without pinning.
 	cleanups    []func()
@@ -68,6 +73,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.Remove(filepath.Join(c.Directory, manifestName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	c.connectControl()
 	// The ports become permanent only once they are known to be usable.
 	if err := c.saveLayout(); err != nil {
 		return err
@@ -81,6 +87,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	defer cancel()
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
+	}
+	if c.isRestart {
+		if err := c.updateSettings(ctx); err != nil {
+			return fmt.Errorf("update the cluster settings: %w", err)
+		}
 	}
 	c.manifestMu.Lock()
 	c.isPublished = true
@@ -107,7 +118,7 @@ func (c *Cluster) ListNodes() []*Node {
 
 // ListAddresses returns the addresses at which the nodes of a role are reached.
 func (c *Cluster) ListAddresses(role Role) []string {
-	return c.buildManifest().ListAddresses(role)
+	return c.BuildManifest().ListAddresses(role)
 }
 
 // AddStore starts one more store. It must not run concurrently with other

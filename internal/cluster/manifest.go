@@ -72,7 +72,8 @@ func (m *Manifest) ListAddresses(role Role) []string {
 	return addresses
 }
 
-func (c *Cluster) buildManifest() *Manifest {
+// BuildManifest describes the nodes as they are now.
+func (c *Cluster) BuildManifest() *Manifest {
 	var manifest Manifest
 	for _, node := range c.ListNodes() {
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{node.NodeInfo, node.GetPID()})
@@ -87,7 +88,7 @@ func (c *Cluster) writeManifest() error {
 	if !c.isPublished {
 		return nil
 	}
-	return writeJSONAtomically(filepath.Join(c.Directory, manifestName), c.buildManifest())
+	return writeJSONAtomically(filepath.Join(c.Directory, manifestName), c.BuildManifest())
 }
 
 func writeJSONAtomically(path string, value any) error {

@@ -63,6 +63,7 @@ func (c *Cluster) resolveOptions() error {
 	if err != nil {
 		return err
 	}
+	c.isRestart = saved != layout{}
 	o := &c.options
 	o.ControllerCount = cmp.Or(o.ControllerCount, saved.ControllerCount, 3)
 	o.StoreCount = cmp.Or(o.StoreCount, saved.StoreCount, 3)

@@ -18,7 +18,10 @@ const (
 // WaitUntilReady waits until every node serves. It fails as soon as any node is
 // not running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	return waitUntilReady(ctx, c.ListNodes())
+	if err := waitUntilReady(ctx, c.ListNodes()); err != nil {
+		return err
+	}
+	return c.waitForStores(ctx)
 }
 
 // WaitUntilReady waits until the node serves. It fails if the node exits.
