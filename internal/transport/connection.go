@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"runtime"
 	"sync"
@@ -15,6 +16,12 @@ const (
 	connectTimeout = 2 * time.Second
 	// maxRetainedWriteBytes is the largest write buffer that is kept for reuse.
 	maxRetainedWriteBytes = 128 << 10
+
+	// After minSingleFrameWrites consecutive writes of one frame each, senders
+	// write inline and save the writer's wake-up. Every batchProbeInterval-th write
+	// still goes through the writer, to detect that frames could share writes again.
+	minSingleFrameWrites = 4
+	batchProbeInterval   = 8
 )
 
 var errQueueFull = errors.New("send queue is full")
@@ -35,8 +42,15 @@ type connection struct {
 	// Invariant: a frame that was queued at the current writeCount is still in
 	// queue, and none of its bytes has reached the socket. ErrNotSent relies on it.
 	writeCount uint64 // Guarded by mu.
-	isWriting  bool   // The writer is active or has been signaled. Guarded by mu.
-	isDraining bool   // Close when the queue is empty. Guarded by mu.
+
+	// Guarded by mu.
+	isWriting         bool       // A write is in progress, or the writer has been signaled.
+	isDraining        bool       // Close when the queue is empty.
+	raw               *rawSocket // Not nil if the connection is established and can write inline.
+	unwritten         []byte     // The rest of an inline write, which precedes queue.
+	spare             []byte     // An empty buffer for the next queue.
+	queuedFrameCount  int
+	singleFrameWrites int // Consecutive writes of one frame.
 }
 
 func (c *connection) initialize(ctx context.Context, maxQueueBytes int) {
@@ -54,16 +68,48 @@ func (c *connection) enqueueLocked(header Header, message Message) (err error) {
 	if len(c.queue) >= c.maxQueueBytes {
 		return errQueueFull
 	}
+	c.queuedFrameCount++
 	c.queue, err = appendFrame(c.queue, header, message)
 	return err
 }
 
 func (c *connection) unlockAndFlush() {
-	if !c.isWriting {
-		c.isWriting = true
-		c.wakeWriter <- struct{}{} // Never blocks: the channel is empty while isWriting is false.
+	defer c.mu.Unlock()
+	if c.isWriting {
+		return
 	}
-	c.mu.Unlock()
+	c.isWriting = true
+	isSparse := c.singleFrameWrites >= minSingleFrameWrites && c.singleFrameWrites%batchProbeInterval != 0
+	if raw := c.raw; isSparse && raw != nil && len(c.queue) > 0 && c.ctx.Err() == nil {
+		frames := c.takeQueueLocked()
+		c.mu.Unlock()
+		unwritten := raw.tryWrite(frames)
+		c.mu.Lock()
+		if len(unwritten) > 0 {
+			c.unwritten = unwritten
+		} else if c.recycleLocked(frames); len(c.queue) == 0 && !c.isDraining {
+			c.isWriting = false
+			return
+		}
+	}
+	c.wakeWriter <- struct{}{} // Never blocks: the channel was empty while isWriting was false.
+}
+
+func (c *connection) takeQueueLocked() []byte {
+	frames := c.queue
+	c.queue, c.spare = c.spare, nil
+	c.writeCount++
+	if c.singleFrameWrites++; c.queuedFrameCount > 1 {
+		c.singleFrameWrites = 0
+	}
+	c.queuedFrameCount = 0
+	return frames
+}
+
+func (c *connection) recycleLocked(written []byte) {
+	if written != nil && cap(written) <= maxRetainedWriteBytes {
+		c.spare = written[:0]
+	}
 }
 
 func (c *connection) send(header Header, message Message) error {
@@ -94,8 +140,15 @@ func (c *connection) run(socket net.Conn, reader *frameReader, onConnect, afterR
 		return
 	}
 	onConnect()
-	group.Go(func() { c.cancel(c.writeFrames(socket)) })
-	c.cancel(readFrames(socket, reader, afterRead))
+	var stream io.ReadWriter = socket
+	if raw := newRawSocket(socket); raw != nil {
+		stream = raw
+		c.mu.Lock()
+		c.raw = raw
+		c.mu.Unlock()
+	}
+	group.Go(func() { c.cancel(c.writeFrames(stream)) })
+	c.cancel(readFrames(stream, reader, afterRead))
 }
 
 // startConnectTimer closes the connection unless the timer is stopped in time.
@@ -105,8 +158,7 @@ func (c *connection) startConnectTimer() *time.Timer {
 	})
 }
 
-func (c *connection) writeFrames(socket net.Conn) error {
-	var spare []byte
+func (c *connection) writeFrames(stream io.Writer) error {
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -115,48 +167,42 @@ func (c *connection) writeFrames(socket net.Conn) error {
 		}
 		// Goroutines that are already runnable add their frames to this write.
 		runtime.Gosched()
-		for {
-			frames, err := c.takeQueue(spare)
-			if err != nil {
+		frames, err := c.takeNextWrite(nil)
+		for ; frames != nil; frames, err = c.takeNextWrite(frames) {
+			if _, err := stream.Write(frames); err != nil {
 				return err
 			}
-			if frames == nil {
-				break
-			}
-			if _, err := socket.Write(frames); err != nil {
-				return err
-			}
-			if spare = frames[:0]; cap(spare) > maxRetainedWriteBytes {
-				spare = nil
-			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
 
-// takeQueue exchanges the queue for spare. If the queue is empty, it returns
-// nil and marks the writer idle.
-func (c *connection) takeQueue(spare []byte) ([]byte, error) {
+// takeNextWrite recycles the buffer of the previous write and returns the bytes
+// to write next. If there are none, it returns nil and marks the writer idle.
+func (c *connection) takeNextWrite(written []byte) (frames []byte, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := c.ctx.Err(); err != nil {
-		return nil, err
+	c.recycleLocked(written)
+	switch {
+	case c.ctx.Err() != nil:
+		return nil, c.ctx.Err()
+	case c.unwritten != nil:
+		frames, c.unwritten = c.unwritten, nil
+		return frames, nil
+	case len(c.queue) > 0:
+		return c.takeQueueLocked(), nil
+	case c.isDraining:
+		return nil, ErrClosed
 	}
-	if len(c.queue) == 0 {
-		if c.isDraining {
-			return nil, ErrClosed
-		}
-		c.isWriting = false
-		return nil, nil
-	}
-	frames := c.queue
-	c.queue = spare
-	c.writeCount++
-	return frames, nil
+	c.isWriting = false
+	return nil, nil
 }
 
-func readFrames(socket net.Conn, reader *frameReader, afterRead func()) error {
+func readFrames(stream io.Reader, reader *frameReader, afterRead func()) error {
 	for {
-		byteCount, readErr := socket.Read(reader.getFreeSpace())
+		byteCount, readErr := stream.Read(reader.getFreeSpace())
 		if byteCount > 0 {
 			if err := reader.consume(byteCount); err != nil {
 				return err

@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func getProcessCPUNanoseconds(b *testing.B) int64 {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
+// BenchmarkCall echoes 200 bytes on loopback. The CPU time covers both ends.
+func BenchmarkCall(b *testing.B) {
+	for _, shape := range []struct{ callerCount, connectionCount int }{{1, 1}, {16, 16}, {16, 1}, {256, 1}, {256, 12}} {
+		b.Run(fmt.Sprintf("callers=%d/connections=%d", shape.callerCount, shape.connectionCount), func(b *testing.B) {
+			addresses := make([]string, shape.connectionCount)
+			for i := range addresses {
+				_, addresses[i] = startServer(b, TCP{})
+			}
+			pool, payload := newTestPool(b, TCP{}), make([]byte, 200)
+			var callCount atomic.Int64
+			var group sync.WaitGroup
+			b.ReportAllocs()
+			b.ResetTimer()
+			startCPU := getProcessCPUNanoseconds(b)
+			for caller := range shape.callerCount {
+				group.Go(func() {
+					for callCount.Add(1) <= int64(b.N) {
+						if err := callEcho(b.Context(), pool, addresses[caller%len(addresses)], payload); err != nil {
+							b.Error(err)
+							return
+						}
+					}
+				})
+			}
+			group.Wait()
+			b.ReportMetric(float64(getProcessCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkSparseCall lets both ends go idle between calls.
+func BenchmarkSparseCall(b *testing.B) {
+	_, address := startServer(b, TCP{})
+	pool, payload := newTestPool(b, TCP{}), make([]byte, 200)
+	startCPU := getProcessCPUNanoseconds(b)
+	for b.Loop() {
+		time.Sleep(time.Millisecond)
+		if err := callEcho(b.Context(), pool, address, payload); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(getProcessCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+}
