@@ -11,6 +11,7 @@ demo: build
 	bin/hotsplit demo
 
 test:
+	scripts/install-test-dependencies.sh
 	go test -tags $(TAGS) ./...
 
 lint:

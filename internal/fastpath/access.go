@@ -59,10 +59,19 @@ func findEquality(conjuncts []*term, columnIndex int) int {
 	})
 }
 
+// getKeyColumns returns the columns that order the entries of index. The keys of
+// a unique index do not end with the primary key.
+func getKeyColumns(index *rowcodec.Index) []int {
+	if index.Unique {
+		return index.Columns
+	}
+	return index.KeyColumns
+}
+
 func newAccessPath(index *rowcodec.Index, conjuncts []*term) *accessPath {
 	path := &accessPath{index: index}
 	remaining := slices.Clone(conjuncts)
-	for _, columnIndex := range index.KeyColumns {
+	for _, columnIndex := range getKeyColumns(index) {
 		position := findEquality(remaining, columnIndex)
 		if position < 0 {
 			path.findBounds(remaining, columnIndex)
@@ -97,11 +106,12 @@ func (a *accessPath) findBounds(conjuncts []*term, columnIndex int) {
 
 // providesOrder reports whether the index order is also the order of orderColumns.
 func (a *accessPath) providesOrder(orderColumns []int) bool {
-	fixed, free := a.index.KeyColumns[:len(a.equalValueIndexes)], a.index.KeyColumns[len(a.equalValueIndexes):]
+	keyColumns := getKeyColumns(a.index)
+	fixed, free := keyColumns[:len(a.equalValueIndexes)], keyColumns[len(a.equalValueIndexes):]
 	for _, columnIndex := range orderColumns {
 		switch {
-		case len(free) == 0 || slices.Contains(fixed, columnIndex):
-		case free[0] == columnIndex:
+		case len(fixed) == len(keyColumns) || slices.Contains(fixed, columnIndex):
+		case len(free) > 0 && free[0] == columnIndex:
 			free = free[1:]
 		default:
 			return false

@@ -59,7 +59,8 @@ func FuzzNormalizeStatement(f *testing.F) {
 		for kind, text := tokenizer.Scan(); kind != 0; kind, text = tokenizer.Scan() {
 			if kind == sqlparser.LEX_ERROR {
 				return
-			} else if kind == sqlparser.STRING {
+			}
+			if kind == sqlparser.STRING {
 				expected = append(expected, string(text))
 			}
 		}

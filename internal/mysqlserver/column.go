@@ -79,7 +79,7 @@ func (c *Column) appendDefinition(buffer []byte) []byte {
 	const fixedFieldsLength = 12
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, fixedFieldsLength), c.CollationID)
 	buffer = binary.LittleEndian.AppendUint32(buffer, c.Length)
-	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), c.Flags)
+	buffer = binary.LittleEndian.AppendUint16(append(buffer, c.Type), c.Flags)
 	return append(buffer, c.Decimals, 0, 0)
 }
 

@@ -64,7 +64,7 @@ func (c *connection) close() {
 
 // interruptRead makes an idle connection check whether the server is draining.
 func (c *connection) interruptRead() {
-	c.tcpSocket.SetReadDeadline(time.Now())
+	_ = c.tcpSocket.SetReadDeadline(time.Now())
 }
 
 func (c *connection) closeSession() {

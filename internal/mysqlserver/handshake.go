@@ -60,7 +60,7 @@ type loginRequest struct {
 // performHandshake authenticates the client and opens its session.
 func (c *connection) performHandshake() error {
 	config := &c.server.config
-	c.socket.SetDeadline(time.Now().Add(config.HandshakeTimeout))
+	_ = c.socket.SetDeadline(time.Now().Add(config.HandshakeTimeout))
 	c.maxPacketBytes = maxHandshakePacketBytes
 	c.scramble = []byte(rand.Text()[:scrambleLength])
 	c.writeGreeting()
@@ -87,7 +87,7 @@ func (c *connection) performHandshake() error {
 	if err := c.logIn(request); err != nil {
 		return err
 	}
-	c.socket.SetDeadline(time.Time{})
+	_ = c.socket.SetDeadline(time.Time{})
 	c.maxPacketBytes, c.isAuthenticated = config.MaxPacketBytes, true
 	c.writeOK(Result{}, 0)
 	return c.flush()

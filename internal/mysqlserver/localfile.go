@@ -2,6 +2,7 @@ package mysqlserver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 )
 
@@ -32,7 +33,7 @@ func (c *connection) openLocalFile(name string) (io.ReadCloser, error) {
 func (f *localFile) Read(buffer []byte) (int, error) {
 	if len(f.unread) == 0 && f.err == nil {
 		f.unread, f.err = f.stream.readPacket()
-		if f.err == io.EOF {
+		if errors.Is(f.err, io.EOF) {
 			f.err = io.ErrUnexpectedEOF
 		} else if f.err == nil && len(f.unread) == 0 {
 			f.err = io.EOF

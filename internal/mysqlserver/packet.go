@@ -28,6 +28,8 @@ const (
 var errInterrupted = errors.New("wait for command interrupted")
 
 // packetStream frames packets over a socket, with buffering in both directions.
+// Errors from setting a deadline are ignored: they mean that the socket is
+// closed, which the next read or write reports.
 type packetStream struct {
 	socket   net.Conn
 	sequence byte
@@ -89,7 +91,7 @@ func (s *packetStream) readSocket(expectedBytes int) error {
 		return nil
 	}
 	if s.isAuthenticated && errors.Is(err, os.ErrDeadlineExceeded) {
-		s.socket.SetReadDeadline(time.Time{})
+		_ = s.socket.SetReadDeadline(time.Time{})
 		return errInterrupted
 	}
 	return s.fail(err)
@@ -185,8 +187,8 @@ func (s *packetStream) flush() error {
 		return s.err
 	}
 	if len(output) > maxIdleBufferBytes {
-		s.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-		defer s.socket.SetWriteDeadline(time.Time{})
+		_ = s.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+		defer func() { _ = s.socket.SetWriteDeadline(time.Time{}) }()
 	}
 	s.flushCount++
 	if _, err := s.socket.Write(output); err != nil {

@@ -24,7 +24,7 @@ func (s *testServer) dialRaw() *rawClient {
 	socket, err := net.Dial("tcp", s.listener.Addr().String())
 	requireNoError(s.t, err)
 	s.t.Cleanup(func() { socket.Close() })
-	socket.SetDeadline(time.Now().Add(time.Minute))
+	_ = socket.SetDeadline(time.Now().Add(time.Minute))
 	client := &rawClient{packetStream: packetStream{socket: socket, maxPacketBytes: 1 << 20}, t: s.t}
 	greeting := decoder{rest: client.receive()[1:]}
 	greeting.readTerminatedString() // The server version.

@@ -151,7 +151,8 @@ func (s *statement) runOnEngine(ctx context.Context, parameters []rowcodec.Value
 		if err := engine.UseDatabase(ctx, s.database); err != nil {
 			return mysqlserver.Result{}, err
 		}
-		defer engine.UseDatabase(ctx, current)
+		// This fails only if the current database has been dropped since its USE.
+		defer func() { _ = engine.UseDatabase(ctx, current) }()
 	}
 	// The engine may keep a value, as in SET @name = ?, but parameters alias the
 	// connection's input buffer.

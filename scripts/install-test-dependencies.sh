@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# Installs what the tests need besides Go: MariaDB as the reference server, and
+# the MySQL clients that test/clients runs. It does nothing if all are present.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+missing_packages=()
+
+# require_file PACKAGE FILE: FILE is an absolute path or a program on PATH.
+require_file() {
+	if [[ ! -e "/${2#/}" ]] && ! PATH="$PATH:/usr/sbin" command -v "$2" >/dev/null; then
+		missing_packages+=("$1")
+	fi
+}
+
+require_file mariadb-server-core mariadbd # Unlike mariadb-server, it starts no service.
+require_file mariadb-client mariadb-dump
+require_file libmariadb-java /usr/share/java/mariadb-java-client.jar
+require_file default-jdk-headless javac
+require_file sysbench sysbench
+require_file npm npm
+
+if ((${#missing_packages[@]} > 0)); then
+	if ! command -v apt-get >/dev/null; then
+		echo "install the equivalents of these Debian packages, then run this again: ${missing_packages[*]}" >&2
+		exit 1
+	fi
+	as_root=(env DEBIAN_FRONTEND=noninteractive)
+	if ((EUID != 0)); then
+		as_root=(sudo "${as_root[@]}")
+	fi
+	echo "installing Debian packages: ${missing_packages[*]}"
+	"${as_root[@]}" apt-get update
+	"${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
+fi
+
+node_directory=test/clients/testdata/node
+if [[ ! $node_directory/node_modules/.package-lock.json -nt $node_directory/package-lock.json ]]; then
+	npm ci --prefix "$node_directory" --ignore-scripts --no-audit --no-fund
+fi
