@@ -68,7 +68,7 @@ func (e *Evaluator) Apply(storage Storage, m *Mutation) (Result, error) {
 	switch m.Kind {
 	case protocol.MutationKind_MUTATION_INSERT, protocol.MutationKind_MUTATION_ASSERT_ABSENT:
 		if current != nil {
-			return Result{}, e.NewDuplicateError(m.Schema, m.Schema.Primary, m.Row)
+			return Result{}, NewDuplicateError(m.Schema, m.Row)
 		}
 		if m.Kind == protocol.MutationKind_MUTATION_ASSERT_ABSENT {
 			return Result{}, nil
@@ -157,17 +157,7 @@ func (e *Evaluator) assignRow(storage Storage, m *Mutation, key, current []byte)
 // findUniqueDuplicate returns the first row, other than the one at m.Key, that
 // collides with m.Row in a unique index.
 func (e *Evaluator) findUniqueDuplicate(storage Storage, m *Mutation) (key, row []byte, err error) {
-	if !HasUniqueIndex(m.Schema) {
-		return nil, nil, nil
-	}
-	if e.newValues, err = m.Schema.DecodeRow(e.newValues[:0], m.Row); err != nil {
-		return nil, nil, sqlerror.From(err)
-	}
-	for _, index := range m.Schema.Indexes {
-		indexKey, isUnique := m.Schema.AppendIndexKey(nil, index, e.newValues)
-		if !isUnique {
-			continue
-		}
+	for _, indexKey := range e.AppendUniqueKeys(nil, m) {
 		indexValue, err := storage.Get(m.Schema, indexKey)
 		if err != nil {
 			return nil, nil, err
@@ -183,16 +173,34 @@ func (e *Evaluator) findUniqueDuplicate(storage Storage, m *Mutation) (key, row 
 	return nil, nil, nil
 }
 
+// AppendUniqueKeys appends the unique index entries with which m.Row could
+// collide. It appends none for a malformed row, which WriteRow refuses.
+func (e *Evaluator) AppendUniqueKeys(keys [][]byte, m *Mutation) [][]byte {
+	if m.Row == nil || !HasUniqueIndex(m.Schema) {
+		return keys
+	}
+	values, err := m.Schema.DecodeRow(e.newValues[:0], m.Row)
+	if err != nil {
+		return keys
+	}
+	for _, index := range m.Schema.Indexes {
+		if key, isUnique := m.Schema.AppendIndexKey(nil, index, values); isUnique {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // HasUniqueIndex reports whether the table has a unique secondary index.
 func HasUniqueIndex(schema *rowcodec.Schema) bool {
 	return slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool { return index.Unique })
 }
 
-// NewDuplicateError returns error 1062 for the encoded row in index.
-func (e *Evaluator) NewDuplicateError(schema *rowcodec.Schema, index *rowcodec.Index, row []byte) error {
+// NewDuplicateError returns error 1062 for the primary key of the encoded row.
+func NewDuplicateError(schema *rowcodec.Schema, row []byte) error {
 	values, err := schema.DecodeRow(nil, row)
 	if err != nil {
 		return sqlerror.From(err)
 	}
-	return schema.NewDuplicateError(index, values)
+	return schema.NewDuplicateError(schema.Primary, values)
 }

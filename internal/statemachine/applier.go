@@ -8,7 +8,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
+
+// maxWrittenBytes bounds the memory of a small request that updates many large rows.
+const maxWrittenBytes = 128 << 20
 
 // Applier applies write requests. A store has one, used by one goroutine. The
 // requests between two calls of Commit are a run.
@@ -22,11 +26,12 @@ type Applier struct {
 // evaluation is the context of the request that is being applied. It
 // implements mutation.Storage with ownership and lock checks.
 type evaluation struct {
-	state      *State
-	partition  *protocol.Descriptor
-	timestamp  int64
-	writeSet   *writeSet
-	firstWrite int // The index of the request's first write in writeSet.
+	state        *State
+	partition    *protocol.Descriptor
+	timestamp    int64
+	writeSet     *writeSet
+	firstWrite   int // The index of the request's first write in writeSet.
+	writtenBytes int
 
 	transactionID []byte // Its own locks do not block the request.
 	isPreparing   bool
@@ -37,7 +42,7 @@ type evaluation struct {
 func NewApplier(db *pebble.DB) *Applier {
 	return &Applier{
 		metadata: metadataWriter{batch: db.NewBatch()},
-		writeSet: writeSet{db: db, latest: map[string]int32{}},
+		writeSet: writeSet{db: db},
 	}
 }
 
@@ -63,7 +68,7 @@ func (a *Applier) Commit() error {
 // timestamp in UnixNano. It returns the change in the bytes of rows and index
 // entries. An error is a storage error, after which the Applier is unusable.
 func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
-	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.writes)}
+	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes)}
 	a.writeSet.values = a.writeSet.values[:0]
 	hasExpired := a.expireRecords(state, timestamp)
 	if request.Session == 0 {
@@ -75,10 +80,10 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		return nil, 0, err
 	}
 	if response.Failure != nil {
-		a.writeSet.truncate(a.current.firstWrite)
+		a.writeSet.Truncate(a.current.firstWrite)
 	}
-	for index := a.current.firstWrite; index < len(a.writeSet.writes); index++ {
-		sizeDelta += a.writeSet.writes[index].sizeDelta
+	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
+		sizeDelta += a.writeSet.Writes[index].Annotation
 	}
 	if hasExpired {
 		state.reportAbandoned(response)
@@ -224,7 +229,10 @@ func (e *evaluation) Set(_ *rowcodec.Schema, key, oldValue, value []byte) error 
 	if err := e.checkLocks(key, locksKey); err != nil {
 		return err
 	}
-	e.writeSet.add(key, value, getStoredSize(key, value)-getStoredSize(key, oldValue))
+	if e.writtenBytes += len(key) + len(value); e.writtenBytes > maxWrittenBytes {
+		return sqlerror.New(sqlerror.TransactionTooLarge, "statement writes more than %d bytes of rows and index entries; not applied", maxWrittenBytes)
+	}
+	e.writeSet.Add(key, value, getStoredSize(key, value)-getStoredSize(key, oldValue))
 	return nil
 }
 

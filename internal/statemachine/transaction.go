@@ -130,25 +130,25 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 // prepareWrites moves the request's writes from the write set to a fragment.
 func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
 	fragment := &protocol.PreparedFragment{Transaction: request.Step.Transaction, PreparedAt: a.current.timestamp}
-	for _, pending := range a.writeSet.writes[a.current.firstWrite:] {
-		if pending.isSuperseded {
+	for _, pending := range a.writeSet.Writes[a.current.firstWrite:] {
+		if pending.IsSuperseded {
 			continue
 		}
-		prepared := &protocol.PreparedWrite{Key: pending.key, Value: pending.value, Deleted: pending.value == nil, SizeDelta: pending.sizeDelta}
-		for index := pending.previous; int(index) >= a.current.firstWrite; index = a.writeSet.writes[index].previous {
-			prepared.SizeDelta += a.writeSet.writes[index].sizeDelta
+		prepared := &protocol.PreparedWrite{Key: pending.Key, Value: pending.Value, Deleted: pending.Value == nil, SizeDelta: pending.Annotation}
+		for index := pending.Previous; index >= a.current.firstWrite; index = a.writeSet.Writes[index].Previous {
+			prepared.SizeDelta += a.writeSet.Writes[index].Annotation
 		}
 		fragment.Writes = append(fragment.Writes, prepared)
 	}
 	for _, key := range a.current.readKeys {
-		if index, ok := a.writeSet.latest[string(key)]; !ok || int(index) < a.current.firstWrite {
+		if a.writeSet.Find(key) < a.current.firstWrite {
 			fragment.ReadKeys = append(fragment.ReadKeys, key)
 		}
 	}
 	for _, check := range request.RangeChecks {
 		fragment.ReadRanges = append(fragment.ReadRanges, check.Selection)
 	}
-	a.writeSet.truncate(a.current.firstWrite)
+	a.writeSet.Truncate(a.current.firstWrite)
 	a.addFragment(a.current.state, fragment.CloneVT())
 }
 
@@ -161,7 +161,7 @@ func (a *Applier) applyFragment(fragment *protocol.PreparedFragment) {
 		} else if value == nil {
 			value = []byte{}
 		}
-		a.writeSet.add(prepared.Key, value, prepared.SizeDelta)
+		a.writeSet.Add(prepared.Key, value, prepared.SizeDelta)
 	}
 }
 

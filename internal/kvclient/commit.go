@@ -1,0 +1,247 @@
+package kvclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// commit verifies and applies work atomically.
+//
+// The partition of the first key is the primary. All other partitions prepare
+// first: they lock their reads and writes. The primary then evaluates its part
+// and records the commit in one log entry, which is the serialization point.
+// Without other partitions, that entry is all there is.
+func (c *Client) commit(ctx context.Context, work *workload, schemas schemaSet, size transactionSize) (Result, error) {
+	op := c.newOperation(ctx)
+	op.deadline = op.deadline.Add(size.getExtraTimeout())
+	for {
+		attempt := commitAttempt{client: c, schemas: schemas, work: *work}
+		err := attempt.run(&op)
+		attempt.finish(err)
+		if err == nil {
+			return attempt.result, nil
+		}
+		refused, ok := errors.AsType[*refusedPart](err)
+		switch {
+		case !ok:
+		case refused.response.Failure.Code == protocol.FailureCode_LOCKED:
+			// The attempt has released its own locks, so waiting cannot deadlock.
+			err = c.waitForLocks(&op, refused.response.Detail.GetHolders())
+		case refused.response.Failure.Code == protocol.FailureCode_ABORTED:
+			err = op.waitToRetry(refused.Error())
+		default:
+			err = convertFailure(refused.response.Failure, refused.response.Detail)
+		}
+		if err != nil {
+			return Result{}, err
+		}
+	}
+}
+
+// refusedPart is a store's final refusal of one part of a commit.
+type refusedPart struct {
+	response *protocol.WriteResponse
+	// For an SQL error: the mutation that failed, as an index into the whole workload.
+	mutationIndex int
+}
+
+func (r *refusedPart) Error() string { return r.response.Failure.Message }
+
+// commitAttempt is one try at a commit, under one transaction id.
+type commitAttempt struct {
+	client  *Client
+	schemas schemaSet
+	work    workload
+	result  Result
+
+	transaction   *protocol.TransactionRef // Nil until a part is prepared.
+	preparedSpans []*protocol.KeySpan      // Including those whose outcome is unknown.
+}
+
+func (a *commitAttempt) run(op *operation) error {
+	primary := &a.work
+	for {
+		entry, err := a.client.findRoute(op, primary.getFirstKey())
+		if err != nil {
+			return err
+		}
+		if !primary.isInside(entry) {
+			if a.transaction == nil {
+				a.begin(entry.AdjustTimestamp(a.client.config.Now().UnixNano()))
+			}
+			if primary, err = a.prepareSecondaries(op, primary); err != nil {
+				return err
+			}
+		}
+		var step *protocol.TransactionStep
+		if len(a.preparedSpans) > 0 {
+			step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+		}
+		response, err := a.client.writeOnce(op, primary.newRequest(step), a.schemas)
+		switch {
+		case err != nil:
+			return err
+		case response.Failure == nil:
+			a.result.Add(Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
+			return nil
+		case response.Failure.Code != protocol.FailureCode_SPANS_PARTITIONS:
+			return a.newRefusedPart(primary, response)
+		}
+		if err := a.waitForRoutes(op, response); err != nil {
+			return err
+		}
+	}
+}
+
+// begin turns the attempt into a two-phase commit. It copies the range checks,
+// because prepares subtract their shares from the digests.
+func (a *commitAttempt) begin(timestamp int64) {
+	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.client.session), rand.Uint64())
+	a.transaction = &protocol.TransactionRef{Id: id, PrimaryKey: bytes.Clone(a.work.getFirstKey()), StartedAt: timestamp}
+	a.work.rangeChecks = slices.Clone(a.work.rangeChecks)
+	for index, check := range a.work.rangeChecks {
+		a.work.rangeChecks[index] = &protocol.RangeCheck{Selection: check.Selection, Digest: check.Digest.CloneVT()}
+	}
+}
+
+// waitForRoutes paces the retries after a part turned out to span partitions.
+// The refusal normally carries the new routes, so the first retry is immediate.
+func (a *commitAttempt) waitForRoutes(op *operation, response *protocol.WriteResponse) error {
+	if op.backoff == 0 {
+		op.increaseBackoff()
+		return nil
+	}
+	return op.waitToRetry(response.Failure.Message)
+}
+
+func (a *commitAttempt) newRefusedPart(part *workload, response *protocol.WriteResponse) *refusedPart {
+	refused := &refusedPart{response: response}
+	if index := int(response.Detail.GetMutationIndex()); response.Failure.Code == protocol.FailureCode_SQL_ERROR && index < len(part.mutations) {
+		refused.mutationIndex = slices.Index(a.work.mutations, part.mutations[index])
+	}
+	return refused
+}
+
+// prepareSecondaries prepares all of work but the primary's part, which it returns.
+func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*workload, error) {
+	parts, err := a.client.divideWorkload(op, work)
+	if err != nil {
+		return nil, err
+	}
+	primary := parts[0]
+	err = a.prepareParts(op, parts[1:])
+	if isMutationError(err) {
+		// One partition would report a stale read or an earlier mutation's error first.
+		return nil, selectError(err, a.prepareParts(op, parts[:1]))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The primary compares what remains of each digest with its own rows.
+	inPrimary := map[*protocol.Digest]bool{}
+	for _, check := range primary.rangeChecks {
+		inPrimary[check.Digest] = true
+	}
+	for _, check := range work.rangeChecks {
+		if !inPrimary[check.Digest] && !check.Digest.Equals(nil) {
+			return nil, errConflict
+		}
+	}
+	return primary, nil
+}
+
+// prepareParts prepares parts in parallel, dividing those that span partitions.
+func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result error) {
+	client, schemas, shared := a.client, a.schemas, *op
+	step := &protocol.TransactionStep{Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction}
+	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
+	_ = runUntilError(len(parts), func(index int) error {
+		own := shared
+		responses[index], errs[index] = client.writeOnce(&own, parts[index].newRequest(step), schemas)
+		return errs[index]
+	})
+	for index, part := range parts {
+		if responses[index] != nil || errs[index] != nil {
+			result = selectError(result, a.recordPrepare(op, part, responses[index], errs[index]))
+		}
+	}
+	return result
+}
+
+func (a *commitAttempt) recordPrepare(op *operation, part *workload, response *protocol.WriteResponse, err error) error {
+	switch {
+	case sqlerror.HasCode(err, sqlerror.OutcomeUnknown):
+		// The transaction will never be committed, so its outcome is known.
+		a.preparedSpans = append(a.preparedSpans, part.getSpan())
+		return cmp.Or[error](op.checkDeadline("a partition did not confirm its prepare"), sqlerror.New(sqlerror.Retryable, "a partition did not confirm its prepare; not applied, retry"))
+	case err != nil:
+		return err
+	case response.Failure.GetCode() == protocol.FailureCode_SPANS_PARTITIONS:
+		if err := a.waitForRoutes(op, response); err != nil {
+			return err
+		}
+		pieces, err := a.client.divideWorkload(op, part)
+		if err != nil {
+			return err
+		}
+		return a.prepareParts(op, pieces)
+	case response.Failure != nil:
+		return a.newRefusedPart(part, response)
+	}
+	a.preparedSpans = append(a.preparedSpans, part.getSpan())
+	if len(response.RangeDigests) != len(part.rangeChecks) {
+		return sqlerror.New(sqlerror.Unknown, "store returned %d digests for %d ranges", len(response.RangeDigests), len(part.rangeChecks))
+	}
+	for index, check := range part.rangeChecks {
+		check.Digest.Subtract(response.RangeDigests[index])
+	}
+	a.result.Add(Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
+	return nil
+}
+
+func isMutationError(err error) bool {
+	refused, ok := errors.AsType[*refusedPart](err)
+	return ok && refused.response.Failure.Code == protocol.FailureCode_SQL_ERROR
+}
+
+// selectError returns the error of two parts that the whole commit reports.
+// A mutation's error counts only if nothing else failed, and the earliest wins.
+func selectError(left, right error) error {
+	if left == nil || right == nil {
+		return cmp.Or(left, right)
+	}
+	if !isMutationError(left) {
+		return left
+	}
+	if !isMutationError(right) {
+		return right
+	}
+	leftPart, _ := errors.AsType[*refusedPart](left)
+	if rightPart, _ := errors.AsType[*refusedPart](right); rightPart.mutationIndex < leftPart.mutationIndex {
+		return right
+	}
+	return left
+}
+
+// finish releases the attempt's locks in the background. Readers wait for
+// them, so the client need not.
+func (a *commitAttempt) finish(err error) {
+	if len(a.preparedSpans) == 0 {
+		return
+	}
+	client := a.client
+	record := &protocol.TransactionRecord{Transaction: a.transaction, Committed: err == nil, PreparedSpans: a.preparedSpans}
+	if record.Committed {
+		client.twoPhaseCommits.Inc()
+	}
+	isUndecided := sqlerror.HasCode(err, sqlerror.OutcomeUnknown)
+	client.startTask(func() { client.finishTransaction(record, isUndecided) })
+}

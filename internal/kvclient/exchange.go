@@ -1,0 +1,202 @@
+package kvclient
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/partitionmap"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const (
+	// attemptTimeout is how long a request waits for one store before it also
+	// asks the others. Its reply is still accepted afterwards.
+	attemptTimeout = 200 * time.Millisecond
+	// refreshDelay is how long replicas may answer "not leader", as they do
+	// during an election, before the directory is asked too.
+	refreshDelay = 1200 * time.Millisecond
+)
+
+// response is a *protocol.ReadResponse or a *protocol.WriteResponse.
+type response interface {
+	transport.Decoder
+	GetFailure() *protocol.Failure
+	Reset()
+}
+
+// exchange delivers one request, unchanged, to the leader of its key. A round
+// tries the presumed leader and then each other replica; rounds are separated
+// by a backoff. A store that has not answered is not sent the request again.
+type exchange struct {
+	client   *Client
+	slot     *slot
+	method   protocol.Method
+	key      []byte
+	request  transport.Message
+	response response
+
+	// isAmbiguous is set if an attempt other than the answered one may have
+	// reached a log, now or in the future.
+	isAmbiguous bool
+
+	entry        *partitionmap.Entry
+	leaderTerm   uint64
+	firstStore   *partitionmap.Store
+	pending      [maxPendingAttempts]*partitionmap.Store
+	pendingCount int
+	tried        []*partitionmap.Store // Have failed in this round.
+	hasReplica   bool                  // A store answered as a replica in this round.
+	isMisrouted  bool                  // A store disowned the key in this round.
+	refresh      *lookup
+	reason       string // Why the last attempt failed.
+}
+
+// run returns nil once e.response holds a result, or a failure that another
+// attempt would not change.
+func (e *exchange) run(op *operation) error {
+	e.reason = "no store answered"
+	err := e.sendUntilAnswered(op)
+	e.slot.timer.Stop()
+	if e.pendingCount > 0 {
+		e.isAmbiguous = true
+		e.slot.discardReplies()
+	}
+	return err
+}
+
+func (e *exchange) sendUntilAnswered(op *operation) error {
+	initialRemaining := time.Until(op.deadline)
+	for remaining := initialRemaining; ; remaining = time.Until(op.deadline) {
+		if remaining <= 0 || op.ctx.Err() != nil {
+			return op.checkDeadline(e.reason)
+		}
+		entry, err := e.client.findRoute(op, e.key)
+		if err != nil {
+			return err
+		}
+		store, delay := e.chooseStore(entry), attemptTimeout
+		if store != nil {
+			e.sendAttempt(store)
+		} else {
+			if e.endRound(initialRemaining - remaining) {
+				return ErrStaleSchema
+			}
+			delay = op.increaseBackoff()
+		}
+		e.slot.timer.Reset(min(delay, remaining))
+		select {
+		case received := <-e.slot.replies:
+			if e.handleReply(received) {
+				return nil
+			}
+		case <-e.slot.timer.C:
+			if store != nil {
+				e.reason = fmt.Sprintf("store %s did not answer", store.Address)
+				e.client.retries.WithLabelValues("TIMEOUT").Inc()
+			}
+		case <-op.ctx.Done():
+		}
+	}
+}
+
+// chooseStore returns the next store of this round, or nil. News of the
+// partition starts a new round at once.
+func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
+	leader, term := entry.GetLeader()
+	if entry != e.entry || term != e.leaderTerm {
+		e.entry, e.leaderTerm, e.tried = entry, term, e.tried[:0]
+	}
+	isEligible := func(store *partitionmap.Store) bool {
+		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store)
+	}
+	if isEligible(leader) {
+		return leader
+	}
+	if index := slices.IndexFunc(entry.Stores, isEligible); index >= 0 {
+		return entry.Stores[index]
+	}
+	return nil
+}
+
+func (e *exchange) sendAttempt(store *partitionmap.Store) {
+	callback := e.slot.onFirstReply
+	if e.firstStore == nil {
+		e.firstStore = store
+	} else {
+		callback = e.slot.newCallback(store)
+	}
+	e.pending[e.pendingCount] = store
+	e.pendingCount++
+	e.client.config.Pool.CallAsync(store.Address, e.method, e.request, callback)
+}
+
+// endRound asks the directory, without waiting, if the stores gave no guidance.
+// It reports whether an earlier lookup found that the table group is dropped.
+func (e *exchange) endRound(elapsed time.Duration) (isDropped bool) {
+	if e.refresh != nil {
+		select {
+		case <-e.refresh.done:
+			isDropped = errors.Is(e.refresh.err, errNoPartition)
+		default:
+		}
+	}
+	if !e.hasReplica || e.isMisrouted || elapsed > refreshDelay {
+		e.refresh = e.client.startLookup(e.key, true)
+	}
+	e.tried, e.hasReplica, e.isMisrouted = e.tried[:0], false, false
+	return isDropped
+}
+
+// handleReply reports whether the reply is final.
+func (e *exchange) handleReply(received reply) bool {
+	store := received.store
+	if store == nil {
+		store = e.firstStore
+	}
+	e.pendingCount--
+	e.pending[slices.Index(e.pending[:], store)] = e.pending[e.pendingCount]
+	err := received.err
+	if err == nil {
+		err = e.response.UnmarshalVTUnsafe(received.payload)
+	}
+	if err != nil {
+		e.isAmbiguous = e.isAmbiguous || !errors.Is(err, transport.ErrNotSent)
+		e.client.retries.WithLabelValues("TRANSPORT").Inc()
+		e.recordFailure(store, err.Error())
+		return false
+	}
+	failure := e.response.GetFailure()
+	if failure == nil {
+		e.entry.ConfirmLeader(store)
+		return true
+	}
+	e.client.routes.Insert(failure.Routes)
+	e.client.retries.WithLabelValues(failure.Code.String()).Inc()
+	switch failure.Code {
+	case protocol.FailureCode_NOT_OWNER:
+		e.isMisrouted = true
+	case protocol.FailureCode_NOT_LEADER, protocol.FailureCode_UNAVAILABLE:
+		e.hasReplica = true
+	case protocol.FailureCode_OUTCOME_UNKNOWN:
+		e.hasReplica, e.isAmbiguous = true, true
+	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
+		if failure.Code == protocol.FailureCode_DISK_FULL && !e.isAmbiguous && e.pendingCount == 0 {
+			return true
+		}
+		// The followers cannot help, so the round ends here.
+		e.hasReplica, e.tried = true, append(e.tried, e.entry.Stores...)
+	default:
+		return true
+	}
+	e.recordFailure(store, failure.Message)
+	return false
+}
+
+func (e *exchange) recordFailure(store *partitionmap.Store, message string) {
+	e.tried = append(e.tried, store)
+	e.reason = fmt.Sprintf("store %s: %s", store.Address, message)
+	e.response.Reset()
+}

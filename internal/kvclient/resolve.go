@@ -1,0 +1,122 @@
+package kvclient
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// lockTimeout is the age at which a lock's transaction is aborted by a request
+// that it blocks, unless it has committed. Clocks decide only when that happens.
+const lockTimeout = time.Second
+
+// waitForLocks returns once it is worth retrying a request that holders blocked.
+func (c *Client) waitForLocks(op *operation, holders []*protocol.LockHolder) error {
+	if op.lockedSince.IsZero() {
+		op.lockedSince = time.Now()
+	}
+	hasWaited := time.Since(op.lockedSince) >= lockTimeout
+	var expired []*protocol.LockHolder
+	for _, holder := range holders {
+		if hasWaited || c.config.Now().UnixNano()-holder.PreparedAt >= int64(lockTimeout) {
+			expired = append(expired, holder)
+		}
+	}
+	if len(expired) == 0 {
+		return op.waitToRetry("rows are locked by other transactions")
+	}
+	shared := *op
+	return runUntilError(len(expired), func(index int) error { return c.resolveLock(new(shared), expired[index]) })
+}
+
+// resolveLock ends the transaction of holder in the partition of its key.
+func (c *Client) resolveLock(op *operation, holder *protocol.LockHolder) error {
+	committed, err := c.abortUnlessCommitted(op, holder.Transaction)
+	if err != nil {
+		return err
+	}
+	_, err = c.resolvePartition(op, holder.Transaction, committed, holder.Key)
+	return err
+}
+
+// abortUnlessCommitted decides the transaction. It also reports an abort for
+// one that has committed and been forgotten, which has nothing left to resolve.
+func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.TransactionRef) (committed bool, err error) {
+	response, err := c.sendStep(op, protocol.TransactionStep_ABORT, transaction, transaction.GetPrimaryKey())
+	if errors.Is(err, ErrStaleSchema) {
+		return false, nil // The primary's table group is dropped, and the record with it.
+	}
+	return response.GetCommitted(), err
+}
+
+func (c *Client) resolvePartition(op *operation, transaction *protocol.TransactionRef, committed bool, key []byte) (*protocol.WriteResponse, error) {
+	if committed {
+		return c.sendStep(op, protocol.TransactionStep_RESOLVE_COMMITTED, transaction, key)
+	}
+	return c.sendStep(op, protocol.TransactionStep_RESOLVE_ABORTED, transaction, key)
+}
+
+func (c *Client) sendStep(op *operation, action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte) (*protocol.WriteResponse, error) {
+	return c.writeIdempotent(op, &protocol.WriteRequest{Key: key, Step: &protocol.TransactionStep{Action: action, Transaction: transaction}}, nil)
+}
+
+// finishTransaction resolves all prepared spans of record. If it fails, the
+// requests that meet the locks finish the work.
+func (c *Client) finishTransaction(record *protocol.TransactionRecord, isUndecided bool) {
+	if err := c.resolveSpans(record, isUndecided); err != nil {
+		c.config.Logger.Debug("transaction is left to be resolved by its readers", "transaction", fmt.Sprintf("%x", record.Transaction.GetId()), "error", err)
+	}
+}
+
+// Invariant: a commit record is deleted only after every prepared span is
+// resolved. Otherwise a reader would find no record and discard committed writes.
+func (c *Client) resolveSpans(record *protocol.TransactionRecord, isUndecided bool) (err error) {
+	committed := record.Committed
+	if isUndecided {
+		if committed, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction); err != nil {
+			return err
+		}
+	}
+	err = runUntilError(len(record.PreparedSpans), func(index int) error {
+		span := record.PreparedSpans[index]
+		for key := span.Start; bytes.Compare(key, span.End) < 0; {
+			response, err := c.resolvePartition(new(c.newOperation(c.background)), record.Transaction, committed, key)
+			if errors.Is(err, ErrStaleSchema) {
+				return nil // The table group is dropped, and its locks with it.
+			} else if err != nil {
+				return err
+			}
+			if key, err = getResumeKey(key, response.ResumeKey); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && committed {
+		_, err = c.sendStep(new(c.newOperation(c.background)), protocol.TransactionStep_FORGET, record.Transaction, record.Transaction.GetPrimaryKey())
+	}
+	return err
+}
+
+// getResumeKey returns resumeKey if it is past key, as it is in every valid response.
+func getResumeKey(key, resumeKey []byte) ([]byte, error) {
+	if bytes.Compare(resumeKey, key) <= 0 {
+		return nil, sqlerror.New(sqlerror.Unknown, "store returned resume key %x for a request at key %x", resumeKey, key)
+	}
+	return resumeKey, nil
+}
+
+// resolveAbandoned cleans up, in the background, after the dead routers that response reports.
+func (c *Client) resolveAbandoned(response *protocol.WriteResponse) {
+	for _, record := range response.AbandonedRecords {
+		c.startTask(func() { c.finishTransaction(record, false) })
+	}
+	for _, holder := range response.AbandonedLocks {
+		// After a failure the partition reports the lock again.
+		c.startTask(func() { _ = c.resolveLock(new(c.newOperation(c.background)), holder) })
+	}
+}

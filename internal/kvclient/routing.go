@@ -1,0 +1,148 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/partitionmap"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+const (
+	missPageSize    = 256
+	refreshPageSize = 16
+	// lookupInterval is the least time between refreshes, and between failed
+	// lookups, of one part of the key space.
+	lookupInterval = 100 * time.Millisecond
+)
+
+// lookupKey divides each table group into 256 parts. A part has at most one
+// lookup for a miss and one refresh in flight, however many requests wait.
+type lookupKey struct {
+	prefix    [hashvector.GroupPrefixLength + 1]byte
+	isRefresh bool
+}
+
+type lookup struct {
+	key  []byte
+	done chan struct{}
+	err  error // Set before done is closed.
+}
+
+var errNoPartition = errors.New("no partition owns the key")
+
+// UpdateRoutes takes pushed route deltas.
+func (c *Client) UpdateRoutes(routes []*protocol.Route) {
+	c.routes.Update(routes)
+}
+
+// findRoute returns the cached entry for key, and asks the directory on a miss.
+func (c *Client) findRoute(op *operation, key []byte) (*partitionmap.Entry, error) {
+	if entry := c.routes.Find(key); entry != nil {
+		return entry, nil
+	}
+	if len(key) < hashvector.GroupPrefixLength {
+		return nil, sqlerror.New(sqlerror.Unknown, "key %x has no table group id", key)
+	}
+	timer := time.NewTimer(time.Until(op.deadline))
+	defer timer.Stop()
+	for reason := "the controller did not answer a route lookup"; ; {
+		pending := c.startLookup(key, false)
+		select {
+		case <-pending.done:
+			if errors.Is(pending.err, errNoPartition) && bytes.Equal(pending.key, key) {
+				return nil, ErrStaleSchema // The table group is dropped.
+			} else if pending.err != nil {
+				reason = fmt.Sprintf("look up route: %v", pending.err)
+			}
+		case <-timer.C:
+		case <-op.ctx.Done():
+		}
+		if entry := c.routes.Find(key); entry != nil {
+			return entry, nil
+		}
+		if err := op.checkDeadline(reason); err != nil {
+			return nil, err
+		}
+		if c.background.Err() != nil {
+			return nil, sqlerror.New(sqlerror.ServerShutdown, "Server shutdown in progress")
+		}
+	}
+}
+
+// startLookup returns the lookup in flight near key, and starts one if there is none.
+func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
+	id := lookupKey{isRefresh: isRefresh}
+	copy(id.prefix[:], key)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if pending := c.lookups[id]; pending != nil {
+		return pending
+	}
+	pending := &lookup{key: bytes.Clone(key), done: make(chan struct{})}
+	if !c.isClosed {
+		c.lookups[id] = pending
+		c.tasks.Go(func() { c.runLookup(id, pending) })
+	}
+	return pending
+}
+
+func (c *Client) runLookup(id lookupKey, pending *lookup) {
+	ctx, cancel := context.WithTimeout(c.background, c.config.Timeout)
+	defer cancel()
+	pageSize := missPageSize
+	if id.isRefresh {
+		pageSize = refreshPageSize
+	}
+	_, end := hashvector.GetGroupSpan(hashvector.GetGroupID(pending.key))
+	routes, err := c.config.Directory.ListRoutes(ctx, pending.key, end, pageSize)
+	c.routes.Insert(routes)
+	isFound := err == nil && c.routes.Find(pending.key) != nil
+	if err == nil && len(routes) == 0 {
+		err = errNoPartition
+	}
+	if id.isRefresh && err == nil || !isFound && !errors.Is(err, errNoPartition) {
+		select {
+		case <-time.After(lookupInterval):
+		case <-c.background.Done():
+		}
+	}
+	pending.err = err
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.lookups, id)
+	close(pending.done)
+}
+
+// findSpanEnd returns where the cached partition of start ends, or end if that is sooner.
+func (c *Client) findSpanEnd(op *operation, start, end []byte) ([]byte, error) {
+	entry, err := c.findRoute(op, start)
+	if err != nil || string(end) <= entry.End {
+		return end, err
+	}
+	return []byte(entry.End), nil
+}
+
+// ListPartitionIDs returns the partitions that have keys with prefix, as far
+// as the cached routes tell.
+func (c *Client) ListPartitionIDs(ctx context.Context, prefix []byte) ([]uint64, error) {
+	op := c.newOperation(ctx)
+	var ids []uint64
+	isListed := map[uint64]bool{}
+	for key, end := prefix, hashvector.GetPrefixEnd(prefix); bytes.Compare(key, end) < 0; {
+		entry, err := c.findRoute(&op, key)
+		if err != nil {
+			return nil, err
+		}
+		if !isListed[entry.PartitionID] {
+			ids, isListed[entry.PartitionID] = append(ids, entry.PartitionID), true
+		}
+		key = []byte(entry.End)
+	}
+	return ids, nil
+}

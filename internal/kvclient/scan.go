@@ -1,0 +1,269 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/expression"
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/mutation"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+)
+
+// The orders of a Scan. Unordered is storage order, which is the same however
+// the table is partitioned; the others follow the scanned index.
+const (
+	Unordered  = protocol.ScanOrder_ORDER_STORAGE
+	Ascending  = protocol.ScanOrder_ORDER_ASCENDING
+	Descending = protocol.ScanOrder_ORDER_DESCENDING
+)
+
+// Scan selects rows of a table through its primary key or a secondary index.
+//
+// Each page of an ordered scan visits every hash vector under Range.Prefix. It
+// is cheap for one seller, or with a Limit; to order a whole large table, sort.
+type Scan struct {
+	Schema *rowcodec.Schema
+	Range  rowcodec.Range // From Schema.NewRange, which also selects the index.
+	Filter []byte         // From expression.CompileFilter; may be empty.
+	Order  protocol.ScanOrder
+	Limit  int // Zero means no limit.
+}
+
+// Row is a primary key and its encoded row.
+type Row struct{ Key, Value []byte }
+
+// scannedRow is a row and its position in the order of the scan.
+type scannedRow struct {
+	Row
+	sortKey []byte
+}
+
+// rowSource delivers the stored rows of a scan in order.
+type rowSource interface {
+	// fetchRows returns the next rows, perhaps none. The caller needs at most
+	// neededCount more, or all if that is zero.
+	fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error)
+	close()
+}
+
+// scanContext is what both kinds of rowSource need.
+type scanContext struct {
+	ctx         context.Context
+	client      *Client
+	transaction *Transaction // Nil in autocommit.
+	schema      *rowcodec.Schema
+	order       protocol.ScanOrder
+	selection   *protocol.Selection // What remains to be read.
+}
+
+// Scanner streams the rows of a scan in bounded memory.
+type Scanner struct {
+	order  protocol.ScanOrder
+	source rowSource // Nil after its last rows.
+	stored []scannedRow
+	err    error
+
+	limit, returnedCount int
+	// The transaction's writes when the scan began: the rows that the scan
+	// selects, in order, and the keys whose stored rows they replace.
+	written     []scannedRow
+	writtenKeys map[string]bool
+}
+
+// Scan implements Executor.
+func (c *Client) Scan(ctx context.Context, scan Scan) *Scanner {
+	return c.newScanner(ctx, nil, scan)
+}
+
+// Scan implements Executor. It sees the transaction's earlier writes, but not later ones.
+func (t *Transaction) Scan(ctx context.Context, scan Scan) *Scanner {
+	return t.client.newScanner(ctx, t, scan)
+}
+
+// newScanContext returns false if scan selects nothing.
+func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, scan Scan) (scanContext, bool) {
+	table := scan.Schema.Table
+	selection := &protocol.Selection{
+		TableId: table.Id, TableVersion: table.Version, VectorLength: uint32(hashvector.GetVectorLength(table.Layout)),
+		Start: scan.Range.Prefix, End: hashvector.GetPrefixEnd(scan.Range.Prefix),
+		Lower: scan.Range.Lower, Upper: scan.Range.Upper, Filter: scan.Filter,
+	}
+	if transaction != nil {
+		selection = selection.CloneVT() // The commit needs it after the caller has reused its buffers.
+	}
+	return scanContext{ctx: ctx, client: c, transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection},
+		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
+}
+
+func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan Scan) *Scanner {
+	s := &Scanner{order: scan.Order, limit: scan.Limit}
+	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)
+	if !isNonEmpty {
+		return s
+	}
+	if transaction != nil {
+		s.err = s.copyWrites(&base)
+	}
+	if scan.Order == Unordered {
+		s.source = &storageOrderSource{scanContext: base}
+	} else {
+		s.source = &suffixOrderSource{scanContext: base}
+	}
+	return s
+}
+
+// affectsScan reports whether write is a row of the scanned table inside the scanned hash vectors.
+func (s *scanContext) affectsScan(write *mutation.Write[writeAnnotation]) bool {
+	return !write.IsSuperseded && write.Annotation.schema.Table.Id == s.selection.TableId && bytes.HasPrefix(write.Key, s.selection.Start) && isRowWrite(write)
+}
+
+func (s *Scanner) copyWrites(base *scanContext) error {
+	var evaluator expression.Evaluator
+	schema, selection := base.schema, base.selection
+	index := schema.FindIndex(binary.BigEndian.Uint32(selection.Lower))
+	for position := range base.transaction.writes.Writes {
+		write := &base.transaction.writes.Writes[position]
+		if !base.affectsScan(write) {
+			continue
+		}
+		if s.writtenKeys == nil {
+			s.writtenKeys = map[string]bool{}
+		}
+		s.writtenKeys[string(write.Key)] = true
+		if write.Value == nil {
+			continue
+		}
+		scannedKey := write.Key
+		if index != nil && index != schema.Primary {
+			values, err := schema.DecodeRow(nil, write.Value)
+			if err != nil {
+				return err
+			}
+			scannedKey, _ = schema.AppendIndexKey(nil, index, values)
+		}
+		if !selection.ContainsKey(scannedKey) {
+			continue
+		}
+		if matches, err := evaluator.Match(schema, selection.Filter, write.Value); err != nil {
+			return err
+		} else if matches {
+			s.written = append(s.written, base.newScannedRow(write.Key, write.Value, scannedKey))
+		}
+	}
+	sortRows(s.written, s.order)
+	return nil
+}
+
+func sortRows(rows []scannedRow, order protocol.ScanOrder) {
+	slices.SortFunc(rows, func(left, right scannedRow) int { return order.CompareSuffixes(left.sortKey, right.sortKey) })
+}
+
+func (s *scanContext) newScannedRow(key, value, scannedKey []byte) scannedRow {
+	if s.order != Unordered {
+		scannedKey = scannedKey[min(len(scannedKey), int(s.selection.VectorLength)):]
+	}
+	return scannedRow{Row: Row{Key: key, Value: value}, sortKey: scannedKey}
+}
+
+// readPage reads one page. It returns the response and appends its rows to rows.
+func (s *scanContext) readPage(rows []scannedRow, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
+	response, err := s.client.read(s.ctx, s.schema, &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan})
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, err := getResumeKey(scan.Selection.Start, response.ResumeKey); err != nil {
+		return nil, nil, err
+	}
+	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
+	for packed := response.Rows; len(packed) > 0; {
+		var row protocol.PackedRow
+		if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
+			return nil, nil, err
+		}
+		if row.IndexKey == nil {
+			row.IndexKey = row.Key
+		}
+		rows = append(rows, s.newScannedRow(row.Key, row.Value, row.IndexKey))
+	}
+	return rows, response, nil
+}
+
+// Next returns the next row, or false at the end or after an error. The row stays valid.
+func (s *Scanner) Next() (Row, bool) {
+	for s.err == nil && (s.limit == 0 || s.returnedCount < s.limit) {
+		var next scannedRow
+		switch {
+		case len(s.stored) == 0 && s.source != nil:
+			s.fetchRows()
+			continue
+		case len(s.stored) > 0 && s.writtenKeys[string(s.stored[0].Key)]:
+			s.stored = s.stored[1:]
+			continue
+		case len(s.written) > 0 && (len(s.stored) == 0 || s.order.CompareSuffixes(s.written[0].sortKey, s.stored[0].sortKey) < 0):
+			next, s.written = s.written[0], s.written[1:]
+		case len(s.stored) > 0:
+			next, s.stored = s.stored[0], s.stored[1:]
+		default:
+			return Row{}, false
+		}
+		s.returnedCount++
+		return next.Row, true
+	}
+	return Row{}, false
+}
+
+func (s *Scanner) fetchRows() {
+	neededCount := 0
+	if s.limit > 0 {
+		neededCount = min(s.limit-s.returnedCount, math.MaxInt32/2) + len(s.writtenKeys)
+	}
+	var isLast bool
+	if s.stored, isLast, s.err = s.source.fetchRows(neededCount); isLast {
+		s.source.close()
+		s.source = nil
+	}
+}
+
+// Err returns the error that ended the scan, if any.
+func (s *Scanner) Err() error { return s.err }
+
+// Close stops the scan and its prefetching.
+func (s *Scanner) Close() {
+	if s.source != nil {
+		s.source.close()
+	}
+	s.source, s.stored, s.written = nil, nil, nil
+}
+
+// Count implements Executor.
+func (c *Client) Count(ctx context.Context, scan Scan) (uint64, error) {
+	return c.countRows(ctx, nil, scan)
+}
+
+// Count implements Executor.
+func (t *Transaction) Count(ctx context.Context, scan Scan) (uint64, error) {
+	return t.client.countRows(ctx, t, scan)
+}
+
+func (c *Client) countRows(ctx context.Context, transaction *Transaction, scan Scan) (rowCount uint64, err error) {
+	scan.Order, scan.Limit = Unordered, 0
+	scanner := c.newScanner(ctx, transaction, scan)
+	defer scanner.Close()
+	// The stores count, unless the transaction has replaced some of their rows.
+	source, _ := scanner.source.(*storageOrderSource)
+	if source != nil {
+		source.countsOnly = len(scanner.writtenKeys) == 0
+	}
+	for _, ok := scanner.Next(); ok; _, ok = scanner.Next() {
+		rowCount++
+	}
+	if source != nil && source.countsOnly {
+		rowCount = source.rowCount
+	}
+	return rowCount, scanner.Err()
+}

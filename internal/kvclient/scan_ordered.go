@@ -1,0 +1,150 @@
+package kvclient
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// Limits on one round of an ordered scan.
+const (
+	firstRoundRows = 512
+	maxRoundRows   = 4096
+	maxRoundBytes  = 4 << 20
+)
+
+// suffixOrderSource merges the partitions of a scan in index order.
+//
+// A round asks every partition for its first rows. A partition that has more
+// says up to which suffix it is complete; the earliest of those suffixes is the
+// round's frontier. The round delivers the rows up to the frontier, and the
+// next starts after it. No state refers to a partition.
+type suffixOrderSource struct {
+	scanContext
+	roundCount      int
+	shortRoundCount int // Rounds that delivered fewer rows than they aimed for.
+}
+
+// round collects the first rows of all partitions.
+type round struct {
+	order    protocol.ScanOrder
+	rowLimit int
+
+	mu            sync.Mutex
+	rows          []scannedRow // Guarded by mu.
+	byteCount     int          // Guarded by mu.
+	frontier      []byte       // Nil while all rows are kept. Guarded by mu.
+	examinedCount uint64       // Guarded by mu.
+}
+
+func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
+	var pieces []*protocol.Selection
+	op := s.client.newOperation(s.ctx)
+	for start := s.selection.Start; !bytes.Equal(start, s.selection.End); {
+		end, err := s.client.findSpanEnd(&op, start, s.selection.End)
+		if err != nil {
+			return nil, false, err
+		}
+		pieces, start = append(pieces, s.selection.WithSpan(start, end)), end
+	}
+	r := &round{order: s.order, rowLimit: min(neededCount, maxRoundRows)}
+	if neededCount == 0 {
+		r.rowLimit = min(firstRoundRows<<min(s.roundCount, 8), maxRoundRows)
+	}
+	// Hashing spreads the first rows evenly, so twice a partition's share is
+	// nearly always enough. Skew or a filter makes later rounds ask for more.
+	pieceLimit := min(min(r.rowLimit, 2*r.rowLimit/len(pieces)+8)<<min(2*s.shortRoundCount, 12), maxRoundRows)
+	if err := runUntilError(len(pieces), func(index int) error { return s.readPiece(r, pieces[index], pieceLimit) }); err != nil {
+		return nil, false, err
+	}
+	r.trimRows()
+	if s.roundCount++; len(r.rows) < r.rowLimit {
+		s.shortRoundCount++
+	}
+	s.recordRound(r)
+	if r.frontier == nil {
+		return r.rows, true, nil
+	}
+	s.selection.StartAfterSuffix(s.order, r.frontier)
+	return r.rows, bytes.Compare(s.selection.Lower, s.selection.Upper) >= 0, nil
+}
+
+func (s *suffixOrderSource) readPiece(r *round, piece *protocol.Selection, rowLimit int) error {
+	var rows []scannedRow
+	for bytes.Compare(piece.Start, piece.End) < 0 {
+		if frontier := r.getFrontier(); frontier != nil {
+			piece.EndAtSuffix(s.order, frontier)
+		}
+		var response *protocol.ReadResponse
+		var err error
+		if rows, response, err = s.readPage(rows[:0], &protocol.ScanRequest{Selection: piece, Order: s.order, RowLimit: uint32(rowLimit)}); err != nil {
+			return err
+		}
+		r.addPage(rows, response)
+		piece.Start = response.ResumeKey
+	}
+	return nil
+}
+
+func (r *round) getFrontier() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.frontier
+}
+
+func (r *round) addPage(rows []scannedRow, response *protocol.ReadResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if last := response.LastSuffix; len(last) > 0 && !r.isPastFrontier(last) {
+		r.frontier = last
+	}
+	for _, row := range rows {
+		if !r.isPastFrontier(row.sortKey) {
+			r.rows = append(r.rows, row)
+			r.byteCount += len(row.Value)
+		}
+	}
+	r.examinedCount += response.ExaminedCount
+	if len(r.rows) > max(4*r.rowLimit, 1024) || r.byteCount > 2*maxRoundBytes {
+		r.trimRows()
+	}
+}
+
+func (r *round) isPastFrontier(suffix []byte) bool {
+	return r.frontier != nil && r.order.CompareSuffixes(suffix, r.frontier) > 0
+}
+
+// trimRows sorts the rows and keeps those within the frontier and the limits.
+func (r *round) trimRows() {
+	r.rows = slices.DeleteFunc(r.rows, func(row scannedRow) bool { return r.isPastFrontier(row.sortKey) })
+	sortRows(r.rows, r.order)
+	r.byteCount = 0
+	for index, row := range r.rows {
+		if r.byteCount += len(row.Value); index+1 == r.rowLimit || r.byteCount > maxRoundBytes {
+			clear(r.rows[index+1:])
+			r.rows, r.frontier = r.rows[:index+1], row.sortKey
+			return
+		}
+	}
+}
+
+// recordRound adds a range check that covers exactly the round's rows.
+func (s *suffixOrderSource) recordRound(r *round) {
+	if s.transaction == nil {
+		return
+	}
+	check := &protocol.RangeCheck{Selection: s.selection.WithSpan(s.selection.Start, s.selection.End), Digest: &protocol.Digest{}}
+	if r.frontier != nil {
+		r.frontier = bytes.Clone(r.frontier) // Otherwise the check would retain the whole page.
+		check.Selection.EndAtSuffix(s.order, r.frontier)
+	}
+	for _, row := range r.rows {
+		check.Digest.AddRow(row.Key, row.Value)
+	}
+	s.transaction.recordRange(s.schema, check)
+	s.transaction.size.scannedKeyCount += r.examinedCount
+}
+
+func (s *suffixOrderSource) close() {}

@@ -1,0 +1,147 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// The calls in this file cover a whole table group, by key, so splits and merges
+// cannot make them miss a row. They are safe to repeat, and they retry through
+// unavailability until their context ends.
+
+// Progress receives a key at which a later call can resume, in ascending
+// order. It may be nil, and it must not block for long.
+type Progress func(resumeKey []byte)
+
+// PushSchema installs table in every partition of its group.
+func (c *Client) PushSchema(ctx context.Context, table *protocol.Table) error {
+	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, &protocol.WriteRequest{SetSchema: table})
+}
+
+// DropTable makes every partition of the group refuse requests for table.
+func (c *Client) DropTable(ctx context.Context, table *protocol.Table) error {
+	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, &protocol.WriteRequest{DropTableId: table.Id})
+}
+
+// BackfillIndex adds the index entries of the existing rows from resumeKey, or
+// from the start if that is nil. A violation of a unique index is error 1062.
+func (c *Client) BackfillIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
+	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
+	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, &protocol.WriteRequest{Backfill: step})
+}
+
+// PurgeIndex deletes the entries of an index that table no longer has.
+func (c *Client) PurgeIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
+	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
+	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, &protocol.WriteRequest{Purge: step})
+}
+
+// PurgeTable deletes the rows and index entries of a table after DropTable.
+// Only the last pass, over the rows, reports progress.
+func (c *Client) PurgeTable(ctx context.Context, table *protocol.Table, resumeKey []byte, progress Progress) error {
+	if len(resumeKey) == 0 {
+		for _, index := range table.Indexes {
+			if err := c.PurgeIndex(ctx, table, index.Id, nil, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return c.PurgeIndex(ctx, table, table.Id, resumeKey, progress)
+}
+
+// walkGroup sends template to each key that the previous response names, in
+// parallel over the cached partitions. table is pushed where it is missing.
+func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.Table, resumeKey []byte, progress Progress, template *protocol.WriteRequest) error {
+	start, end := hashvector.GetGroupSpan(groupID)
+	if len(resumeKey) > 0 {
+		start = resumeKey
+	}
+	var spans []*protocol.KeySpan
+	for bytes.Compare(start, end) < 0 {
+		span := &protocol.KeySpan{Start: start}
+		err := c.retryUntilDone(ctx, func(op *operation) (err error) {
+			span.End, err = c.findSpanEnd(op, span.Start, end)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		spans, start = append(spans, span), span.End
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRequests)
+	tracker := &progressTracker{spans: spans, progress: progress}
+	for index := range spans {
+		group.Go(func() error { return c.walkSpan(ctx, tracker, index, table, template.CloneVT()) })
+	}
+	return group.Wait()
+}
+
+func (c *Client) walkSpan(ctx context.Context, tracker *progressTracker, index int, table *protocol.Table, request *protocol.WriteRequest) error {
+	span := tracker.spans[index]
+	for request.Key = span.Start; bytes.Compare(request.Key, span.End) < 0; tracker.advance(index, request.Key) {
+		err := c.retryUntilDone(ctx, func(op *operation) error {
+			response, err := c.writeIdempotent(op, request, table)
+			if err == nil {
+				request.Key, err = getResumeKey(request.Key, response.ResumeKey)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retryUntilDone repeats attempt after each timeout, until ctx ends.
+func (c *Client) retryUntilDone(ctx context.Context, attempt func(*operation) error) error {
+	for {
+		err := attempt(new(c.newOperation(ctx)))
+		if err != nil && ctx.Err() != nil {
+			return errors.Join(ctx.Err(), err)
+		}
+		if !sqlerror.HasCode(err, sqlerror.Retryable) {
+			return err
+		}
+		_ = new(c.newOperation(ctx)).waitToRetry("") // The next attempt notices if ctx has ended.
+	}
+}
+
+// progressTracker reports the key below which all spans are complete.
+type progressTracker struct {
+	progress Progress
+
+	mu          sync.Mutex
+	spans       []*protocol.KeySpan // Each Start advances under mu.
+	firstIndex  int                 // The first incomplete span. Guarded by mu.
+	isReporting bool                // Guarded by mu.
+}
+
+func (t *progressTracker) advance(index int, key []byte) {
+	t.mu.Lock()
+	t.spans[index].Start = key
+	hasAdvanced := index == t.firstIndex
+	for t.firstIndex < len(t.spans)-1 && bytes.Compare(t.spans[t.firstIndex].Start, t.spans[t.firstIndex].End) >= 0 {
+		t.firstIndex++
+	}
+	resumeKey := t.spans[t.firstIndex].Start
+	// The callback may block, so it runs outside the lock, one call at a time.
+	reports := hasAdvanced && t.progress != nil && !t.isReporting
+	t.isReporting = t.isReporting || reports
+	t.mu.Unlock()
+	if reports {
+		t.progress(resumeKey)
+		t.mu.Lock()
+		t.isReporting = false
+		t.mu.Unlock()
+	}
+}

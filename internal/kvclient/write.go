@@ -1,0 +1,101 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// writeOnce applies request at most once and returns its final outcome, which
+// may be a failure.
+//
+// Invariant: after an ambiguous attempt it returns the outcome recorded under
+// the same request id, or error 1180. It takes a new id only once the old one
+// can never be applied. Otherwise a retry could apply the request twice, or a
+// client could be told that an applied write was not.
+func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, schemas schemaSet) (*protocol.WriteResponse, error) {
+	s := c.acquireSlot()
+	defer c.releaseSlot(s)
+	for {
+		entry, err := c.findRoute(op, request.Key)
+		if err != nil {
+			return nil, err
+		}
+		s.sequence++
+		request.Session, request.Slot, request.Sequence = c.session, s.id, s.sequence
+		request.IssuedAt = entry.AdjustTimestamp(c.config.Now().UnixNano())
+		response := &protocol.WriteResponse{}
+		e := exchange{client: c, slot: s, method: protocol.MethodWrite, key: request.Key, request: request, response: response}
+		err = e.run(op)
+		code := response.Failure.GetCode()
+		isRecorded := response.Failure == nil || code >= protocol.FailureCode_SQL_ERROR && code != protocol.FailureCode_EXPIRED
+		if e.isAmbiguous && (err != nil || !isRecorded) {
+			return nil, sqlerror.New(sqlerror.OutcomeUnknown, "outcome unknown (%s): the write may have been applied; read the rows before retrying", e.reason)
+		}
+		if err != nil {
+			return nil, err
+		}
+		c.resolveAbandoned(response)
+		if partitionTime := response.Detail.GetPartitionTime(); partitionTime != 0 {
+			// The refusal may have come with a newer route, so look again.
+			c.routes.Find(request.Key).SetMinimumTimestamp(partitionTime)
+		}
+		switch code {
+		case protocol.FailureCode_EXPIRED:
+		case protocol.FailureCode_SCHEMA_MISSING:
+			if err := c.pushMissingSchema(op, request.Key, response.Detail.GetTableId(), schemas); err != nil {
+				return nil, err
+			}
+		default:
+			return response, nil
+		}
+	}
+}
+
+// writeIdempotent returns the successful response to a request that is safe to repeat.
+func (c *Client) writeIdempotent(op *operation, request *protocol.WriteRequest, table *protocol.Table) (*protocol.WriteResponse, error) {
+	s := c.acquireSlot()
+	defer c.releaseSlot(s)
+	for {
+		response := &protocol.WriteResponse{}
+		e := exchange{client: c, slot: s, method: protocol.MethodWrite, key: request.Key, request: request, response: response}
+		err := e.run(op)
+		switch {
+		case err != nil:
+		case response.Failure == nil:
+			c.resolveAbandoned(response)
+			return response, nil
+		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING && table != nil:
+			_, err = c.writeIdempotent(op, &protocol.WriteRequest{Key: request.Key, SetSchema: table}, nil)
+		case response.Failure.Code == protocol.FailureCode_LOCKED:
+			err = c.waitForLocks(op, response.Detail.GetHolders())
+		default:
+			err = convertFailure(response.Failure, response.Detail)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Mutate implements Executor. The stores evaluate the mutations, so they never
+// conflict with a concurrent write. Mutate retains nothing.
+func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, error) {
+	if len(mutations) == 0 {
+		return Result{}, nil
+	}
+	var size transactionSize
+	var schemas schemaSet
+	work := newWorkload(len(mutations))
+	for index := range mutations {
+		m := &mutations[index]
+		size.addKey(len(m.Key) + len(m.Row) + len(m.Filter) + len(m.Assignments))
+		schemas = schemas.add(m.Schema)
+		work.addMutation(m)
+	}
+	if err := size.check(); err != nil {
+		return Result{}, err
+	}
+	return c.commit(ctx, &work, schemas, size)
+}

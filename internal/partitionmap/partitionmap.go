@@ -1,0 +1,221 @@
+// Package partitionmap caches which partition owns a key and where its
+// replicas are.
+//
+// A Map is a hint: it may have gaps and be stale. A store refuses a key that it
+// does not own and returns newer routes, which callers pass to Insert before
+// they retry. A Map is safe for concurrent use, and lookups take no lock.
+package partitionmap
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// Store is a store that holds replicas. A Map has one *Store for each.
+type Store struct {
+	ID      uint64
+	Address string
+}
+
+// Entry maps the keys in [Start, End) to a partition. The span is smaller than
+// the partition's if newer entries cover the rest. The exported fields are immutable.
+type Entry struct {
+	Start, End  string
+	PartitionID uint64
+	Generation  uint64
+	Stores      []*Store
+
+	leader           atomic.Pointer[Store]
+	leaderTerm       atomic.Uint64
+	minimumTimestamp atomic.Int64
+}
+
+// ContainsKey reports whether key is in the entry's span.
+func (e *Entry) ContainsKey(key []byte) bool {
+	return e.Start <= string(key) && string(key) < e.End
+}
+
+// GetLeader returns the store that probably leads, and the highest term heard of.
+func (e *Entry) GetLeader() (store *Store, term uint64) {
+	return e.leader.Load(), e.leaderTerm.Load()
+}
+
+// ConfirmLeader records that store has answered as the leader.
+func (e *Entry) ConfirmLeader(store *Store) {
+	if e.leader.Load() != store && slices.Contains(e.Stores, store) {
+		e.leader.Store(store)
+	}
+}
+
+// AdjustTimestamp raises a UnixNano timestamp to one that the partition accepts.
+func (e *Entry) AdjustTimestamp(timestamp int64) int64 {
+	return max(timestamp, e.minimumTimestamp.Load())
+}
+
+// SetMinimumTimestamp records that the partition's clock is ahead of the caller's.
+func (e *Entry) SetMinimumTimestamp(timestamp int64) {
+	e.minimumTimestamp.Store(timestamp)
+}
+
+// updateLeader takes the hint of a newer term only: followers keep naming a
+// dead leader until they elect another.
+func (e *Entry) updateLeader(storeID, term uint64) {
+	index := slices.IndexFunc(e.Stores, func(store *Store) bool { return store.ID == storeID })
+	if known := e.leaderTerm.Load(); index >= 0 && (term > known || known == 0) {
+		e.leader.Store(e.Stores[index])
+		e.leaderTerm.Store(term)
+	}
+}
+
+func (e *Entry) withSpan(start, end string) *Entry {
+	if start == e.Start && end == e.End {
+		return e
+	}
+	clipped := &Entry{Start: start, End: end, PartitionID: e.PartitionID, Generation: e.Generation, Stores: e.Stores}
+	clipped.leader.Store(e.leader.Load())
+	clipped.leaderTerm.Store(e.leaderTerm.Load())
+	return clipped
+}
+
+// Map is a set of entries. The zero value is empty.
+//
+// Invariant: the generation of the entry for any one key never falls. insert
+// compares generations span by span; otherwise a late reply could bring back a
+// route to stores that no longer have the partition.
+type Map struct {
+	entries atomic.Pointer[[]*Entry] // Sorted, disjoint and copied on write.
+
+	mu     sync.Mutex       // Serializes writers.
+	stores map[Store]*Store // Guarded by mu.
+}
+
+func (m *Map) loadEntries() []*Entry {
+	if entries := m.entries.Load(); entries != nil {
+		return *entries
+	}
+	return nil
+}
+
+// searchEntries returns the index of the first entry that ends after key.
+func searchEntries(entries []*Entry, key []byte) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].End > string(key) })
+}
+
+// Find returns the entry that contains key, or nil.
+func (m *Map) Find(key []byte) *Entry {
+	entries := m.loadEntries()
+	if index := searchEntries(entries, key); index < len(entries) && entries[index].Start <= string(key) {
+		return entries[index]
+	}
+	return nil
+}
+
+// Len returns the number of entries.
+func (m *Map) Len() int { return len(m.loadEntries()) }
+
+// Insert adds routes wherever they are newer than the entries.
+func (m *Map) Insert(routes []*protocol.Route) { m.insert(routes, true) }
+
+// Update is Insert for only the routes that overlap an entry, so that a router
+// does not accumulate partitions that it never uses.
+func (m *Map) Update(routes []*protocol.Route) { m.insert(routes, false) }
+
+func (m *Map) insert(routes []*protocol.Route, addsUnknown bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	entries, isCopy := m.loadEntries(), false
+	for _, route := range routes {
+		partition := route.GetPartition()
+		if len(partition.GetReplicas()) == 0 || string(partition.Start) >= string(partition.End) {
+			continue
+		}
+		first := searchEntries(entries, partition.Start)
+		last := first
+		for last < len(entries) && entries[last].Start < string(partition.End) {
+			last++
+		}
+		if first == last && !addsUnknown {
+			continue
+		}
+		replacements := m.overlayRoute(entries[first:last], route)
+		if slices.Equal(replacements, entries[first:last]) {
+			continue
+		}
+		if !isCopy {
+			entries, isCopy = append(make([]*Entry, 0, len(entries)+len(routes)), entries...), true
+		}
+		entries = slices.Replace(entries, first, last, replacements...)
+	}
+	if isCopy {
+		m.entries.Store(&entries)
+	}
+}
+
+// overlayRoute returns what replaces the entries that overlap route.
+func (m *Map) overlayRoute(overlapping []*Entry, route *protocol.Route) (result []*Entry) {
+	added := m.newEntry(route, overlapping)
+	position := added.Start // The route's span below this is in result.
+	addRouteUpTo := func(end string) {
+		if position < end {
+			result = append(result, added.withSpan(position, end))
+		}
+	}
+	var remainder *Entry
+	for _, existing := range overlapping {
+		if existing.Generation >= added.Generation {
+			if existing.PartitionID == added.PartitionID {
+				existing.updateLeader(route.LeaderStoreId, route.LeaderTerm)
+			}
+			addRouteUpTo(existing.Start)
+			result, position = append(result, existing), existing.End
+			continue
+		}
+		// The rest of an older entry stays useful: children start on the parent's stores.
+		if existing.Start < added.Start {
+			result = append(result, existing.withSpan(existing.Start, added.Start))
+		}
+		if existing.End > added.End {
+			remainder = existing.withSpan(added.End, existing.End)
+		}
+	}
+	addRouteUpTo(added.End)
+	if remainder != nil {
+		result = append(result, remainder)
+	}
+	return result
+}
+
+func (m *Map) newEntry(route *protocol.Route, overlapping []*Entry) *Entry {
+	partition := route.Partition
+	entry := &Entry{
+		Start: string(partition.Start), End: string(partition.End), PartitionID: partition.PartitionId,
+		Generation: partition.Generation, Stores: make([]*Store, len(partition.Replicas)),
+	}
+	for index, replica := range partition.Replicas {
+		entry.Stores[index] = m.internStore(replica)
+	}
+	entry.leader.Store(entry.Stores[0])
+	if len(overlapping) > 0 {
+		entry.ConfirmLeader(overlapping[0].leader.Load())
+	}
+	entry.updateLeader(route.LeaderStoreId, route.LeaderTerm)
+	return entry
+}
+
+func (m *Map) internStore(replica *protocol.Replica) *Store {
+	store := m.stores[Store{ID: replica.StoreId, Address: replica.Address}]
+	if store == nil {
+		if m.stores == nil {
+			m.stores = map[Store]*Store{}
+		}
+		// The address may alias a network buffer.
+		store = &Store{ID: replica.StoreId, Address: strings.Clone(replica.Address)}
+		m.stores[*store] = store
+	}
+	return store
+}
