@@ -44,6 +44,9 @@ type Client struct {
 	mu        sync.Mutex
 	addresses []string // Guarded by mu. The group's members, then the other seeds.
 	leader    string   // Guarded by mu. The address to try next.
+	// rotation advances independently of hints, so that a stale hint cannot
+	// keep the client from trying every address. Guarded by mu.
+	rotation int
 }
 
 // New returns a client for the controller group that has a member at one or
@@ -93,7 +96,11 @@ func (c *Client) advanceLeader(failed, hint string) {
 	case hint != "":
 		c.leader = strings.Clone(hint)
 	default:
-		c.leader = c.addresses[(slices.Index(c.addresses, failed)+1)%len(c.addresses)]
+		c.rotation++
+		if c.addresses[c.rotation%len(c.addresses)] == failed {
+			c.rotation++
+		}
+		c.leader = c.addresses[c.rotation%len(c.addresses)]
 	}
 }
 
