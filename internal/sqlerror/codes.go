@@ -22,6 +22,7 @@ const (
 	ServerShutdown            Code = 1053
 	UnknownColumn             Code = 1054
 	NotInGroupBy              Code = 1055
+	CannotGroupOn             Code = 1056
 	IdentifierTooLong         Code = 1059
 	DuplicateColumn           Code = 1060
 	DuplicateIndexName        Code = 1061
@@ -41,22 +42,31 @@ const (
 	CannotDropAllColumns      Code = 1090
 	CannotDropColumnOrIndex   Code = 1091
 	UnknownConnection         Code = 1094
+	KillDenied                Code = 1095
+	NoTablesUsed              Code = 1096
 	WrongDatabaseName         Code = 1102
 	WrongTableName            Code = 1103
 	Unknown                   Code = 1105
+	UnknownTargetTable        Code = 1109
 	ColumnSpecifiedTwice      Code = 1110
+	InvalidGroupFunction      Code = 1111
 	TableWithoutColumns       Code = 1113
 	UnknownCharacterSet       Code = 1115
+	TooManyTables             Code = 1116
 	TooManyColumns            Code = 1117
 	RowTooLarge               Code = 1118
 	ValueCountMismatch        Code = 1136
+	InvalidRegexp             Code = 1139
+	NoSuchGrant               Code = 1141
 	TableAccessDenied         Code = 1142
 	UnknownTable              Code = 1146
+	LocalFileDisabled         Code = 1148
 	PacketTooLarge            Code = 1153
 	PacketsOutOfOrder         Code = 1156
 	WrongColumnName           Code = 1166
 	BlobInKey                 Code = 1170
 	NullablePrimaryKey        Code = 1171
+	TooManyRows               Code = 1172
 	PrimaryKeyRequired        Code = 1173
 	UnknownIndex              Code = 1176
 	OutcomeUnknown            Code = 1180
@@ -65,38 +75,54 @@ const (
 	LockWaitTimeout           Code = 1205
 	WrongArguments            Code = 1210
 	Retryable                 Code = 1213
+	WrongUsage                Code = 1221
+	SelectColumnCount         Code = 1222
+	UserLimitReached          Code = 1226
 	PrivilegeRequired         Code = 1227
 	WrongVariableValue        Code = 1231
 	NotSupported              Code = 1235
+	ReadOnlyVariable          Code = 1238
 	OperandColumnCount        Code = 1241
 	SubqueryRowCount          Code = 1242
 	UnknownStatement          Code = 1243
+	TooFewFields              Code = 1261
+	TooManyFields             Code = 1262
 	OutOfRange                Code = 1264
 	DataTruncated             Code = 1265
 	IllegalCollationMix       Code = 1267
 	UnknownCollation          Code = 1273
 	WrongIndexName            Code = 1280
+	NotUpdatable              Code = 1288
 	OptionPreventsStatement   Code = 1290
 	DuplicateEnumValue        Code = 1291
 	IncorrectTemporalValue    Code = 1292
 	InvalidOnUpdate           Code = 1294
+	UnknownTimeZone           Code = 1298
+	InvalidCharacterString    Code = 1300
+	ResultTooLong             Code = 1301
 	DoesNotExist              Code = 1305
 	Interrupted               Code = 1317
+	ColumnListMismatch        Code = 1353
 	NoDefault                 Code = 1364
 	DivisionByZero            Code = 1365
 	IncorrectValue            Code = 1366
+	IllegalValue              Code = 1367
 	TooManyPlaceholders       Code = 1390
+	AccountOperationFailed    Code = 1396
 	DataTooLong               Code = 1406
 	TableDefinitionChanged    Code = 1412
 	ScaleTooBig               Code = 1425
 	PrecisionTooBig           Code = 1426
 	ScaleAbovePrecision       Code = 1427
 	NestingTooDeep            Code = 1436
+	DateTimeOverflow          Code = 1441
 	TooManyPreparedStatements Code = 1461
 	AutoIncrementExhausted    Code = 1467
 	UnknownPartitionColumn    Code = 1488
 	TooManyPartitions         Code = 1499
 	KeyLacksPartitionColumn   Code = 1503
+	TransactionInProgress     Code = 1568
+	WrongArgumentCount        Code = 1582
 	DuplicatePartitionColumn  Code = 1652
 	TooManyPartitionColumns   Code = 1655
 	PartitionColumnType       Code = 1659
@@ -110,19 +136,21 @@ const (
 	JSONInKey                 Code = 3152
 	SecureTransportRequired   Code = 3159
 	CapacityExceeded          Code = 3170
+	InvalidWindowFunction     Code = 3593
+	RecursionTooDeep          Code = 3636
 	LocalFilesDisabled        Code = 3948
 )
 
 // GetSQLState returns the SQLSTATE that MySQL sends with c.
 func (c Code) GetSQLState() string {
 	switch c {
-	case DataTruncated:
+	case DataTruncated, TooFewFields, TooManyFields:
 		return "01000"
 	case TooManyConnections:
 		return "08004"
 	case BadHandshake, UnknownCommand, ServerShutdown, PacketTooLarge, PacketsOutOfOrder:
 		return "08S01"
-	case OperandColumnCount, SubqueryRowCount:
+	case OperandColumnCount, SubqueryRowCount, SelectColumnCount:
 		return "21000"
 	case ValueCountMismatch:
 		return "21S01"
@@ -130,7 +158,7 @@ func (c Code) GetSQLState() string {
 		return "22001"
 	case OutOfRange, ArithmeticOverflow:
 		return "22003"
-	case IncorrectTemporalValue:
+	case IncorrectTemporalValue, IllegalValue:
 		return "22007"
 	case DivisionByZero:
 		return "22012"
@@ -153,11 +181,12 @@ func (c Code) GetSQLState() string {
 		WrongTableName, ColumnSpecifiedTwice, TableWithoutColumns, UnknownCharacterSet, RowTooLarge,
 		TableAccessDenied, WrongColumnName, BlobInKey, NullablePrimaryKey, PrimaryKeyRequired, UnknownIndex,
 		PrivilegeRequired, WrongVariableValue, NotSupported, WrongIndexName, DoesNotExist, ScaleTooBig,
-		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey:
+		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
+		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled, UserLimitReached:
 		return "42000"
 	case TableExists:
 		return "42S01"
-	case DropUnknownTable, UnknownTable:
+	case DropUnknownTable, UnknownTable, UnknownTargetTable:
 		return "42S02"
 	case DuplicateColumn:
 		return "42S21"
@@ -165,6 +194,10 @@ func (c Code) GetSQLState() string {
 		return "42S22"
 	case Interrupted:
 		return "70100"
+	case DateTimeOverflow:
+		return "22008"
+	case TransactionInProgress:
+		return "25001"
 	default:
 		return "HY000"
 	}
