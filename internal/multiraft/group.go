@@ -1,0 +1,281 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/raftlog"
+)
+
+const (
+	// transferTicks is how many ticks a leadership transfer may block proposals.
+	transferTicks = 8
+	// heartbeatTicks is the period of an active leader's heartbeats.
+	heartbeatTicks = 2
+
+	maxMessageBytes  = 512 << 10
+	maxInflightCount = 256
+	maxInflightBytes = 4 << 20
+	// maxApplyBytes bounds what one group queues for the applier, and so how long
+	// it can delay the other groups.
+	maxApplyBytes = 256 << 10
+)
+
+// GroupConfig describes a replica whose state machine is on disk.
+type GroupConfig struct {
+	Partition    *protocol.Descriptor
+	AppliedIndex uint64
+	AppliedTerm  uint64
+	StateMachine StateMachine
+	// Recover must be set unless the replica provably did not exist before this
+	// process started. See recovery.
+	Recover bool
+	// Campaign starts an election at once.
+	Campaign bool
+}
+
+// Status is an immutable view of a group's leadership.
+type Status struct {
+	Term uint64
+	// LeaderStoreID is zero if no live leader is known.
+	LeaderStoreID uint64
+	// Leading is true on a leader that has a live quorum.
+	Leading    bool
+	Recovering bool
+	// ReadIndex is the applied index that a leader needs before it serves reads:
+	// its first entry, or its last control command.
+	//
+	// Invariant: a leader's applied state includes every write that any client has
+	// seen. It acknowledges writes only after applying them, so only an earlier
+	// leader, or the child of a split that it has not applied, can be ahead.
+	ReadIndex uint64
+
+	members []*member
+}
+
+// member is a replica of a group, as seen by this store.
+type member struct {
+	*protocol.Replica
+	peer *peer // Nil for the local replica.
+
+	// Guarded by Node.mu.
+	applied     uint64 // Last reported to this leader.
+	copiedBytes uint64
+	totalBytes  uint64
+}
+
+func (m *member) isLive() bool { return m.peer == nil || m.peer.live }
+
+type entryID struct{ term, index uint64 }
+
+// Group is the local replica of one Raft group.
+type Group struct {
+	node         *Node
+	id           uint64
+	replicaID    uint64
+	stateMachine StateMachine
+	status       atomic.Pointer[Status]
+	// term is the Raft term. It is published before any vote or acknowledgement in
+	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
+	term atomic.Uint64
+
+	// The remaining fields are guarded by node.mu.
+	raw       *raft.RawNode
+	storage   storage
+	partition *protocol.Descriptor
+	members   []*member
+	// pendingPartitions holds the memberships in the log that are not applied.
+	pendingPartitions []*protocol.Descriptor
+	// newcomer is the last sender that is newer than partition.
+	newcomer  *member
+	hardState raftlog.HardState
+	leaderID  uint64
+	state     raft.StateType
+	// lastAcknowledged is the leader's term and the index of the last acknowledgement.
+	lastAcknowledged entryID
+	readIndex        uint64
+	lastQueued       entryID // The last entry of the log, written or not.
+	applied          uint64
+	writeCount       int // Log writes in progress.
+	recovery         recovery
+
+	pending  []*Proposal
+	inflight []inflightEntry
+	// lastProposed is the last index of the log while the replica leads.
+	lastProposed uint64
+
+	// liveMatch and allMatch are the lowest acknowledged indexes; see protocol.RaftMessage.
+	liveMatch, allMatch uint64
+	// announceIndex is the last index whose commit followers must learn at once.
+	announceIndex    uint64
+	sendEmptyAppends bool
+	settledTicks     int
+	urgent           bool
+	electionDeadline time.Time
+	electionCount    int
+	lastPing         time.Time
+
+	active, dirty, removed bool
+}
+
+// AddGroup starts a replica. It continues the replica's log if that contains
+// the applied entry, and otherwise starts the log there. If the partition had a
+// group in this process, the caller must first call Remove and Node.SyncLog.
+func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
+	partition := config.Partition
+	g := &Group{
+		node:         n,
+		id:           partition.PartitionId,
+		replicaID:    partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
+		stateMachine: config.StateMachine,
+		partition:    partition,
+		applied:      config.AppliedIndex,
+	}
+	g.term.Store(math.MaxUint64)
+	g.status.Store(&Status{Recovering: config.Recover})
+	isContinued, err := g.loadLog(config.AppliedIndex, config.AppliedTerm)
+	if err != nil {
+		return nil, fmt.Errorf("load log of partition %d: %w", g.id, err)
+	}
+	g.lastQueued = entryID{g.storage.lastTerm, g.storage.lastIndex}
+
+	n.mu.Lock()
+	defer n.unlock()
+	if n.halted {
+		g.removed = true
+		return g, nil
+	}
+	if !isContinued {
+		n.logQueue.batch.Reset(g.id, g.replicaID, g.hardState, config.AppliedIndex, config.AppliedTerm)
+		g.queueLogWrite(nil)
+	}
+	g.raw, err = raft.NewRawNode(&raft.Config{
+		ID:                        g.replicaID,
+		ElectionTick:              transferTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   &g.storage,
+		Applied:                   config.AppliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    newRaftLogger(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft group %d: %w", g.id, err)
+	}
+	g.setMembers(partition)
+	n.groupsMu.Lock()
+	n.groups[g.id] = g
+	n.groupsMu.Unlock()
+
+	if config.Recover {
+		g.startRecovery()
+	} else if config.Campaign {
+		g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	} else {
+		g.electionDeadline = time.Now().Add(firstElectionDelay)
+	}
+	g.wake()
+	n.replayEarlyMessages(g.id)
+	return g, nil
+}
+
+// Remove stops the group and refuses its proposals. Its log stays on disk.
+func (g *Group) Remove() {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	g.remove()
+}
+
+func (g *Group) remove() {
+	if g.removed {
+		return
+	}
+	if g.state == raft.StateLeader {
+		g.broadcastNotice(protocol.NoticeKind_NOTICE_NOT_LEADER, g.hardState.Term)
+	}
+	g.removed = true
+	g.term.Store(math.MaxUint64)
+	g.status.Store(&Status{Term: g.hardState.Term})
+	g.refuseProposals()
+	g.releaseMembers()
+	g.node.groupsMu.Lock()
+	delete(g.node.groups, g.id)
+	g.node.groupsMu.Unlock()
+}
+
+// GetStatus returns the group's current status without locking.
+func (g *Group) GetStatus() *Status { return g.status.Load() }
+
+// listGroups returns the groups in id order, so that a simulation is repeatable.
+func (n *Node) listGroups() []*Group {
+	return slices.SortedFunc(maps.Values(n.groups), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (g *Group) markDirty() {
+	if !g.dirty {
+		g.dirty = true
+		g.node.dirtyGroups = append(g.node.dirtyGroups, g)
+	}
+}
+
+func (g *Group) activate() {
+	if !g.active {
+		g.active = true
+		g.node.activeGroups = append(g.node.activeGroups, g)
+	}
+}
+
+// wake makes the group reconsider its status and, on a leader, its followers.
+func (g *Group) wake() {
+	g.settledTicks = 0
+	g.activate()
+	g.markDirty()
+}
+
+// step passes m to Raft. Step fails only for a dropped proposal or a response
+// from a replica that is no member, and neither needs handling here.
+func (g *Group) step(m *raftpb.Message) {
+	_ = g.raw.Step(m)
+	g.markDirty()
+}
+
+// publishStatus updates the lock-free views of the group.
+func (g *Group) publishStatus() {
+	status := Status{Term: g.hardState.Term, Recovering: g.recovery.waiting, ReadIndex: g.readIndex, members: g.members}
+	if !status.Recovering {
+		g.term.Store(status.Term)
+	}
+	if g.state == raft.StateLeader {
+		status.Leading = !g.node.stalled.Load() && hasQuorum(g.members, (*member).isLive)
+		if status.Leading {
+			status.LeaderStoreID = g.node.config.Identity.StoreId
+		}
+	} else if leader := g.findMember(g.leaderID); leader != nil && leader.isLive() {
+		status.LeaderStoreID = leader.StoreId
+	}
+	previous := g.status.Load()
+	if previous.Term == status.Term && previous.LeaderStoreID == status.LeaderStoreID && previous.Recovering == status.Recovering &&
+		previous.ReadIndex == status.ReadIndex && len(previous.members) > 0 && &previous.members[0] == &g.members[0] {
+		return
+	}
+	published := status
+	g.status.Store(&published)
+	if previous.Leading && (!status.Leading || previous.Term != status.Term) {
+		g.refuseProposals()
+	}
+	g.activate()
+}

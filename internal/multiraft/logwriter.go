@@ -1,0 +1,187 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/raftlog"
+)
+
+const diskFullRetryInterval = 200 * time.Millisecond
+
+// ErrStopped reports that the Node was closed or has failed.
+var ErrStopped = errors.New("the Raft node has stopped")
+
+// logQueue holds the operations of the next log write and what waits for it.
+type logQueue struct {
+	batch   raftlog.Batch
+	writes  []logWrite
+	waiters []chan struct{}
+	isDue   bool
+}
+
+type logWrite struct {
+	group   *Group
+	message *raftpb.Message // Nil for a reset.
+}
+
+func (g *Group) queueLogWrite(m *raftpb.Message) {
+	queue := g.node.logQueue
+	queue.writes = append(queue.writes, logWrite{g, m})
+	g.writeCount++
+	g.node.requestLogWrite()
+}
+
+func (n *Node) requestLogWrite() {
+	if !n.logQueue.isDue {
+		n.logQueue.isDue = true
+		wakeUp(n.logWakeup)
+	}
+}
+
+// SyncLog waits until all queued log operations are on disk.
+func (n *Node) SyncLog() error {
+	done := make(chan struct{})
+	n.mu.Lock()
+	n.logQueue.waiters = append(n.logQueue.waiters, done)
+	n.requestLogWrite()
+	n.unlock()
+	select {
+	case <-done:
+		return nil
+	case <-n.stop:
+		return ErrStopped
+	}
+}
+
+// DropLog deletes the log of a partition that has no group.
+func (n *Node) DropLog(partitionID uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	if n.groups[partitionID] == nil {
+		n.logQueue.batch.Drop(partitionID)
+		n.requestLogWrite()
+	}
+}
+
+// runLogWriter is the group commit loop. Proposals that arrive during one write
+// are packed into one entry for each group, and one frame for each peer.
+func (n *Node) runLogWriter() {
+	spare := &logQueue{}
+	for {
+		select {
+		case <-n.stop:
+			return
+		case <-n.logWakeup:
+		}
+		queue := n.takeLogQueue(spare)
+		if queue == nil {
+			continue
+		}
+		start := time.Now()
+		if err := n.writeLog(&queue.batch); err != nil {
+			n.mu.Lock()
+			if !n.halted {
+				n.fail(fmt.Errorf("write Raft log: %w", err))
+			}
+			n.unlock()
+			return
+		}
+		n.finishLogWrites(queue)
+		queue.batch.Clear()
+		queue.writes, queue.waiters, queue.isDue = resetSlice(queue.writes), nil, false
+		spare = queue
+		time.Sleep(n.config.SyncInterval - time.Since(start))
+	}
+}
+
+// takeLogQueue proposes what is pending and swaps the queue for spare. It
+// returns nil if there is nothing to write.
+func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
+	n.mu.Lock()
+	defer n.unlock()
+	queue := n.logQueue
+	queue.isDue = true // Suppresses a wake-up of this goroutine by itself.
+	proposers := n.proposerGroups
+	n.proposerGroups = nil
+	for _, g := range proposers {
+		g.proposePending()
+	}
+	n.flush()
+	if n.halted {
+		return nil
+	}
+	n.logQueue, n.logWriteStart = spare, time.Now()
+	return queue
+}
+
+func (n *Node) writeLog(batch *raftlog.Batch) error {
+	for {
+		err := n.config.Log.Write(batch)
+		if !errors.Is(err, raftlog.ErrDiskFull) {
+			return err
+		}
+		select {
+		case <-n.stop:
+			return err
+		case <-time.After(diskFullRetryInterval):
+		}
+	}
+}
+
+func (n *Node) finishLogWrites(queue *logQueue) {
+	n.mu.Lock()
+	defer n.unlock()
+	n.logWriteStart = time.Time{}
+	for _, write := range queue.writes {
+		g := write.group
+		g.writeCount--
+		if write.message != nil && !g.removed {
+			g.storage.append(write.message.Entries)
+			g.deliverResponses(write.message.Responses)
+		}
+	}
+	for _, waiter := range queue.waiters {
+		close(waiter)
+	}
+}
+
+// Retention bounds the log that a group keeps for members that are behind.
+type Retention struct {
+	// LiveBytes applies to members on live stores, including one that copies a snapshot.
+	LiveBytes uint64
+	// DeadBytes applies to the others.
+	DeadBytes uint64
+}
+
+// TruncateLog discards entries up to durableIndex, the applied index that the
+// state machine has on disk, except those that retention keeps.
+func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
+	n := g.node
+	n.mu.Lock()
+	defer n.unlock()
+	if g.removed {
+		return
+	}
+	index := min(durableIndex, g.applied)
+	if n.config.Log.GetBytesAfter(g.id, max(g.liveMatch, g.storage.baseIndex)) <= retention.LiveBytes {
+		index = min(index, g.liveMatch)
+	}
+	if n.config.Log.GetBytesAfter(g.id, max(g.allMatch, g.storage.baseIndex)) <= retention.DeadBytes {
+		index = min(index, g.allMatch)
+	}
+	if index <= g.storage.baseIndex {
+		return
+	}
+	term, err := g.storage.Term(index)
+	if err != nil {
+		panic(fmt.Sprintf("partition %d: applied entry %d is not in the log: %v", g.id, index, err))
+	}
+	g.storage.evict(index)
+	g.storage.baseIndex, g.storage.baseTerm = index, term
+	n.logQueue.batch.Truncate(g.id, index)
+	n.requestLogWrite()
+}

@@ -1,0 +1,249 @@
+// Package multiraft runs all Raft groups of one store over one shared log.
+//
+// A Node has one mutex for the Raft state of all its groups. Whichever
+// goroutine has an event takes it, steps the groups and queues their output, so
+// a message costs no goroutine hand-off. Three goroutines do the rest: one packs
+// proposals and writes the log, one applies committed entries, and one ticks.
+//
+// Idle groups cost nothing. Liveness is tracked for each pair of stores, and
+// only groups with work to do are ticked. No clock is used for safety.
+//
+// The caller supplies a StateMachine for each group and transfers snapshots when
+// Host.PullSnapshot asks for one.
+package multiraft
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/raftlog"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const tickInterval = 50 * time.Millisecond
+
+// Host is the store that owns a Node.
+type Host interface {
+	// GetTombstone returns the descriptor that caused the removal of the store's
+	// last replica of a partition, or nil. It must not call the Node.
+	GetTombstone(partitionID uint64) *protocol.Descriptor
+	// LearnDescriptor reports a descriptor that may make the store's replica of
+	// partitionID obsolete. It must not block.
+	LearnDescriptor(partitionID uint64, newer *protocol.Descriptor)
+	// PullSnapshot starts or continues to copy the snapshot that notice describes,
+	// and returns its progress. It must not block.
+	PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64)
+	// Fail reports a storage error. The Node has stopped acknowledging.
+	Fail(err error)
+}
+
+// Config holds the dependencies of a Node.
+type Config struct {
+	Identity *protocol.StoreIdentity
+	Log      *raftlog.Log
+	Network  transport.Network
+	Host     Host
+	Now      func() time.Time
+	Logger   *slog.Logger
+	// SyncInterval is the minimum time from the start of one log write to the next.
+	SyncInterval time.Duration
+}
+
+// Node drives the Raft groups of one store.
+type Node struct {
+	config Config
+	bootID uint64
+	pool   *transport.Pool
+	reads  readConfirmer
+
+	logWakeup   chan struct{}
+	applyWakeup chan struct{}
+	stop        chan struct{}
+	stopped     sync.WaitGroup
+	stalled     atomic.Bool // A log write is overdue or has failed.
+
+	// groupsMu and mu are both held to change groups, and either to read it.
+	groupsMu sync.RWMutex
+	groups   map[uint64]*Group
+
+	mu             sync.Mutex // Guards the fields below and the Raft state of all groups.
+	peers          map[uint64]*peer
+	forgotten      map[uint64]bool // Stores that the operator declared gone for good.
+	activeGroups   []*Group        // Need ticks.
+	dirtyGroups    []*Group        // May have a Ready.
+	proposerGroups []*Group        // Have proposals that are not in the log.
+	dirtyPeers     []*peer         // Have output.
+	earlyMessages  []earlyMessage
+	logQueue       *logQueue
+	logWriteStart  time.Time // Zero unless a log write is in progress.
+	applyQueue     []applyTask
+	callbacks      []func() // Run after mu is released.
+	lastTick       time.Time
+	draining       bool
+	halted         bool // Closed or failed.
+}
+
+// NewNode returns a Node without groups. Call Start after adding the stored ones.
+func NewNode(config Config) *Node {
+	n := &Node{
+		config:      config,
+		bootID:      rand.Uint64() | 1,
+		pool:        transport.NewPool(config.Network),
+		logWakeup:   make(chan struct{}, 1),
+		applyWakeup: make(chan struct{}, 1),
+		stop:        make(chan struct{}),
+		groups:      map[uint64]*Group{},
+		peers:       map[uint64]*peer{},
+		forgotten:   map[uint64]bool{},
+		logQueue:    &logQueue{},
+		lastTick:    time.Now(),
+	}
+	n.reads = readConfirmer{identity: config.Identity, pool: transport.NewPool(config.Network)}
+	return n
+}
+
+// Start registers the Node's handlers and starts its goroutines.
+func (n *Node) Start(server *transport.Server) {
+	server.Handle(protocol.MethodRaft, n.handleBatch)
+	server.Handle(protocol.MethodConfirm, n.handleConfirm)
+	n.stopped.Go(n.runLogWriter)
+	n.stopped.Go(n.runApplier)
+	n.stopped.Go(n.runTicker)
+}
+
+// Halt stops all groups for good.
+func (n *Node) Halt() {
+	n.mu.Lock()
+	defer n.unlock()
+	n.halt()
+}
+
+// Close stops the Node and refuses all outstanding proposals and reads.
+func (n *Node) Close() {
+	n.Halt()
+	close(n.stop)
+	n.stopped.Wait()
+	for _, task := range n.applyQueue {
+		task.abandon()
+	}
+	n.pool.Close()
+	n.reads.pool.Close()
+}
+
+// GetBootID returns the random id of this process start.
+func (n *Node) GetBootID() uint64 { return n.bootID }
+
+// StartDraining stops the Node from seeking leadership.
+func (n *Node) StartDraining() {
+	n.mu.Lock()
+	defer n.unlock()
+	n.draining = true
+}
+
+func (n *Node) halt() {
+	n.halted = true
+	n.stalled.Store(true)
+	for _, g := range n.listGroups() {
+		g.remove()
+	}
+}
+
+// fail halts the Node after a storage error.
+func (n *Node) fail(err error) {
+	n.halt()
+	n.callbacks = append(n.callbacks, func() { n.config.Host.Fail(err) })
+}
+
+// unlock ends every critical section of mu: it processes the output of the
+// groups that were stepped, sends it, releases mu and runs the callbacks.
+// It must be deferred wherever a group is stepped, because it recovers the
+// storageError with which a failed log read unwinds the Raft library.
+func (n *Node) unlock() {
+	n.handlePanic(recover())
+	n.flush()
+	callbacks := n.callbacks
+	n.callbacks = nil
+	n.mu.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (n *Node) handlePanic(value any) {
+	if value == nil {
+		return
+	}
+	failure, isStorageError := value.(storageError)
+	if !isStorageError {
+		panic(value)
+	}
+	n.fail(failure.err)
+}
+
+func (n *Node) flush() {
+	defer func() { n.handlePanic(recover()) }()
+	// processReady can mark groups dirty again, which extends the slice.
+	for index := 0; index < len(n.dirtyGroups); index++ {
+		g := n.dirtyGroups[index]
+		g.dirty = false
+		if !g.removed {
+			g.processReady()
+		}
+	}
+	n.dirtyGroups = resetSlice(n.dirtyGroups)
+	for _, p := range n.dirtyPeers {
+		n.sendBatch(p)
+	}
+	n.dirtyPeers = resetSlice(n.dirtyPeers)
+}
+
+func (n *Node) runTicker() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-n.stop:
+			return
+		case <-ticker.C:
+			n.tick()
+			n.reads.tick()
+		}
+	}
+}
+
+func (n *Node) tick() {
+	n.mu.Lock()
+	defer n.unlock()
+	if n.halted {
+		return
+	}
+	now := time.Now()
+	n.tickPeers(now)
+	n.expireEarlyMessages(now)
+	n.lastTick = now
+	active := n.activeGroups
+	n.activeGroups = nil
+	for _, g := range active {
+		g.active = false
+		if !g.removed && g.tick(now) {
+			g.activate()
+		}
+	}
+}
+
+func wakeUp(wakeup chan struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// resetSlice empties values for reuse and releases what it referenced.
+func resetSlice[T any](values []T) []T {
+	clear(values)
+	return values[:0]
+}

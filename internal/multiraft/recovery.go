@@ -1,0 +1,257 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const (
+	probeInterval = 200 * time.Millisecond
+	// fenceDelay is how long a replica waits for all voters before it fences the
+	// silent ones.
+	fenceDelay = 400 * time.Millisecond
+	// fenceTermGap exceeds the terms that a silent candidate can be ahead.
+	fenceTermGap = 1024
+)
+
+// recovery protects a group from a replica whose disk was rolled back or cloned.
+// Such a disk looks healthy, so every replica that may have existed before this
+// process started is treated as one. See journal/old-disks.md.
+//
+// Invariant: the replica neither votes nor acknowledges until other voters that
+// intersect every quorum have reported their term and log. Every vote and
+// acknowledgement that it may have forgotten was part of a quorum, so it is at or
+// below those floors. It then grants no vote in floorTerm or below, and none for
+// a log behind the floor.
+//
+// A voter that did not report may hold a forgotten vote or acknowledgement that
+// is not part of a quorum yet. Reports then count only after their senders have
+// moved to fenceTerm, so that it can never complete that quorum.
+type recovery struct {
+	waiting bool
+	// reports is nil once the replica's own log has reached the floor. Until then
+	// probing continues, because a reported entry may never be committed.
+	reports   map[uint64]*protocol.RaftNotice // By store id.
+	start     time.Time
+	lastProbe time.Time
+	fenceTerm uint64
+
+	floorTerm                   uint64
+	floorLogTerm, floorLogIndex uint64
+	// inheritIndex is the highest reported log index. Children of splits up to it
+	// may have existed before this process started.
+	inheritIndex uint64
+}
+
+func (r *recovery) isActive() bool { return r.reports != nil }
+
+func (r *recovery) admitsLog(logTerm, logIndex uint64) bool {
+	return !r.waiting && (logTerm > r.floorLogTerm || (logTerm == r.floorLogTerm && logIndex >= r.floorLogIndex))
+}
+
+func (r *recovery) admitsVote(request *protocol.RaftMessage) bool {
+	return request.Term > r.floorTerm && r.admitsLog(request.LogTerm, request.Index)
+}
+
+// MustChildRecover reports whether the children of the split at index need
+// GroupConfig.Recover.
+func (g *Group) MustChildRecover(index uint64) bool {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	return g.recovery.waiting || index <= g.recovery.inheritIndex
+}
+
+// ForgetStores stops waiting for reports from stores that are gone for good.
+func (n *Node) ForgetStores(storeIDs []uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	for _, storeID := range storeIDs {
+		n.forgotten[storeID] = true
+	}
+}
+
+func (g *Group) startRecovery() {
+	now := time.Now()
+	g.recovery = recovery{waiting: true, reports: map[uint64]*protocol.RaftNotice{}, start: now}
+	g.tickRecovery(now)
+}
+
+// tickRecovery repeats the probes, and reports whether recovery is still active.
+func (g *Group) tickRecovery(now time.Time) bool {
+	r := &g.recovery
+	if !r.isActive() {
+		return false
+	}
+	g.evaluateReports(now)
+	if r.admitsLog(g.storage.lastTerm, g.storage.lastIndex) {
+		r.reports = nil
+		return false
+	}
+	if now.Sub(r.lastProbe) >= probeInterval {
+		r.lastProbe = now
+		g.sendProbes()
+	}
+	return true
+}
+
+func (g *Group) sendProbes() {
+	n := g.node
+	probed := []uint64{n.config.Identity.StoreId}
+	for _, partition := range g.listPossibleMemberships() {
+		for _, replica := range partition.Replicas {
+			if replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !slices.Contains(probed, replica.StoreId) {
+				probed = append(probed, replica.StoreId)
+				n.sendNotice(n.getPeer(replica.StoreId, replica.Address), &protocol.RaftNotice{
+					PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PROBE, To: replica.ReplicaId, From: g.replicaID,
+					Term: g.recovery.fenceTerm, BootId: n.bootID,
+				})
+			}
+		}
+	}
+}
+
+// answerProbe reports what this store knows of a partition. Replicas that are
+// waiting answer too, so that a restart of all stores recovers unattended.
+func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
+	report := &protocol.RaftNotice{PartitionId: probe.PartitionId, Kind: protocol.NoticeKind_NOTICE_REPORT, To: probe.From, BootId: probe.BootId}
+	if g := n.groups[probe.PartitionId]; g != nil {
+		g.raiseTerm(probe.Term)
+		g.processReady()
+		report.From, report.Term = g.replicaID, g.hardState.Term
+		report.LogTerm, report.Index = g.lastQueued.term, g.lastQueued.index
+		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
+	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
+		// The state machine is being replaced or destroyed, or its split is not replayed yet.
+		report.Partition = n.config.Host.GetTombstone(probe.PartitionId)
+		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
+		report.LogTerm, report.Index = stored.LastTerm, stored.LastIndex
+	} else if report.Partition = n.config.Host.GetTombstone(probe.PartitionId); report.Partition == nil {
+		report.From = probe.To // The replica has never run.
+	}
+	n.sendNotice(p, report)
+}
+
+func (g *Group) receiveReport(p *peer, report *protocol.RaftNotice) {
+	if g.recovery.isActive() {
+		g.recovery.reports[p.storeID] = report
+		g.evaluateReports(time.Now())
+	}
+}
+
+// recordEntries remembers the end of the log and the membership changes in it.
+func (g *Group) recordEntries(entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		g.lastQueued = entryID{last.GetTerm(), last.GetIndex()}
+	}
+	for _, entry := range entries {
+		var payload protocol.LogEntry
+		if entry.GetType() == raftpb.EntryConfChangeV2 && decodeEntry(entry, &payload) == nil {
+			g.pendingPartitions = append(g.pendingPartitions, payload.Control.GetMembership())
+		}
+	}
+}
+
+// listPossibleMemberships returns the newest membership known to be committed and
+// the later ones that are in some log.
+func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
+	newest, pending := g.partition, slices.Clone(g.pendingPartitions)
+	for _, report := range g.recovery.reports {
+		if report.Partition.GetPartitionId() == g.id && report.Partition.Generation > newest.Generation {
+			newest = report.Partition
+		}
+		pending = append(pending, report.Pending...)
+	}
+	pending = slices.DeleteFunc(pending, func(partition *protocol.Descriptor) bool { return partition.Generation <= newest.Generation })
+	return append(pending, newest)
+}
+
+// countReports reports whether the reports intersect every quorum of the voters
+// of partition that satisfy isVoter, and whether a voter that may hold this
+// replica's vote is silent.
+func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*protocol.Replica) bool) (isSufficient, hasSilentVoter bool) {
+	voterCount, silentCount, includesSelf := 0, 0, false
+	for _, replica := range partition.Replicas {
+		if !isVoter(replica) {
+			continue
+		}
+		voterCount++
+		report := g.recovery.reports[replica.StoreId]
+		if replica.ReplicaId == g.replicaID {
+			includesSelf = true
+		} else if !g.node.forgotten[replica.StoreId] && (report.GetFrom() != replica.ReplicaId || report.Term < g.recovery.fenceTerm) {
+			silentCount++
+		}
+	}
+	if includesSelf {
+		// No quorum may consist of this replica and silent voters only.
+		return silentCount == 0 || silentCount+1 <= voterCount/2, silentCount > 0
+	}
+	return silentCount <= voterCount/2, false
+}
+
+// evaluateReports sets the floors, and ends the wait, once the reports suffice.
+func (g *Group) evaluateReports(now time.Time) {
+	r := &g.recovery
+	needsFence := false
+	for _, partition := range g.listPossibleMemberships() {
+		for _, isVoter := range []func(*protocol.Replica) bool{(*protocol.Replica).IsOldVoter, (*protocol.Replica).IsNewVoter} {
+			isSufficient, hasSilentVoter := g.countReports(partition, isVoter)
+			if !isSufficient {
+				return
+			}
+			needsFence = needsFence || hasSilentVoter
+		}
+	}
+	var term, logTerm, logIndex, maxIndex uint64
+	for _, report := range r.reports {
+		term, maxIndex = max(term, report.Term), max(maxIndex, report.Index)
+		if report.LogTerm > logTerm || (report.LogTerm == logTerm && report.Index > logIndex) {
+			logTerm, logIndex = report.LogTerm, report.Index
+		}
+	}
+	if needsFence && r.fenceTerm == 0 {
+		if r.waiting && now.Sub(r.start) >= fenceDelay {
+			r.fenceTerm = term + fenceTermGap
+			g.sendProbes()
+		}
+		return
+	}
+	if !r.waiting {
+		// Any sufficient set of reports gives a valid floor, so the lowest is kept.
+		if !r.admitsLog(logTerm, logIndex) {
+			r.floorLogTerm, r.floorLogIndex = logTerm, logIndex
+		}
+		return
+	}
+	r.waiting, r.floorTerm, r.floorLogTerm, r.floorLogIndex = false, term, logTerm, logIndex
+	r.inheritIndex = max(maxIndex, g.lastQueued.index)
+	g.raiseTerm(term)
+	g.electionDeadline = now.Add(electionStagger * time.Duration(1+g.id%3))
+	g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, term)
+	g.wake()
+}
+
+// admitHeartbeat guards against a leader that remembers an acknowledgement which
+// this replica's disk has lost. Its heartbeat would commit entries that are absent
+// or different here, and it would never send them again. A new term makes the
+// leader discard that memory.
+func (g *Group) admitHeartbeat(heartbeat *protocol.RaftMessage) bool {
+	if heartbeat.Term < g.hardState.Term {
+		return true
+	}
+	g.liveMatch, g.allMatch = heartbeat.LiveMatch, heartbeat.AllMatch
+	for _, verified := range []entryID{{heartbeat.Term, g.hardState.Commit}, g.lastQueued, g.lastAcknowledged} {
+		if verified.term == heartbeat.Term && verified.index >= heartbeat.Commit {
+			return true
+		}
+	}
+	g.node.config.Logger.Warn("replica lost acknowledged entries; forcing an election",
+		"partition", g.id, "last_index", g.lastQueued.index, "acknowledged_index", heartbeat.Commit)
+	g.raiseTerm(heartbeat.Term + 1)
+	return true
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// Errors that stop one replica rather than the store.
+var (
+	errSnapshotRequired = errors.New("the replica requires a snapshot")
+	errRemoved          = errors.New("the replica was removed from its partition")
+)
+
+// Apply implements multiraft.StateMachine.
+func (r *replica) Apply(entries []multiraft.Entry) {
+	for len(entries) > 0 && !r.stopped.Load() {
+		count, err := 1, r.store.ctx.Err()
+		if err == nil && entries[0].Control != nil {
+			err = r.applyControl(&entries[0])
+		} else if err == nil {
+			for count < len(entries) && entries[count].Control == nil {
+				count++
+			}
+			err = r.applyWrites(entries[:count])
+		}
+		if err != nil {
+			if errors.Is(err, errSnapshotRequired) {
+				r.store.logger.Warn("replica stopped", "partition", r.id, "error", err)
+			} else if !errors.Is(err, errRemoved) {
+				r.store.fail(fmt.Errorf("apply entry %d of partition %d: %w", entries[0].Index, r.id, err))
+			}
+			r.stop()
+			break
+		}
+		entries = entries[count:]
+	}
+	for index := range entries {
+		for _, proposal := range entries[index].Proposals {
+			proposal.Owner.Refuse(true)
+		}
+	}
+}
+
+// applyWrites applies entries in one batch and then answers their proposals.
+func (r *replica) applyWrites(entries []multiraft.Entry) error {
+	s := r.store
+	responses := s.responses[:0]
+	err := r.commitEntry(&entries[len(entries)-1], func() error {
+		for entryIndex := range entries {
+			entry := &entries[entryIndex]
+			for index := range entry.Writes {
+				response, err := r.evaluateWrite(entry, index)
+				if err != nil {
+					return err
+				}
+				if entry.Proposals != nil {
+					responses = append(responses, response)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	next := responses
+	for index := range entries {
+		for _, proposal := range entries[index].Proposals {
+			proposal.Owner.(*write).finish(next[0])
+			next = next[1:]
+		}
+	}
+	clear(responses)
+	s.responses = responses
+	return nil
+}
+
+func (r *replica) evaluateWrite(entry *multiraft.Entry, index int) (*protocol.WriteResponse, error) {
+	var request *protocol.WriteRequest
+	if entry.Proposals != nil {
+		request = &entry.Proposals[index].Owner.(*write).request
+	} else {
+		request = &protocol.WriteRequest{}
+		if err := request.UnmarshalVTUnsafe(entry.Writes[index]); err != nil {
+			return nil, err
+		}
+	}
+	if request.RequiredTerm != 0 && request.RequiredTerm != entry.Term {
+		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_STALE_GENERATION,
+			"the write requires term %d and was proposed in term %d", request.RequiredTerm, entry.Term)}, nil
+	}
+	if failure := r.checkServing(request.Key); failure != nil {
+		return &protocol.WriteResponse{Failure: failure}, nil
+	}
+	response, sizeDelta, err := r.store.applier.Apply(r.machine, r.getPartition(), entry.Timestamp, request)
+	r.sizeBytes.Add(sizeDelta)
+	return response, err
+}
+
+// commitEntry runs evaluate with the replica locked, commits its changes together
+// with entry as the applied one, and releases the reads that waited for it.
+func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) error {
+	applier := r.store.applier
+	r.mu.Lock()
+	err := evaluate()
+	if err == nil {
+		applied := protocol.AppliedState{ReplicaId: r.replicaID, Index: entry.Index, Term: entry.Term, SizeBytes: r.sizeBytes.Load()}
+		err = putRecord(applier.Batch(), r.appliedKey, &applied)
+	}
+	if err == nil {
+		err = applier.Commit()
+	}
+	if err != nil {
+		r.stopped.Store(true) // machine no longer matches Pebble.
+		r.mu.Unlock()
+		return err
+	}
+	r.appliedIndex.Store(entry.Index)
+	r.appliedTerm = entry.Term
+	r.readWaiters = slices.DeleteFunc(r.readWaiters, func(waiter *read) bool {
+		return waiter.readIndex <= entry.Index && r.store.spawn(waiter.execute)
+	})
+	r.mu.Unlock()
+	return nil
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+// DefaultMemoryBytes is the default of Config.MemoryBytes.
+const DefaultMemoryBytes = 1 << 30
+
+// ControllerClient delivers heartbeats to the controller.
+type ControllerClient interface {
+	SendHeartbeat(context.Context, *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error)
+}
+
+// Config configures a Store. Directory, Network, Server and Identity are
+// required; a zero value elsewhere selects the default.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Network   transport.Network
+	// Server receives the store's handlers. The caller serves and closes it.
+	Server   *transport.Server
+	Identity *protocol.StoreIdentity
+	Zone     string
+	Machine  string
+	// Controller is nil for a store that sends no heartbeats.
+	Controller ControllerClient
+	// MemoryBytes sizes the block cache and the memtables.
+	MemoryBytes int64
+	Now         func() time.Time
+	GetCPUTime  func() time.Duration
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+
+	// LogSegmentBytes is the size of one file of the Raft log.
+	LogSegmentBytes int64
+	// LogFlushBytes is the growth of the Raft log that forces a flush, which
+	// bounds the log and its replay after a crash.
+	LogFlushBytes uint64
+	// LogRetentionBytes is the log that a partition keeps for a dead member.
+	LogRetentionBytes uint64
+	// CatchUpRetentionBytes is the log that the store keeps, over all partitions,
+	// for live members that are behind or copy a snapshot.
+	CatchUpRetentionBytes uint64
+	// SyncInterval is the minimum time between the starts of two log writes.
+	SyncInterval       time.Duration
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond limits the routine snapshots that the store receives.
+	SnapshotBytesPerSecond int
+	// DiskReserveBytes is the free space below which writes are refused.
+	DiskReserveBytes uint64
+}
+
+func (c Config) withDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.GetCPUTime == nil {
+		c.GetCPUTime = getProcessCPUTime
+	}
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
+	c.LogFlushBytes = cmp.Or(c.LogFlushBytes, 128<<20)
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 16<<20)
+	c.CatchUpRetentionBytes = cmp.Or(c.CatchUpRetentionBytes, 8<<30)
+	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 64<<20)
+	c.DiskReserveBytes = cmp.Or(c.DiskReserveBytes, 512<<20)
+	return c
+}
+
+func getProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/time/rate"
+)
+
+const (
+	maxMemTableBytes = 64 << 20
+	// cachePercent of the memory budget goes to the block cache, from which Pebble
+	// also takes the memtables.
+	cachePercent = 50
+	// bloomBitsPerKey gives about 1% false positives.
+	bloomBitsPerKey = 10
+)
+
+func (s *Store) buildPebbleOptions() *pebble.Options {
+	memTableBytes := min(s.config.MemoryBytes/12, maxMemTableBytes)
+	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
+	options := &pebble.Options{
+		FS:                          s.config.FS,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   s.config.MemoryBytes * cachePercent / 100,
+		MemTableSize:                uint64(memTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               8 * memTableBytes,
+		MaxOpenFiles:                16384,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		Logger:                      pebbleLogger{s},
+		EventListener: &pebble.EventListener{
+			FlushEnd: func(pebble.FlushInfo) { wakeUp(s.maintenanceWakeup) },
+			BackgroundError: func(err error) {
+				if errors.Is(err, syscall.ENOSPC) {
+					diskFullLog.Do(func() { s.logger.Error("the disk is full", "error", err) })
+				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					s.fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+		},
+	}
+	// Without the write-ahead log, a flushable ingest would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.TargetFileSizes[0] = max(memTableBytes/8, 64<<10)
+	for index := range options.Levels {
+		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+// markIfCorrupt makes the next start discard the store if err reports corrupt tables.
+func (s *Store) markIfCorrupt(err error) {
+	if pebble.IsCorruptionError(err) {
+		if err := writeFile(s.config.FS, s.config.Directory, corruptionFileName, []byte(err.Error()+"\n")); err != nil {
+			s.logger.Error("cannot record the corruption", "error", err)
+		}
+	}
+}
+
+type pebbleLogger struct{ store *Store }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.store.logger.Warn(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.store.fail(fmt.Errorf(format, arguments...))
+}
+
+// flusher lets concurrent callers share one memtable flush.
+type flusher struct {
+	wakeup chan struct{}
+	mu     sync.Mutex
+	next   chan struct{} // Closed when the next flush ends; nil if nobody waits.
+}
+
+// flush waits until everything committed to Pebble before the call is on disk.
+func (s *Store) flush(ctx context.Context) error {
+	f := &s.flusher
+	f.mu.Lock()
+	if f.next == nil {
+		f.next = make(chan struct{})
+	}
+	done := f.next
+	f.mu.Unlock()
+	wakeUp(f.wakeup)
+	select {
+	case <-done:
+		return s.ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Store) runFlusher() {
+	f := &s.flusher
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-f.wakeup:
+		}
+		f.mu.Lock()
+		done := f.next
+		f.next = nil
+		f.mu.Unlock()
+		if done == nil {
+			continue
+		}
+		flushed, err := s.db.AsyncFlush()
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-flushed:
+			close(done)
+		}
+	}
+}
+
+// scanSpan calls visit for each key of reader in span until it returns false.
+func scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for count, valid := 1, iterator.First(); valid && visit(iterator.Key(), iterator.Value()); count, valid = count+1, iterator.Next() {
+		if count%1024 == 0 {
+			if ctx.Err() != nil {
+				return errors.Join(ctx.Err(), iterator.Close())
+			}
+			runtime.Gosched() // Requests must not wait for a whole time slice.
+		}
+	}
+	return iterator.Close()
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const (
+	busyHeartbeatInterval = 250 * time.Millisecond
+	idleHeartbeatInterval = time.Second
+	fullReportInterval    = 30 * time.Second
+	heartbeatTimeout      = 3 * time.Second
+)
+
+// reportSummary is what the controller was last told about a partition.
+type reportSummary struct {
+	generation uint64
+	term       uint64
+	sizeBytes  uint64
+	hasLoad    bool
+}
+
+// heartbeater is the state of the heartbeat goroutine.
+type heartbeater struct {
+	*Store
+	lastSent       time.Time
+	lastCPUTime    time.Duration
+	nextFullReport time.Time
+}
+
+func (s *Store) runHeartbeats() {
+	if s.config.Controller == nil {
+		return
+	}
+	h := heartbeater{Store: s, lastSent: time.Now(), lastCPUTime: s.config.GetCPUTime()}
+	for {
+		request := h.buildRequest()
+		if request.Full || len(request.Partitions) > 0 || time.Since(h.lastSent) > idleHeartbeatInterval-busyHeartbeatInterval/2 {
+			h.send(request)
+		}
+		if sleep(s.ctx, busyHeartbeatInterval) != nil {
+			return
+		}
+	}
+}
+
+func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
+	now := time.Now()
+	statistics := &protocol.StoreStatistics{}
+	request := &protocol.StoreHeartbeatRequest{
+		Identity: h.config.Identity, BootId: h.node.GetBootID(), Zone: h.config.Zone, Machine: h.config.Machine,
+		Statistics: statistics, Full: !now.Before(h.nextFullReport),
+	}
+	for _, r := range h.replicas.list() {
+		statistics.ReplicaCount++
+		status, partition := r.group.GetStatus(), r.getPartition()
+		if status.Recovering {
+			statistics.RecoveringCount++
+		}
+		if !status.Leading {
+			r.tracker.Store(nil)
+			r.lastReport = reportSummary{}
+			if request.Full {
+				request.Followers = append(request.Followers, partition)
+			}
+			continue
+		}
+		statistics.LeaderCount++
+		var load *protocol.PartitionLoad
+		if tracker := r.tracker.Load(); tracker != nil {
+			load = tracker.Report(now)
+		}
+		summary := reportSummary{partition.Generation, status.Term, uint64(max(r.sizeBytes.Load(), 0)), load != nil}
+		if request.Full || summary.hasLoad || summary != r.lastReport {
+			r.lastReport = summary
+			route := &protocol.Route{Partition: partition, LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
+			request.Partitions = append(request.Partitions, &protocol.PartitionReport{Route: route, SizeBytes: summary.sizeBytes, Load: load})
+		}
+	}
+	return request
+}
+
+func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
+	h.measureResources(request.Statistics)
+	ctx, cancel := context.WithTimeout(h.ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := h.config.Controller.SendHeartbeat(ctx, request)
+	if err != nil || response.FullReportRequired {
+		h.nextFullReport = time.Time{}
+	} else if request.Full {
+		h.nextFullReport = time.Now().Add(fullReportInterval/2 + rand.N(fullReportInterval))
+	}
+	if err != nil {
+		h.logger.Debug("heartbeat failed", "error", err)
+		return
+	}
+	for _, newer := range response.NewerDescriptors {
+		newer = newer.CloneVT()
+		h.learnDescriptor(newer.PartitionId, newer, false)
+		for _, r := range h.replicas.listOverlapping(newer) {
+			h.learnDescriptor(r.id, newer, false)
+		}
+	}
+	if len(response.DroppedGroupIds) > 0 {
+		h.dropGroups(response.DroppedGroupIds)
+	}
+	h.node.ForgetStores(response.ForgottenStoreIds)
+}
+
+func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
+	now, cpuTime := time.Now(), h.config.GetCPUTime()
+	if elapsed := now.Sub(h.lastSent); elapsed > 0 {
+		statistics.CpuCoresUsed = float64(cpuTime-h.lastCPUTime) / float64(elapsed)
+	}
+	h.lastSent, h.lastCPUTime = now, cpuTime
+	statistics.CpuCount = uint32(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
+	if usage, err := h.config.FS.GetDiskUsage(h.config.Directory); err == nil {
+		statistics.DiskCapacityBytes, statistics.DiskAvailableBytes = usage.TotalBytes, usage.AvailBytes
+	}
+	_, statistics.LogBytes = h.log.GetUsage()
+	statistics.DiskUsedBytes = statistics.LogBytes + h.metrics.tableBytes.Load()
+	statistics.DiskFull, statistics.Stopping = h.diskFull.Load(), h.stopping.Load()
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// idleFlushInterval bounds how long a quiet store keeps its log.
+	idleFlushInterval = 5 * time.Minute
+	// truncationInterval applies when no flush has made more of the log obsolete.
+	truncationInterval = 10 * time.Second
+	// orphanLogTimeout is how long a log without a replica waits for a replayed
+	// split or a snapshot to continue it.
+	orphanLogTimeout = 10 * time.Minute
+)
+
+// maintainer is the state of the maintenance goroutine.
+type maintainer struct {
+	*Store
+	lastFlush      time.Time
+	lastTruncation time.Time
+	// flushedLogBytes is the least size of the log since the last flush.
+	flushedLogBytes uint64
+	orphanSince     map[uint64]time.Time
+}
+
+func (s *Store) runMaintenance() {
+	m := maintainer{Store: s, lastFlush: time.Now()}
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case <-s.ctx.Done():
+			s.node.Halt()
+			return
+		case <-s.maintenanceWakeup:
+			m.lastFlush = time.Now()
+			m.flushedLogBytes, _ = s.log.GetUsage()
+			err = m.truncateLogs()
+		case <-ticker.C:
+			err = m.tick()
+		}
+		if err != nil {
+			s.fail(err)
+		}
+	}
+}
+
+func (m *maintainer) tick() error {
+	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil {
+		if isFull := usage.AvailBytes < m.config.DiskReserveBytes; m.diskFull.Swap(isFull) != isFull {
+			m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", usage.AvailBytes)
+		}
+	}
+	m.sources.closeIdle(snapshotIdleTimeout)
+	m.resumeOperations()
+
+	logBytes, _ := m.log.GetUsage()
+	m.flushedLogBytes = min(m.flushedLogBytes, logBytes)
+	if growth := logBytes - m.flushedLogBytes; growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > idleFlushInterval) {
+		m.lastFlush, m.flushedLogBytes = time.Now(), logBytes
+		m.spawn(func() { _ = m.flush(m.ctx) }) // Fails only when the store stops.
+	}
+	if time.Since(m.lastTruncation) > truncationInterval {
+		return m.truncateLogs()
+	}
+	return nil
+}
+
+// resumeOperations finishes the merges and joint configurations that an earlier
+// leader or a failed request left behind.
+func (s *Store) resumeOperations() {
+	for _, r := range s.replicas.list() {
+		state := r.state.Load()
+		if (state.MergeRight == nil && !state.Partition.IsJoint()) || !r.group.GetStatus().Leading || r.isBusy.Load() {
+			continue
+		}
+		s.spawn(func() {
+			ctx, cancel := context.WithTimeout(s.ctx, 4*freezeTimeout)
+			defer cancel()
+			if state.MergeRight == nil {
+				r.finishJoint(ctx)
+			} else if r.isBusy.CompareAndSwap(false, true) {
+				defer r.isBusy.Store(false)
+				r.driveMerge(ctx)
+			}
+		})
+	}
+}
+
+// truncateLogs discards the entries, and the logs of destroyed replicas, that
+// Pebble's files have made unnecessary.
+func (m *maintainer) truncateLogs() error {
+	m.lastTruncation = time.Now()
+	m.metrics.tableBytes.Store(m.db.Metrics().DiskSpaceUsage())
+	durable, err := m.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return err
+	}
+	seek := func(key []byte) bool { return durable.SeekGE(key) && bytes.Equal(durable.Key(), key) }
+	retention := multiraft.Retention{LiveBytes: m.config.CatchUpRetentionBytes, DeadBytes: m.config.LogRetentionBytes}
+	if logBytes, _ := m.log.GetUsage(); m.diskFull.Load() {
+		retention = multiraft.Retention{}
+	} else if logBytes > m.config.CatchUpRetentionBytes+2*m.config.LogFlushBytes {
+		// The partitions that hold the most give up their lagging members.
+		retention = multiraft.Retention{LiveBytes: m.config.CatchUpRetentionBytes / 16}
+	}
+	orphanSince := map[uint64]time.Time{}
+	for _, partitionID := range m.log.ListGroups() {
+		if r := m.replicas.get(partitionID); r != nil {
+			var applied protocol.AppliedState
+			if stored, _ := m.log.GetState(partitionID); stored.LastIndex > stored.BaseIndex &&
+				seek(r.appliedKey) && applied.UnmarshalVT(durable.Value()) == nil && applied.ReplicaId == r.replicaID && m.ctx.Err() == nil {
+				r.group.TruncateLog(applied.Index, retention)
+			}
+			continue
+		}
+		since, isKnown := m.orphanSince[partitionID]
+		if !isKnown {
+			since = time.Now()
+		}
+		orphanSince[partitionID] = since
+		if seek(getRecordKey(partitionID, kindTombstone)) || time.Since(since) > orphanLogTimeout {
+			err = errors.Join(err, m.dropLog(partitionID))
+		}
+	}
+	m.orphanSince = orphanSince
+	return errors.Join(err, durable.Close())
+}
+
+func (s *Store) dropLog(partitionID uint64) error {
+	return s.node.RunOnApplier(func() error {
+		if s.replicas.get(partitionID) == nil && !s.replicas.isReserved(partitionID) && s.ctx.Err() == nil {
+			s.node.DropLog(partitionID)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,225 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// A merge is driven by the left partition's leader, from that partition's state:
+//
+//  1. Left commits begin_merge, which blocks its splits and membership changes.
+//  2. Right commits freeze, which stops its reads, writes and membership changes.
+//  3. Every replica of right applies the freeze and flushes it.
+//  4. Left commits commit_merge, and each replica absorbs its local right replica.
+//
+// If step 2 or 3 fails, left commits abort_merge, then right commits unfreeze,
+// then left commits clear_merge. Right never lifts a freeze by itself, so it
+// cannot serve keys that left has taken over.
+const (
+	// freezeTimeout keeps a request for the right partition from waiting two seconds.
+	freezeTimeout    = 1200 * time.Millisecond
+	mergeStepTimeout = 500 * time.Millisecond
+	mergePollPeriod  = 5 * time.Millisecond
+)
+
+func (r *replica) merge(ctx context.Context, left, right *protocol.Descriptor) *protocol.Failure {
+	if err := validateMerge(left, right); err != nil {
+		return newInvalidFailure(err)
+	}
+	if !r.isBusy.CompareAndSwap(false, true) {
+		return r.newBusyFailure()
+	}
+	defer r.isBusy.Store(false)
+	for _, member := range left.Replicas {
+		if !r.store.node.IsStoreLive(member.StoreId) {
+			return newUnavailableFailure(fmt.Errorf("partition %d cannot merge while store %d is down", r.id, member.StoreId))
+		}
+	}
+	if r.state.Load().MergeRight == nil {
+		begin := &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_BeginMerge{BeginMerge: right}}
+		if failure := r.proposeControl(ctx, begin); failure != nil {
+			return failure
+		}
+	}
+	return r.driveMerge(ctx)
+}
+
+func validateMerge(left, right *protocol.Descriptor) error {
+	if right.GetGeneration() == 0 || !bytes.Equal(left.End, right.Start) || hashvector.GetGroupID(left.Start) != hashvector.GetGroupID(right.Start) {
+		return fmt.Errorf("partition %d is not the right neighbour of partition %d", right.GetPartitionId(), left.PartitionId)
+	}
+	isSeparate := func(replica *protocol.Replica) bool {
+		other := left.FindReplicaOnStore(replica.StoreId)
+		return other == nil || other.Role != protocol.ReplicaRole_ROLE_VOTER || replica.Role != protocol.ReplicaRole_ROLE_VOTER
+	}
+	if len(left.Replicas) != len(right.Replicas) || slices.ContainsFunc(right.Replicas, isSeparate) {
+		return fmt.Errorf("partitions %d and %d do not have only voters on the same stores", left.PartitionId, right.PartitionId)
+	}
+	return nil
+}
+
+// driveMerge takes the merge in progress to its end. It returns nil if it commits.
+func (r *replica) driveMerge(ctx context.Context) *protocol.Failure {
+	state := r.state.Load()
+	right := state.MergeRight
+	if right == nil {
+		return newUnavailableFailure(fmt.Errorf("partition %d has no merge in progress", r.id))
+	}
+	generation := state.Partition.Generation
+	cause := errors.New("an earlier attempt failed")
+	if !state.MergeAborted {
+		if cause = r.freezeRight(ctx, right); cause == nil {
+			return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: generation, Command: &protocol.ControlCommand_CommitMerge{CommitMerge: right.Generation}})
+		}
+		if failure := r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: generation, Command: &protocol.ControlCommand_AbortMerge{AbortMerge: right.Generation}}); failure != nil {
+			return failure
+		}
+	}
+	unfreezeCtx, cancel := context.WithTimeout(ctx, freezeTimeout)
+	defer cancel()
+	if err := r.sendStepToLeader(unfreezeCtx, protocol.MergeStep_MERGE_STEP_UNFREEZE, right); err != nil {
+		return newUnavailableFailure(err)
+	}
+	if failure := r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: generation, Command: &protocol.ControlCommand_ClearMerge{ClearMerge: right.Generation}}); failure != nil {
+		return failure
+	}
+	return newUnavailableFailure(fmt.Errorf("the merge of partitions %d and %d was aborted: %w", r.id, right.PartitionId, cause))
+}
+
+func (r *replica) freezeRight(ctx context.Context, right *protocol.Descriptor) error {
+	ctx, cancel := context.WithTimeout(ctx, freezeTimeout)
+	defer cancel()
+	if err := r.sendStepToLeader(ctx, protocol.MergeStep_MERGE_STEP_FREEZE, right); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, member := range right.Replicas {
+		group.Go(func() error {
+			_, err := r.sendMergeStep(ctx, member, protocol.MergeStep_MERGE_STEP_AWAIT_FREEZE, right)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// sendStepToLeader tries the right partition's live replicas until one succeeds.
+func (r *replica) sendStepToLeader(ctx context.Context, step protocol.MergeStep, right *protocol.Descriptor) error {
+	for {
+		var errs []error
+		for _, member := range right.Replicas {
+			if !r.store.node.IsStoreLive(member.StoreId) {
+				continue
+			}
+			attemptCtx, cancel := context.WithTimeout(ctx, mergeStepTimeout)
+			code, err := r.sendMergeStep(attemptCtx, member, step, right)
+			cancel()
+			if err == nil || code == protocol.FailureCode_STALE_GENERATION {
+				return err
+			}
+			errs = append(errs, err)
+		}
+		if err := sleep(ctx, 4*mergePollPeriod); err != nil {
+			return errors.Join(append(errs, err)...)
+		}
+	}
+}
+
+func (r *replica) sendMergeStep(ctx context.Context, member *protocol.Replica, step protocol.MergeStep, right *protocol.Descriptor) (protocol.FailureCode, error) {
+	request := &protocol.MergeStepRequest{ClusterId: r.store.config.Identity.ClusterId, Step: step, LeftPartitionId: r.id, Right: right}
+	var response protocol.MergeStepResponse
+	err := r.store.pool.Call(ctx, member.Address, protocol.MethodMergeStep, request, &response)
+	if err == nil && response.Failure != nil {
+		err = errors.New(response.Failure.Message)
+	}
+	if err != nil {
+		err = fmt.Errorf("%v on store %d: %w", step, member.StoreId, err)
+	}
+	return response.Failure.GetCode(), err
+}
+
+func (s *Store) serveMergeStep(ctx context.Context, request *protocol.MergeStepRequest) (*protocol.MergeStepResponse, error) {
+	if request.ClusterId != s.config.Identity.ClusterId || request.Right == nil {
+		return nil, errors.New("the merge step is for another cluster")
+	}
+	ctx, cancel := context.WithTimeout(ctx, freezeTimeout)
+	defer cancel()
+	return &protocol.MergeStepResponse{Failure: s.executeMergeStep(ctx, request)}, nil
+}
+
+func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeStepRequest) *protocol.Failure {
+	right := request.Right
+	r := s.replicas.get(right.PartitionId)
+	if request.Step == protocol.MergeStep_MERGE_STEP_UNFREEZE {
+		if s.getTombstone(right.PartitionId).GetGeneration() > right.Generation || (r != nil && r.getPartition().Generation > right.Generation) {
+			return nil
+		}
+	}
+	if r == nil {
+		return s.newNotOwnerFailure(right.Start)
+	}
+	command := &protocol.ControlCommand{ExpectedGeneration: right.Generation}
+	switch request.Step {
+	case protocol.MergeStep_MERGE_STEP_FREEZE:
+		command.Command = &protocol.ControlCommand_Freeze{Freeze: request.LeftPartitionId}
+	case protocol.MergeStep_MERGE_STEP_UNFREEZE:
+		command.Command = &protocol.ControlCommand_Unfreeze{Unfreeze: true}
+	default:
+		var err error
+		for err == nil && !r.isFrozenFor(request.LeftPartitionId, right) {
+			err = sleep(ctx, mergePollPeriod)
+		}
+		if err == nil {
+			err = s.flush(ctx)
+		}
+		if err != nil {
+			return newUnavailableFailure(err)
+		}
+		return nil
+	}
+	if failure := r.checkLeading(); failure != nil {
+		return failure
+	}
+	return r.proposeControl(ctx, command)
+}
+
+func (r *replica) isFrozenFor(leftID uint64, expected *protocol.Descriptor) bool {
+	state := r.state.Load()
+	return !r.stopped.Load() && state.FrozenFor == leftID && state.Partition.EqualVT(expected)
+}
+
+// applyMerge copies no rows: it widens the replica over its frozen neighbour.
+func (r *replica) applyMerge(entry *multiraft.Entry) error {
+	s, state := r.store, r.state.Load()
+	right := s.replicas.get(state.MergeRight.PartitionId)
+	if right == nil || !right.isFrozenFor(r.id, state.MergeRight) {
+		return fmt.Errorf("partition %d is not frozen on this store: %w", state.MergeRight.PartitionId, errSnapshotRequired)
+	}
+	merged := state.Partition.CloneVT()
+	merged.End, merged.Generation = state.MergeRight.End, max(merged.Generation, state.MergeRight.Generation)+1
+	right.stop()
+	right.isDestroyed = true
+	err := r.commitState(entry, &protocol.ReplicaState{Partition: merged}, func() (err error) {
+		if r.machine, err = s.applier.Merge(r.machine, right.machine, merged); err != nil {
+			return err
+		}
+		r.sizeBytes.Add(right.sizeBytes.Load())
+		return putTombstone(s.applier.Batch(), right.id, merged)
+	})
+	if err != nil {
+		return err
+	}
+	s.replicas.remove(right)
+	r.tracker.Store(nil)
+	s.metrics.mergeCount.Add(1)
+	return nil
+}

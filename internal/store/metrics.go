@@ -1,0 +1,58 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// metrics holds plain counters, which Prometheus reads only when it scrapes.
+type metrics struct {
+	writeCount    atomic.Uint64
+	readCount     atomic.Uint64
+	splitCount    atomic.Uint64
+	mergeCount    atomic.Uint64
+	snapshotCount atomic.Uint64
+	tableBytes    atomic.Uint64
+	failures      *prometheus.CounterVec
+}
+
+func (m *metrics) countFailure(code protocol.FailureCode) {
+	m.failures.WithLabelValues(code.String()).Inc()
+}
+
+func (s *Store) registerMetrics() {
+	factory, m := promauto.With(s.config.Metrics), &s.metrics
+	const prefix = "hotsplit_store_"
+	m.failures = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Reads and writes answered with a failure."}, []string{"code"})
+	addCounter := func(name, help string, counter *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, func() float64 { return float64(counter.Load()) })
+	}
+	addGauge := func(name, help string, get func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(get()) })
+	}
+	countReplicas := func(isCounted func(*replica) bool) func() uint64 {
+		return func() (count uint64) {
+			for _, r := range s.replicas.list() {
+				if isCounted(r) {
+					count++
+				}
+			}
+			return count
+		}
+	}
+	addCounter("writes_total", "Write requests answered.", &m.writeCount)
+	addCounter("reads_total", "Read requests answered.", &m.readCount)
+	addCounter("splits_total", "Splits applied.", &m.splitCount)
+	addCounter("merges_total", "Merges applied.", &m.mergeCount)
+	addCounter("snapshots_total", "Snapshots installed.", &m.snapshotCount)
+	addGauge("table_bytes", "Disk space of the tables.", m.tableBytes.Load)
+	addGauge("log_bytes", "Disk space of the Raft log.", func() uint64 { _, diskBytes := s.log.GetUsage(); return diskBytes })
+	addGauge("requests_in_progress", "Admitted reads and writes.", func() uint64 { return uint64(s.admission.count.Load()) })
+	addGauge("replicas", "Partition replicas.", countReplicas(func(*replica) bool { return true }))
+	addGauge("leaders", "Replicas that lead.", countReplicas(func(r *replica) bool { return r.group.GetStatus().Leading }))
+	addGauge("recovering_replicas", "Replicas that wait for their peers' reports.", countReplicas(func(r *replica) bool { return r.group.GetStatus().Recovering }))
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/statemachine"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const (
+	// A point read that takes coldReadDuration probably waited for the disk. For
+	// coldReadPeriod after it, reads get their own goroutines so that they overlap.
+	coldReadDuration = 150 * time.Microsecond
+	coldReadPeriod   = 20 * time.Millisecond
+)
+
+// read is a ReadRequest in progress.
+type read struct {
+	store        *Store
+	replica      *replica // Set once the request counts against admission.
+	request      protocol.ReadRequest
+	confirmation multiraft.Read
+	readIndex    uint64
+	call         transport.Call
+	local        chan *protocol.ReadResponse // Replaces call for a caller in this process.
+}
+
+// Read executes request like the network handler.
+func (s *Store) Read(ctx context.Context, request *protocol.ReadRequest) *protocol.ReadResponse {
+	payload, err := request.MarshalVT()
+	if err != nil {
+		return &protocol.ReadResponse{Failure: newInvalidFailure(err)}
+	}
+	q := &read{store: s, local: make(chan *protocol.ReadResponse, 1)}
+	q.start(payload)
+	select {
+	case response := <-q.local:
+		return response
+	case <-ctx.Done():
+		return &protocol.ReadResponse{Failure: newUnavailableFailure(ctx.Err())}
+	}
+}
+
+func (s *Store) handleRead(call transport.Call) {
+	(&read{store: s, call: call}).start(call.Payload)
+}
+
+func (q *read) start(payload []byte) {
+	if err := q.request.UnmarshalVTUnsafe(payload); err != nil {
+		q.refuse(newInvalidFailure(err))
+		return
+	}
+	r, failure := q.store.findLeader(q.request.Key)
+	if failure != nil {
+		q.refuse(failure)
+		return
+	}
+	q.replica, q.confirmation.Owner = r, q
+	if failure := r.admit(partitionLimit, 0); failure != nil {
+		q.refuse(failure)
+	} else if !r.group.ConfirmLeadership(&q.confirmation) {
+		q.Reject()
+	}
+}
+
+// Reject implements multiraft.ReadOwner.
+func (q *read) Reject() { q.refuse(q.replica.newRefusal(false)) }
+
+// Confirm implements multiraft.ReadOwner.
+func (q *read) Confirm(readIndex uint64) {
+	q.readIndex = readIndex
+	s := q.store
+	if q.replica.appliedIndex.Load() < readIndex && q.waitForApply() {
+		return
+	}
+	start := time.Since(s.start)
+	if !statemachine.IsPointRead(&q.request) || int64(start) < s.coldReadUntil.Load() {
+		q.executeAsync()
+		return
+	}
+	if !s.enter() {
+		q.Reject()
+		return
+	}
+	defer s.tasks.Done()
+	q.execute()
+	if end := time.Since(s.start); end-start > coldReadDuration {
+		s.coldReadUntil.Store(int64(end + coldReadPeriod))
+	}
+}
+
+// waitForApply queues the read unless the replica has reached its index or stopped.
+func (q *read) waitForApply() bool {
+	r := q.replica
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped.Load() || r.appliedIndex.Load() >= q.readIndex {
+		return false
+	}
+	r.readWaiters = append(r.readWaiters, q)
+	return true
+}
+
+func (q *read) executeAsync() {
+	if !q.store.spawn(q.execute) {
+		q.Reject()
+	}
+}
+
+func (q *read) execute() {
+	plan, iterator, response, err := q.plan()
+	if iterator != nil {
+		response, err = plan.Execute(iterator)
+		err = errors.Join(err, iterator.Close())
+	}
+	if err != nil {
+		err = fmt.Errorf("read partition %d: %w", q.replica.id, err)
+		q.store.fail(err)
+		q.refuse(newUnavailableFailure(err))
+		return
+	}
+	q.finish(response)
+}
+
+// plan returns either a response, or a plan and an iterator at the applied state
+// against which the plan was checked.
+func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+	r := q.replica
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.stopped.Load() {
+		return plan, nil, &protocol.ReadResponse{Failure: r.newRefusal(false)}, nil
+	}
+	if failure := r.checkServing(q.request.Key); failure != nil {
+		return plan, nil, &protocol.ReadResponse{Failure: failure}, nil
+	}
+	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
+		return plan, nil, response, nil
+	}
+	iterator, err = r.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	return plan, iterator, nil, err
+}
+
+func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadResponse{Failure: failure}) }
+
+func (q *read) finish(response *protocol.ReadResponse) {
+	if r := q.replica; r != nil {
+		r.release(0)
+		r.recordLoad(q.request.Key, false, response.SizeVT())
+	}
+	q.store.metrics.readCount.Add(1)
+	if response.Failure != nil {
+		q.store.completeFailure(response.Failure, q.request.Key)
+	}
+	if q.local != nil {
+		q.local <- response
+	} else {
+		q.call.Reply(response)
+	}
+}

@@ -1,0 +1,290 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const (
+	// reconfigureTimeout is how long one Reconfigure request keeps working.
+	reconfigureTimeout = time.Second
+	minProgressPoll    = time.Millisecond
+	maxProgressPoll    = 20 * time.Millisecond
+	// A member has caught up once it applies, within caughtUpLag, what was committed.
+	caughtUpLag = 100 * time.Millisecond
+	// throttlePeriod is the interval at which a member's lag must shrink.
+	throttlePeriod  = 3 * time.Second
+	maxReplicaCount = 7
+)
+
+// catchUp follows a member that is to become a voter or the leader.
+type catchUp struct {
+	targetIndex uint64 // The commit index at targetTime.
+	targetTime  time.Time
+	lag         uint64 // The entries that it had not applied at lagTime.
+	lagTime     time.Time
+}
+
+// reconfigure implements protocol.Reconfigure.
+func (r *replica) reconfigure(ctx context.Context, target *protocol.Reconfigure) (isDone bool, progress []*protocol.CopyProgress, failure *protocol.Failure) {
+	if err := validateTarget(target); err != nil {
+		return false, nil, newInvalidFailure(err)
+	}
+	if !r.isBusy.CompareAndSwap(false, true) {
+		return false, nil, r.newBusyFailure()
+	}
+	defer r.isBusy.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
+	defer cancel()
+	for pollPeriod := minProgressPoll; ; pollPeriod = min(pollPeriod*3/2, maxProgressPoll) {
+		partition := r.getPartition()
+		if status := r.group.GetStatus(); !status.Leading {
+			if status.LeaderStoreID != 0 || r.stopped.Load() {
+				return isAtTarget(partition, target) && cmp.Or(target.LeaderStoreId, status.LeaderStoreID) == status.LeaderStoreID, nil, nil
+			}
+		} else {
+			step := reconfigureStep{replica: r, target: target, partition: partition}
+			step.commitIndex, step.members = r.group.PollProgress(target.Urgent)
+			progress = step.listProgress()
+			next, isDone := step.choose()
+			if isDone {
+				r.catchUp = nil
+				return true, nil, nil
+			}
+			if next != nil {
+				next.Generation++
+				command := &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: &protocol.ControlCommand_Membership{Membership: next}}
+				if failure := r.proposeControl(ctx, command); failure.GetCode() == protocol.FailureCode_UNAVAILABLE {
+					return false, progress, failure
+				}
+				pollPeriod = minProgressPoll
+			}
+		}
+		if sleep(ctx, pollPeriod) != nil {
+			return false, progress, nil
+		}
+	}
+}
+
+func validateTarget(target *protocol.Reconfigure) error {
+	hasVoter, hasLeader := false, target.LeaderStoreId == 0
+	for index, member := range target.Replicas {
+		isRepeated := slices.ContainsFunc(target.Replicas[:index], func(other *protocol.Replica) bool { return other.StoreId == member.StoreId })
+		if isRepeated || member.StoreId == 0 || member.Address == "" || member.Role > protocol.ReplicaRole_ROLE_LEARNER {
+			return fmt.Errorf("target member %v is repeated, has no store or address, or is neither voter nor learner", member)
+		}
+		hasVoter = hasVoter || member.IsNewVoter()
+		hasLeader = hasLeader || (member.IsNewVoter() && member.StoreId == target.LeaderStoreId)
+	}
+	if !hasVoter || !hasLeader || len(target.Replicas) > maxReplicaCount {
+		return fmt.Errorf("the target must have 1 to %d members, a voter, and its leader among the voters", maxReplicaCount)
+	}
+	return nil
+}
+
+func isAtTarget(partition *protocol.Descriptor, target *protocol.Reconfigure) bool {
+	return len(partition.Replicas) == len(target.Replicas) && !slices.ContainsFunc(target.Replicas, func(expected *protocol.Replica) bool {
+		member := partition.FindReplicaOnStore(expected.StoreId)
+		return member == nil || member.Role != expected.Role
+	})
+}
+
+// reconfigureStep is a leader's view when it chooses the next step toward target.
+type reconfigureStep struct {
+	*replica
+	target      *protocol.Reconfigure
+	partition   *protocol.Descriptor
+	commitIndex uint64
+	members     []multiraft.MemberProgress
+}
+
+func (s *reconfigureStep) findTarget(storeID uint64) *protocol.Replica {
+	return (&protocol.Descriptor{Replicas: s.target.Replicas}).FindReplicaOnStore(storeID)
+}
+
+// choose returns the next membership to propose, or nil to wait. It starts any
+// leadership transfer itself.
+func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
+	next = s.partition.CloneVT()
+	if s.partition.IsJoint() {
+		// The leader hands over first, so that it is never removed while it leads.
+		if !s.partition.FindReplica(s.replicaID).IsNewVoter() {
+			s.transferLeadership()
+			return nil, false
+		}
+		leaveJoint(next)
+		return next, false
+	}
+	for index, member := range next.Replicas {
+		if member.Role == protocol.ReplicaRole_ROLE_LEARNER && s.findTarget(member.StoreId) == nil {
+			next.Replicas = slices.Delete(next.Replicas, index, index+1)
+			return next, false
+		}
+	}
+	for _, expected := range s.target.Replicas {
+		if next.FindReplicaOnStore(expected.StoreId) == nil {
+			next.Replicas = append(next.Replicas, &protocol.Replica{
+				ReplicaId: next.NextReplicaId, StoreId: expected.StoreId, Address: expected.Address, Role: protocol.ReplicaRole_ROLE_LEARNER,
+			})
+			next.NextReplicaId++
+			return next, false
+		}
+	}
+	if !isAtTarget(s.partition, s.target) {
+		if s.enterJoint(next) {
+			return next, false
+		}
+		return nil, false
+	}
+	if leader := s.target.LeaderStoreId; leader != 0 && leader != s.store.config.Identity.StoreId {
+		s.transferLeadership()
+		return nil, false
+	}
+	return nil, true
+}
+
+func leaveJoint(next *protocol.Descriptor) {
+	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *protocol.Replica) bool { return member.Role == protocol.ReplicaRole_ROLE_OUTGOING })
+	for _, member := range next.Replicas {
+		switch member.Role {
+		case protocol.ReplicaRole_ROLE_INCOMING:
+			member.Role = protocol.ReplicaRole_ROLE_VOTER
+		case protocol.ReplicaRole_ROLE_DEMOTING:
+			member.Role = protocol.ReplicaRole_ROLE_LEARNER
+		}
+	}
+}
+
+// enterJoint sets the joint roles in next. It returns false until every new voter
+// has caught up and a majority of the target's voters is live.
+func (s *reconfigureStep) enterJoint(next *protocol.Descriptor) bool {
+	isReady, liveBalance := true, 0
+	for _, progress := range s.members {
+		member, expected := next.FindReplica(progress.ReplicaId), s.findTarget(progress.StoreId)
+		switch {
+		case member == nil:
+			return false
+		case expected == nil:
+			member.Role = protocol.ReplicaRole_ROLE_OUTGOING
+		case expected.IsNewVoter() && !member.IsOldVoter():
+			member.Role = protocol.ReplicaRole_ROLE_INCOMING
+			isReady = s.hasCaughtUp(progress) && isReady
+		case !expected.IsNewVoter() && member.IsOldVoter():
+			member.Role = protocol.ReplicaRole_ROLE_DEMOTING
+		}
+		if member.IsNewVoter() && progress.Live {
+			liveBalance++
+		} else if member.IsNewVoter() {
+			liveBalance--
+		}
+	}
+	return isReady && liveBalance > 0 && len(s.members) == len(next.Replicas)
+}
+
+// transferLeadership hands over to the target's leader if it is a live voter, and
+// otherwise to any voter, once that has caught up.
+func (s *reconfigureStep) transferLeadership() {
+	candidates := slices.DeleteFunc(slices.Clone(s.members), func(member multiraft.MemberProgress) bool {
+		return !member.Live || !member.IsNewVoter() || member.ReplicaId == s.replicaID
+	})
+	preferred := slices.IndexFunc(candidates, func(member multiraft.MemberProgress) bool { return member.StoreId == s.target.LeaderStoreId })
+	if preferred >= 0 {
+		candidates = candidates[preferred : preferred+1]
+	} else if !s.partition.IsJoint() && len(s.target.Replicas) > 0 {
+		return // Another leader would not reach the target either.
+	}
+	for index := range candidates {
+		// The order rotates, so that a store's partitions go to different voters.
+		candidate := candidates[(index+int(s.id%uint64(len(candidates))))%len(candidates)]
+		if s.hasCaughtUp(candidate) && candidate.AppliedIndex >= s.group.GetStatus().ReadIndex {
+			s.group.TransferLeadership(candidate.ReplicaId)
+			return
+		}
+	}
+}
+
+// hasCaughtUp reports whether member is close enough to vote or lead without
+// delaying requests. It throttles writes while the member's lag does not shrink.
+func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
+	if !member.Live || member.AppliedIndex == 0 {
+		return false
+	}
+	now, lag := time.Now(), s.commitIndex-min(s.commitIndex, member.AppliedIndex)
+	state := s.catchUp[member.ReplicaId]
+	if state == nil {
+		if s.catchUp == nil {
+			s.catchUp = map[uint64]*catchUp{}
+		}
+		state = &catchUp{s.commitIndex, now, lag, now}
+		s.catchUp[member.ReplicaId] = state
+	}
+	if now.Sub(state.lagTime) >= throttlePeriod {
+		if lag > 0 && lag >= state.lag && now.Sub(state.lagTime) < 2*throttlePeriod {
+			s.throttledUntil.Store(int64(now.Sub(s.store.start) + throttlePeriod))
+		}
+		state.lag, state.lagTime = lag, now
+	}
+	if now.Sub(state.targetTime) > caughtUpLag {
+		state.targetIndex, state.targetTime = s.commitIndex, now
+	}
+	if member.AppliedIndex < state.targetIndex {
+		return false
+	}
+	s.throttledUntil.Store(0)
+	return true
+}
+
+func (s *reconfigureStep) listProgress() []*protocol.CopyProgress {
+	var progress []*protocol.CopyProgress
+	for _, member := range s.members {
+		if member.Role == protocol.ReplicaRole_ROLE_LEARNER {
+			copied := &protocol.CopyProgress{StoreId: member.StoreId, CopiedBytes: member.CopiedBytes, TotalBytes: member.TotalBytes}
+			if member.AppliedIndex > 0 {
+				copied.CopiedBytes, copied.LagEntries = member.TotalBytes, s.commitIndex-min(s.commitIndex, member.AppliedIndex)
+			}
+			progress = append(progress, copied)
+		}
+	}
+	return progress
+}
+
+// finishJoint ends a joint configuration whose requester has gone away.
+func (r *replica) finishJoint(ctx context.Context) {
+	next := r.getPartition().CloneVT()
+	leaveJoint(next)
+	r.reconfigure(ctx, &protocol.Reconfigure{Replicas: next.Replicas})
+}
+
+// Drain hands the store's leaderships to other voters and stops it from seeking
+// new ones. It returns when none is left to hand over, or ctx ends.
+func (s *Store) Drain(ctx context.Context) {
+	s.stopping.Store(true)
+	s.node.StartDraining()
+	for isLeading := true; isLeading && sleep(ctx, maxProgressPoll) == nil; {
+		isLeading = false
+		for _, r := range s.replicas.list() {
+			if r.group.GetStatus().Leading && r.handOver() {
+				isLeading = true
+			}
+		}
+	}
+}
+
+// handOver tries to transfer leadership, and reports whether another voter is live.
+func (r *replica) handOver() bool {
+	step := reconfigureStep{replica: r, target: &protocol.Reconfigure{}, partition: r.getPartition()}
+	step.commitIndex, step.members = r.group.PollProgress(false)
+	if r.isBusy.CompareAndSwap(false, true) {
+		defer r.isBusy.Store(false)
+		step.transferLeadership()
+	}
+	return slices.ContainsFunc(step.members, func(member multiraft.MemberProgress) bool {
+		return member.Live && member.IsNewVoter() && member.ReplicaId != r.replicaID
+	})
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/hotspot"
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/statemachine"
+)
+
+// A new partition's log starts after this entry, which no log contains.
+const (
+	initialIndex = 1
+	initialTerm  = 1
+)
+
+// replica is the store's copy of one partition.
+type replica struct {
+	store      *Store
+	id         uint64
+	replicaID  uint64
+	start      []byte
+	appliedKey []byte
+	group      *multiraft.Group
+
+	// Invariant: a replica applies a write only if state.Partition contains its key
+	// at that write's log index, and answers a read only if it contains the key in
+	// the applied state that the read sees.
+	//
+	// A split can commit after a request is admitted. Without these checks the
+	// parent would acknowledge, or miss, a row that the child owns.
+	state        atomic.Pointer[protocol.ReplicaState] // Written under mu.
+	appliedIndex atomic.Uint64                         // Written under mu.
+	sizeBytes    atomic.Int64                          // Written under mu.
+	// stopped is set when the replica is replaced, destroyed, merged away, or needs
+	// a snapshot. It then only reserves its span.
+	stopped atomic.Bool // Written under mu.
+
+	// mu is held exclusively from the evaluation of entries until their batch is
+	// committed, so readers see machine and Pebble at the same index.
+	mu           sync.RWMutex
+	machine      *statemachine.State
+	appliedTerm  uint64
+	readWaiters  []*read
+	recountCount int // Corrections of sizeBytes.
+	checksums    []*checksumTask
+
+	tracker   atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
+	admission admission
+	// throttledUntil is the time, since Store.start, until which few writes are
+	// admitted so that a new member can catch up.
+	throttledUntil atomic.Int64
+	// isBusy is set while a goroutine drives a membership change or a merge.
+	isBusy  atomic.Bool
+	catchUp map[uint64]*catchUp // Owned by that goroutine.
+
+	isDestroyed bool          // Owned by the applier.
+	lastReport  reportSummary // Owned by the heartbeat goroutine.
+}
+
+func (r *replica) getPartition() *protocol.Descriptor { return r.state.Load().Partition }
+
+func (r *replica) getRoute() *protocol.Route {
+	status := r.group.GetStatus()
+	return &protocol.Route{Partition: r.getPartition(), LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
+}
+
+func (r *replica) getAppliedState() *protocol.AppliedState {
+	return &protocol.AppliedState{ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load()}
+}
+
+func (r *replica) recordLoad(key []byte, isWrite bool, byteCount int) {
+	tracker := r.tracker.Load()
+	if tracker == nil {
+		tracker = hotspot.NewTracker(r.getPartition().Layout)
+		tracker.Report(time.Now()) // Starts the first measurement interval.
+		r.tracker.Store(tracker)
+	}
+	tracker.Record(key, isWrite, byteCount)
+}
+
+// stop ends the replica's service and leaves its data in place.
+func (r *replica) stop() {
+	r.group.Remove()
+	r.mu.Lock()
+	r.stopped.Store(true)
+	waiters := r.readWaiters
+	r.readWaiters = nil
+	r.mu.Unlock()
+	for _, waiter := range waiters {
+		waiter.Reject()
+	}
+}
+
+// startReplica starts a replica whose records are committed, replacing any
+// stopped replica of its partition. It runs on the applier, or before that starts.
+func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.AppliedState, machine *statemachine.State, config multiraft.GroupConfig) (r *replica, err error) {
+	partition := state.Partition
+	if machine == nil {
+		if machine, err = statemachine.Load(s.db, partition); err != nil {
+			return nil, fmt.Errorf("load partition %d: %w", partition.PartitionId, err)
+		}
+	}
+	r = &replica{
+		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,
+		appliedKey: getRecordKey(partition.PartitionId, kindApplied), machine: machine, appliedTerm: applied.Term,
+	}
+	r.state.Store(state)
+	r.appliedIndex.Store(applied.Index)
+	r.sizeBytes.Store(applied.SizeBytes)
+	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
+	if r.group, err = s.node.AddGroup(config); err != nil {
+		return nil, err
+	}
+	s.replicas.put(r)
+	return r, nil
+}
+
+// putNewReplica adds the records of a new partition to batch.
+func (s *Store) putNewReplica(batch *pebble.Batch, partition *protocol.Descriptor, sizeBytes int64) (*protocol.ReplicaState, *protocol.AppliedState, error) {
+	state := &protocol.ReplicaState{Partition: partition}
+	applied := &protocol.AppliedState{
+		ReplicaId: partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId,
+		Index:     initialIndex, Term: initialTerm, SizeBytes: sizeBytes,
+	}
+	return state, applied, errors.Join(
+		putRecord(batch, getRecordKey(partition.PartitionId, kindState), state),
+		putRecord(batch, getRecordKey(partition.PartitionId, kindApplied), applied))
+}
+
+// loadReplica starts a replica from its records.
+func (s *Store) loadReplica(partitionID uint64) error {
+	state, applied := &protocol.ReplicaState{}, &protocol.AppliedState{}
+	_, stateErr := getRecord(s.db, partitionID, kindState, state)
+	_, appliedErr := getRecord(s.db, partitionID, kindApplied, applied)
+	if err := errors.Join(stateErr, appliedErr); err != nil {
+		return err
+	}
+	if state.Partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId() != applied.ReplicaId {
+		return fmt.Errorf("partition %d has no replica %d on store %d: the tables belong to another store", partitionID, applied.ReplicaId, s.config.Identity.StoreId)
+	}
+	_, err := s.startReplica(state, applied, nil, multiraft.GroupConfig{Recover: true})
+	return err
+}
+
+func (s *Store) loadReplicas() error {
+	prefix := getRecordPrefix()
+	var loadErr error
+	scanErr := scanSpan(s.ctx, s.db, pebble.KeyRange{Start: prefix, End: hashvector.GetPrefixEnd(prefix)}, func(key, _ []byte) bool {
+		switch partitionID := binary.BigEndian.Uint64(key[len(prefix):]); key[len(key)-1] {
+		case kindState:
+			loadErr = s.loadReplica(partitionID)
+		case kindTombstone:
+			s.replicas.addDeparted(s.getTombstone(partitionID))
+		}
+		return loadErr == nil
+	})
+	return errors.Join(scanErr, loadErr)
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const (
+	// spanTimeout is how long a snapshot waits for obsolete replicas to be destroyed.
+	spanTimeout    = time.Second
+	spanPollPeriod = 20 * time.Millisecond
+)
+
+// errSpanBusy reports a span that obsolete replicas are about to release.
+var errSpanBusy = errors.New("an obsolete replica still holds the span")
+
+// checkSpan returns an error unless a snapshot of partition at index may replace
+// what the store has. It runs on the applier.
+//
+// Invariant: local replicas never overlap. A child's snapshot therefore waits
+// until the local parent has applied the split, been replaced, or been destroyed.
+func (s *Store) checkSpan(partition *protocol.Descriptor, index uint64) error {
+	if tombstone := s.getTombstone(partition.PartitionId); tombstone.GetGeneration() >= partition.Generation {
+		return fmt.Errorf("the replica was removed at generation %d", tombstone.GetGeneration())
+	}
+	for _, reserved := range s.replicas.listReserved() {
+		if reserved.Overlaps(partition) {
+			return errSpanBusy
+		}
+	}
+	others := s.replicas.listOverlapping(partition)
+	if r := s.replicas.get(partition.PartitionId); r != nil {
+		applied := r.appliedIndex.Load()
+		switch {
+		case r.isDestroyed || r.isObsolete(partition):
+			others = append(others, r)
+		case applied >= index && !r.stopped.Load(), r.replicaID != partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId(), r.group.HasUnappliedEntries(applied):
+			return fmt.Errorf("the replica has applied index %d", applied)
+		}
+	}
+	var err error
+	for _, other := range others {
+		if !other.isDestroyed && !other.isObsolete(partition) {
+			return fmt.Errorf("the span overlaps partition %d", other.id)
+		}
+		err = errSpanBusy
+	}
+	for _, other := range others {
+		s.learnDescriptor(other.id, partition, true)
+	}
+	return err
+}
+
+// waitForSpan waits until checkSpan accepts, and then runs onFree, if set, in the
+// same turn of the applier.
+func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor, index uint64, onFree func()) error {
+	for start := time.Now(); ; {
+		err := s.node.RunOnApplier(func() error {
+			err := s.checkSpan(partition, index)
+			if err == nil && onFree != nil {
+				onFree()
+			}
+			return err
+		})
+		if !errors.Is(err, errSpanBusy) || time.Since(start) > spanTimeout || sleep(ctx, spanPollPeriod) != nil {
+			return err
+		}
+	}
+}
+
+// installSnapshot atomically replaces the partition's replica with the spooled one.
+func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaState, applied *protocol.AppliedState, spool *spool) error {
+	partition := state.Partition
+	if err := spool.finish(state, applied); err != nil {
+		return err
+	}
+	// The old replica may be wider, if it missed a split. Its other rows go too.
+	replaced := partition.CloneVT()
+	err := s.waitForSpan(ctx, partition, applied.Index, func() {
+		if old := s.replicas.get(partition.PartitionId); old != nil {
+			old.stop()
+			if end := old.getPartition().End; bytes.Compare(end, replaced.End) > 0 {
+				replaced.End = end
+			}
+		}
+		s.replicas.setReserved(partition.PartitionId, replaced)
+	})
+	if err != nil {
+		return err
+	}
+	// An ingest is durable at once, so the splits, merges and deletions that freed
+	// its span must be durable before it. The flush also keeps the ingest from
+	// overlapping the memtable, which would stall all writes.
+	if err = errors.Join(s.node.SyncLog(), s.flush(s.ctx)); err == nil {
+		_, err = s.db.IngestAndExcise(s.ctx, spool.paths, nil, nil, getRowSpan(replaced))
+	}
+	if err == nil {
+		err = s.node.RunOnApplier(func() error {
+			defer s.replicas.setReserved(partition.PartitionId, nil)
+			return s.loadReplica(partition.PartitionId)
+		})
+	}
+	if err != nil {
+		s.fail(fmt.Errorf("install snapshot of partition %d: %w", partition.PartitionId, err))
+	}
+	return err
+}

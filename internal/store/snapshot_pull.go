@@ -1,0 +1,234 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const (
+	maxRoutinePulls = 4
+	maxUrgentPulls  = 8
+	// maxWaitingPulls bounds the queue. A leader repeats a request that was dropped.
+	maxWaitingPulls = 256
+
+	snapshotOpenTimeout  = 2 * time.Second
+	snapshotChunkTimeout = 15 * time.Second
+	// pullAbandonTimeout cancels a copy that no member has asked for lately.
+	pullAbandonTimeout = 30 * time.Second
+)
+
+// snapshotPulls holds the snapshots that this store is copying. The receiver
+// drives a copy, so it can choose a follower as source, set the pace, and resume.
+type snapshotPulls struct {
+	pool         *transport.Pool
+	routineSlots *semaphore.Weighted
+	urgentSlots  *semaphore.Weighted
+	routineRate  *rate.Limiter
+
+	mu     sync.Mutex
+	active map[uint64]*snapshotPull // By partition id.
+}
+
+type snapshotPull struct {
+	store  *Store
+	cancel context.CancelCauseFunc
+	// notice is the member's latest request, received at noticeTime since Store.start.
+	notice      atomic.Pointer[protocol.RaftNotice]
+	noticeTime  atomic.Int64
+	copiedBytes atomic.Uint64
+	totalBytes  atomic.Uint64
+}
+
+func (p *snapshotPulls) initialize(config Config) {
+	p.pool = transport.NewPool(config.Network)
+	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
+	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), config.SnapshotChunkBytes)
+	p.active = map[uint64]*snapshotPull{}
+}
+
+// cancelIfRemoved cancels the copy of a partition that no longer includes the store.
+func (p *snapshotPulls) cancelIfRemoved(newer *protocol.Descriptor, storeID uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if pull := p.active[newer.PartitionId]; pull != nil {
+		if notice := pull.notice.Load(); newer.Generation > notice.Partition.Generation && newer.FindReplicaOnStore(storeID).GetReplicaId() != notice.To {
+			pull.cancel(errRemoved)
+		}
+	}
+}
+
+// pullSnapshot implements multiraft.Host.PullSnapshot.
+func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
+	if notice.Partition.PartitionId != notice.PartitionId || notice.Partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId() != notice.To {
+		return 0, 0
+	}
+	pulls := &s.pulls
+	pulls.mu.Lock()
+	defer pulls.mu.Unlock()
+	pull := pulls.active[notice.PartitionId]
+	isNew := pull == nil
+	if isNew {
+		pull = &snapshotPull{store: s}
+	} else if pull.notice.Load().To != notice.To {
+		return 0, 0
+	}
+	pull.notice.Store(notice)
+	pull.noticeTime.Store(int64(time.Since(s.start)))
+	if isNew && len(pulls.active) < maxWaitingPulls && !s.diskFull.Load() {
+		ctx, cancel := context.WithCancelCause(s.ctx)
+		pull.cancel, pulls.active[notice.PartitionId] = cancel, pull
+		s.spawn(func() {
+			if err := pull.run(ctx); err != nil {
+				s.logger.Debug("snapshot not installed", "partition", notice.PartitionId, "error", err)
+			}
+			cancel(nil)
+			pulls.mu.Lock()
+			defer pulls.mu.Unlock()
+			delete(pulls.active, notice.PartitionId)
+		})
+	}
+	return pull.copiedBytes.Load(), pull.totalBytes.Load()
+}
+
+func (p *snapshotPull) run(ctx context.Context) error {
+	s, notice := p.store, p.notice.Load()
+	if err := s.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
+		return err
+	}
+	slots := s.pulls.routineSlots
+	if notice.Urgent {
+		slots = s.pulls.urgentSlots
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+
+	start := time.Now()
+	source, header, err := p.openSource(ctx)
+	if err != nil {
+		return err
+	}
+	p.totalBytes.Store(uint64(max(header.Applied.SizeBytes, 0)))
+	spool := s.newSpool(header.State.Partition)
+	defer spool.discard()
+	err = p.copyChunks(ctx, source, header, spool)
+	s.pulls.pool.CallAsync(source.Address, protocol.MethodSnapshot,
+		&protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, Close: true}, func([]byte, error) {})
+	if err != nil {
+		s.logger.Warn("snapshot copy failed", "partition", notice.PartitionId, "source", source.StoreId, "error", err)
+		return err
+	}
+	copyDuration := time.Since(start)
+	applied := &protocol.AppliedState{ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes}
+	if err := s.installSnapshot(ctx, header.State, applied, spool); err != nil {
+		return err
+	}
+	s.metrics.snapshotCount.Add(1)
+	s.logger.Info("installed snapshot", "partition", notice.PartitionId, "source", source.StoreId, "index", applied.Index,
+		"bytes", spool.rowBytes, "copy", copyDuration, "install", time.Since(start)-copyDuration)
+	return nil
+}
+
+// openSource opens a snapshot on the first member that has a recent one. The
+// order rotates with the partition id and ends with the requester, which is
+// usually the leader and the busiest.
+func (p *snapshotPull) openSource(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse, error) {
+	s, notice := p.store, p.notice.Load()
+	if err := p.checkRequired(notice.Index); err != nil {
+		return nil, nil, err
+	}
+	candidates := slices.DeleteFunc(slices.Clone(notice.Partition.Replicas), func(member *protocol.Replica) bool {
+		return member.ReplicaId == notice.To || member.ReplicaId == notice.From || !member.IsOldVoter() || !s.node.IsStoreLive(member.StoreId)
+	})
+	if count := uint64(len(candidates)); count > 0 {
+		first := (notice.PartitionId + notice.To) % count
+		candidates = slices.Concat(candidates[first:], candidates[:first])
+	}
+	if requester := notice.Partition.FindReplica(notice.From); requester != nil {
+		candidates = append(candidates, requester)
+	}
+	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, PartitionId: notice.PartitionId, ReplicaId: notice.To, MinIndex: notice.Index}
+	if old := s.replicas.get(notice.PartitionId); old != nil {
+		// A replica that stopped at an entry needs a snapshot that includes it.
+		request.MinIndex = max(request.MinIndex, old.appliedIndex.Load()+1)
+	}
+	errs := []error{errors.New("no member has a snapshot")}
+	for _, source := range candidates {
+		header, err := p.call(ctx, source, request, snapshotOpenTimeout)
+		if err == nil && header.Failure == nil {
+			// The state outlives the response, whose buffer it would keep in memory.
+			return source, header.CloneVT(), nil
+		}
+		errs = append(errs, err, errors.New(header.Failure.GetMessage()))
+	}
+	return nil, nil, errors.Join(errs...)
+}
+
+// checkRequired returns an error if a snapshot at index is of no use any more.
+func (p *snapshotPull) checkRequired(index uint64) error {
+	if required := p.notice.Load().Index; required > index {
+		return fmt.Errorf("the leader's log now starts at %d, after the snapshot at %d", required, index)
+	}
+	if time.Since(p.store.start)-time.Duration(p.noticeTime.Load()) > pullAbandonTimeout {
+		return fmt.Errorf("no member has asked for the snapshot for %v", pullAbandonTimeout)
+	}
+	if p.store.diskFull.Load() {
+		return errors.New("the disk is full")
+	}
+	return nil
+}
+
+func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, spool *spool) error {
+	s := p.store
+	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId}
+	for lastProgress := time.Now(); ; {
+		if err := p.checkRequired(header.Applied.Index); err != nil {
+			return err
+		}
+		chunk, err := p.call(ctx, source, request, snapshotChunkTimeout)
+		if err != nil {
+			// Starting over elsewhere is cheaper than waiting, unless much was copied.
+			timeout := min(snapshotOpenTimeout+time.Duration(p.copiedBytes.Load()>>20)*100*time.Millisecond, snapshotIdleTimeout)
+			if time.Since(lastProgress) > timeout || sleep(ctx, 200*time.Millisecond) != nil {
+				return err
+			}
+			continue
+		}
+		if chunk.Failure != nil {
+			return errors.New(chunk.Failure.Message)
+		}
+		if err := spool.addChunk(chunk); err != nil {
+			return err
+		}
+		p.copiedBytes.Store(uint64(spool.rowBytes))
+		if len(chunk.ResumeKey) == 0 {
+			return nil
+		}
+		request.ResumeKey = chunk.ResumeKey
+		if !p.notice.Load().Urgent {
+			if err := s.pulls.routineRate.WaitN(ctx, s.config.SnapshotChunkBytes); err != nil {
+				return err
+			}
+		}
+		lastProgress = time.Now()
+	}
+}
+
+func (p *snapshotPull) call(ctx context.Context, source *protocol.Replica, request *protocol.SnapshotRequest, timeout time.Duration) (*protocol.SnapshotResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response := &protocol.SnapshotResponse{}
+	return response, p.store.pulls.pool.Call(ctx, source.Address, protocol.MethodSnapshot, request, response)
+}

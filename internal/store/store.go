@@ -1,0 +1,302 @@
+// Package store is a storage node: it keeps partition replicas in one Pebble
+// database and replicates them through package multiraft.
+//
+// The descriptor in a partition's own log decides which keys it owns. A write is
+// checked against it when it is applied, and a read against the state that it reads.
+//
+// Pebble runs without its write-ahead log. After a crash it holds a prefix of the
+// store's batches, and the Raft log replays the rest. So nothing that depends on
+// a batch happens before that batch is flushed: no log truncation, no log
+// deletion and no ingest.
+//
+// The set of replicas and their descriptors change only on multiraft's applier
+// goroutine.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/raftlog"
+	"github.com/hotsplit/hotsplit/internal/statemachine"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+// closeFlushTimeout bounds the flush that shortens the next start.
+const closeFlushTimeout = 10 * time.Second
+
+// Store is a running storage node.
+type Store struct {
+	config        Config
+	logger        *slog.Logger
+	db            *pebble.DB
+	writerOptions sstable.WriterOptions
+	log           *raftlog.Log
+	node          *multiraft.Node
+	applier       *statemachine.Applier
+	pool          *transport.Pool // For merges.
+	// responses is a buffer of the applier.
+	responses []*protocol.WriteResponse
+
+	replicas  replicaSet
+	flusher   flusher
+	sources   snapshotSources
+	pulls     snapshotPulls
+	destroyer destroyer
+	admission admission
+	metrics   metrics
+
+	maintenanceWakeup chan struct{}
+	// coldReadUntil is the time, since start, until which reads are expected to wait for the disk.
+	coldReadUntil atomic.Int64
+	start         time.Time
+	diskFull      atomic.Bool
+	stopping      atomic.Bool
+
+	ctx      context.Context // Ends when the store fails or closes.
+	cancel   context.CancelFunc
+	failed   chan error
+	tasksMu  sync.RWMutex // Orders enter against the wait in Close.
+	isClosed bool
+	tasks    sync.WaitGroup
+}
+
+// Open starts the store in config.Directory.
+func Open(config Config) (*Store, error) {
+	config = config.withDefaults()
+	s := &Store{
+		config:            config,
+		logger:            config.Logger,
+		pool:              transport.NewPool(config.Network),
+		maintenanceWakeup: make(chan struct{}, 1),
+		failed:            make(chan error, 1),
+		start:             time.Now(),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.replicas.initialize()
+	s.flusher.wakeup = make(chan struct{}, 1)
+	s.destroyer.initialize()
+	s.sources.sessions = map[uint64]*snapshotSession{}
+	s.pulls.initialize(config)
+	if err := s.openFiles(); err != nil {
+		s.cancel()
+		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
+	}
+	s.applier = statemachine.NewApplier(s.db)
+	s.node = multiraft.NewNode(multiraft.Config{
+		Identity: config.Identity, Log: s.log, Network: config.Network, Host: (*raftHost)(s),
+		Now: config.Now, Logger: config.Logger, SyncInterval: config.SyncInterval,
+	})
+	if err := s.loadReplicas(); err != nil {
+		s.fail(err)
+		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.Close())
+	}
+	s.registerMetrics()
+	s.node.Start(config.Server)
+	s.registerHandlers(config.Server)
+	s.spawn(s.runFlusher)
+	s.spawn(s.runDestroyer)
+	s.spawn(s.runMaintenance)
+	s.spawn(s.runHeartbeats)
+	return s, nil
+}
+
+func (s *Store) openFiles() (err error) {
+	fileSystem, directory := s.config.FS, s.config.Directory
+	// Pebble goes first because it locks the directory.
+	pebbleOptions := s.buildPebbleOptions()
+	if s.db, err = pebble.Open(fileSystem.PathJoin(directory, tablesDirectoryName), pebbleOptions); err != nil {
+		s.markIfCorrupt(err)
+		return err
+	}
+	s.writerOptions = pebbleOptions.MakeWriterOptions(len(pebbleOptions.Levels)-1, s.db.TableFormat())
+	options := raftlog.Options{FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: s.config.LogSegmentBytes}
+	s.log, err = raftlog.Open(options)
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		// Without its log the store is equivalent to a rolled-back disk, which
+		// every start is prepared for.
+		s.logger.Error("the Raft log is corrupt; replicas catch up from their peers", "error", err)
+		if err = quarantine(fileSystem, directory, logDirectoryName); err == nil {
+			s.log, err = raftlog.Open(options)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, s.db.Close())
+	}
+	spool := fileSystem.PathJoin(directory, spoolDirectoryName)
+	if err = errors.Join(fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), syncDirectory(fileSystem, directory)); err != nil {
+		return errors.Join(err, s.log.Close(), s.db.Close())
+	}
+	return nil
+}
+
+func (s *Store) registerHandlers(server *transport.Server) {
+	server.Handle(protocol.MethodWrite, s.handleWrite)
+	server.Handle(protocol.MethodRead, s.handleRead)
+	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+		return s.Admin(ctx, request), nil
+	})
+	handleTask(s, server, protocol.MethodInspect, s.inspect)
+	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)
+	handleTask(s, server, protocol.MethodMergeStep, s.serveMergeStep)
+}
+
+// handleTask registers a blocking handler that Close cancels and waits for.
+func handleTask[Request any, P interface {
+	*Request
+	transport.Decoder
+}, Response transport.Message](s *Store, server *transport.Server, method protocol.Method, handler func(context.Context, P) (Response, error)) {
+	transport.HandleUnary(server, method, func(ctx context.Context, request P) (response Response, err error) {
+		err = s.runTask(ctx, func(ctx context.Context) (err error) {
+			response, err = handler(ctx, request)
+			return err
+		})
+		return response, err
+	})
+}
+
+// runTask runs task with a context that also ends when the store stops.
+func (s *Store) runTask(ctx context.Context, task func(context.Context) error) error {
+	if !s.enter() {
+		return multiraft.ErrStopped
+	}
+	defer s.tasks.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	return task(ctx)
+}
+
+// enter registers work that uses the database. Unless it returns false, the
+// caller must call s.tasks.Done.
+func (s *Store) enter() bool {
+	s.tasksMu.RLock()
+	defer s.tasksMu.RUnlock()
+	if !s.isClosed {
+		s.tasks.Add(1)
+	}
+	return !s.isClosed
+}
+
+// spawn runs task on a goroutine that Close waits for, unless the store is closed.
+func (s *Store) spawn(task func()) bool {
+	if !s.enter() {
+		return false
+	}
+	go func() {
+		defer s.tasks.Done()
+		task()
+	}()
+	return true
+}
+
+// Failed receives the first storage error, after which the store serves nothing
+// and the process should exit.
+func (s *Store) Failed() <-chan error { return s.failed }
+
+func (s *Store) fail(err error) {
+	s.markIfCorrupt(err)
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.logger.Error("store failed", "error", err)
+	s.cancel()
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
+// Close stops the store. Requests in progress are refused.
+func (s *Store) Close() error {
+	isHealthy := s.ctx.Err() == nil
+	s.cancel()
+	s.node.Close()
+	s.pool.Close()
+	s.pulls.pool.Close()
+	for _, r := range s.replicas.list() {
+		r.stop()
+	}
+	s.tasksMu.Lock()
+	s.isClosed = true
+	s.tasksMu.Unlock()
+	s.tasks.Wait()
+	s.sources.closeIdle(0)
+	if isHealthy {
+		if flushed, err := s.db.AsyncFlush(); err == nil {
+			select {
+			case <-flushed:
+			case <-time.After(closeFlushTimeout):
+			}
+		}
+	}
+	return errors.Join(s.log.Close(), s.db.Close())
+}
+
+// IsReady reports whether every replica has finished waiting for its peers'
+// reports. A rolling restart must wait for it before it stops the next store.
+func (s *Store) IsReady() bool {
+	for _, r := range s.replicas.list() {
+		if r.group.GetStatus().Recovering {
+			return false
+		}
+	}
+	return s.ctx.Err() == nil && !s.stopping.Load()
+}
+
+// GetLeadership returns the route of a local replica, or nil, and whether it leads.
+func (s *Store) GetLeadership(partitionID uint64) (route *protocol.Route, isLeader bool) {
+	r := s.replicas.get(partitionID)
+	if r == nil {
+		return nil, false
+	}
+	route = r.getRoute()
+	return route, route.LeaderStoreId == s.config.Identity.StoreId
+}
+
+// ForgetStores makes restarted replicas stop waiting for the given stores.
+func (s *Store) ForgetStores(storeIDs []uint64) { s.node.ForgetStores(storeIDs) }
+
+// raftHost implements multiraft.Host without exporting its methods on Store.
+type raftHost Store
+
+func (h *raftHost) GetTombstone(partitionID uint64) *protocol.Descriptor {
+	return (*Store)(h).getTombstone(partitionID)
+}
+
+func (h *raftHost) LearnDescriptor(partitionID uint64, newer *protocol.Descriptor) {
+	(*Store)(h).learnDescriptor(partitionID, newer, false)
+}
+
+func (h *raftHost) PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
+	return (*Store)(h).pullSnapshot(notice)
+}
+
+func (h *raftHost) Fail(err error) { (*Store)(h).fail(err) }
+
+func wakeUp(wakeup chan struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for duration and returns ctx's error if it ends first.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
