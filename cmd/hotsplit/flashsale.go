@@ -79,6 +79,7 @@ func addDriverFlags(command *cobra.Command, driver *mysqlclient.Driver) {
 	flags := command.Flags()
 	flags.StringVar(&driver.Database, "database", mysqlclient.DefaultDatabase, "database to create; any other than the default must not exist")
 	flags.BoolVar(&driver.TextProtocol, "text", false, "send statements as text instead of preparing them")
+	flags.BoolVar(&driver.MultiStatement, "multi-statement", false, "send each order's transaction as one text query")
 	flags.BoolVar(&driver.StringKeys, "string-keys", false, "use VARCHAR seller and order ids")
 	flags.IntVar(&driver.PartitionCount, "partitions", 0, "initial partitions (default: the cluster's)")
 	flags.StringVar(&driver.TLS, "sql-tls", "", "TLS for SQL: true, or skip-verify (default: off)")

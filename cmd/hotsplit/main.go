@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newRouterCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
+		newChaosCommand(),
 	)
 	return root
 }

@@ -120,7 +120,7 @@ func stopForeignProcess(pid int, commandLine string) {
 	if err != nil {
 		return
 	}
-	defer handle.Release()
+	defer func() { _ = handle.Release() }()
 	if readCommandLine(pid) != commandLine {
 		return
 	}

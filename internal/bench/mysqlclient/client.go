@@ -18,42 +18,36 @@ type client struct {
 }
 
 func (c *client) InsertOrders(orders []bench.Order, items []bench.Item) error {
-	if len(items) == 0 {
-		return c.insertOrderRows(orders)
-	}
-	return c.RunTransaction(func() error {
-		if err := c.insertOrderRows(orders); err != nil {
-			return err
-		}
-		return c.insertItemRows(items)
-	})
-}
-
-func (c *client) insertOrderRows(orders []bench.Order) error {
 	c.values = c.values[:0]
 	for _, order := range orders {
 		c.values = append(c.values, c.encodeSeller(order.SellerID), c.encodeOrder(order.OrderID), order.BuyerID,
 			formatCents(order.TotalCents), time.Unix(order.CreatedAt, 0).UTC().Format(time.DateTime), order.Note)
 	}
-	if len(orders) > 1 {
-		return c.ExecuteText(formatInsert(insertOrders, orderValues, len(orders)), c.values...)
-	}
-	return c.executeInsert(insertOrders+orderValues, 1)
-}
-
-func (c *client) insertItemRows(items []bench.Item) error {
-	c.values = c.values[:0]
+	orderValueCount := len(c.values)
 	for _, item := range items {
 		c.values = append(c.values, c.encodeSeller(item.SellerID), c.encodeOrder(item.OrderID), item.Index, item.ProductID, item.Quantity, formatCents(item.PriceCents))
 	}
-	if len(items) > len(insertOrderItems) {
-		return c.ExecuteText(formatInsert(insertItems, itemValues, len(items)), c.values...)
+	switch {
+	case len(items) == 0:
+		return c.insertRows(insertOrders, len(orders), c.values)
+	case c.driver.MultiStatement:
+		err := c.ExecuteText("BEGIN; "+insertOrders.format(len(orders))+"; "+insertItems.format(len(items))+"; COMMIT", c.values...)
+		if err != nil {
+			c.rollBack()
+		}
+		return err
 	}
-	return c.executeInsert(insertOrderItems[len(items)-1], len(items))
+	return c.RunTransaction(func() error {
+		if err := c.insertRows(insertOrders, len(orders), c.values[:orderValueCount]); err != nil {
+			return err
+		}
+		return c.insertRows(insertItems, len(items), c.values[orderValueCount:])
+	})
 }
 
-func (c *client) executeInsert(statement string, rowCount int) error {
-	affected, err := c.Execute(statement, c.values...)
+// insertRows sends the preload's long statements as text.
+func (c *client) insertRows(statement *insertStatement, rowCount int, values []driver.Value) error {
+	affected, err := c.execute(statement.format(rowCount), values, rowCount > bench.MaxItemCount, !c.isInTransaction)
 	if err == nil && affected != int64(rowCount) {
 		return fmt.Errorf("%w: an insert of %d rows affected %d", bench.ErrMalformed, rowCount, affected)
 	}

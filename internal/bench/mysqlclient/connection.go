@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -80,6 +81,10 @@ func (c *Connection) connect() error {
 	}
 	config := mysql.NewConfig()
 	config.Net, config.Addr = "tcp", c.driver.Addresses[c.addressIndex%len(c.driver.Addresses)]
+	if strings.HasPrefix(config.Addr, "/") {
+		config.Net = "unix"
+	}
+	config.MultiStatements = c.driver.MultiStatement
 	config.User, config.Passwd, config.DBName, config.TLSConfig = c.driver.User, c.driver.Password, c.driver.Database, c.driver.TLS
 	config.InterpolateParams, config.CheckConnLiveness, config.Logger = true, false, &mysql.NopLogger{}
 	config.DialFunc = func(ctx context.Context, network, address string) (socket net.Conn, err error) {
@@ -236,11 +241,16 @@ func (c *Connection) RunTransaction(body func() error) error {
 	c.isInTransaction = true
 	defer func() { c.isInTransaction = false }()
 	if err := body(); err != nil {
-		if c.ExecuteText("ROLLBACK") != nil {
-			c.Close()
-		}
+		c.rollBack()
 		return err
 	}
 	_, err := c.execute("COMMIT", nil, true, true)
 	return err
+}
+
+// rollBack ends any transaction, if necessary by disconnecting.
+func (c *Connection) rollBack() {
+	if c.session != nil && c.ExecuteText("ROLLBACK") != nil {
+		c.Close()
+	}
 }

@@ -24,7 +24,8 @@ var databaseNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]{1,48}$`)
 
 // Driver implements bench.Driver.
 type Driver struct {
-	// Addresses are equivalent servers. A connection that fails moves to the next.
+	// Addresses are equivalent servers, as host:port or the path of a Unix socket.
+	// A connection that fails moves to the next.
 	Addresses []string
 	User      string
 	Password  string
@@ -33,6 +34,11 @@ type Driver struct {
 	TLS string
 	// TextProtocol sends statements with literals instead of prepared statements.
 	TextProtocol bool
+	// MultiStatement sends BEGIN, both INSERTs and COMMIT as one text query, which
+	// saves three round trips for each order. It is off because most applications
+	// send one statement at a time; turn it on for one that does not. See
+	// journal/load-generator.md.
+	MultiStatement bool
 	// StringKeys makes seller_id and order_id VARCHAR columns.
 	StringKeys bool
 	// PartitionCount is hotsplit's initial number of partitions; zero selects its default.

@@ -33,11 +33,6 @@ const (
 	itemColumns  = "seller_id, order_id, item_index, product_id, quantity, price"
 	whereKey     = " WHERE seller_id = ? AND order_id = ?"
 
-	insertOrders = "INSERT INTO orders (" + orderColumns + ") VALUES "
-	orderValues  = "(?, ?, ?, ?, ?, ?, 0, 0)"
-	insertItems  = "INSERT INTO order_items (" + itemColumns + ") VALUES "
-	itemValues   = "(?, ?, ?, ?, ?, ?)"
-
 	updateOrder      = "UPDATE orders SET version = version + 1, token = ?" + whereKey
 	selectOrders     = "SELECT " + orderColumns + " FROM orders"
 	selectItems      = "SELECT " + itemColumns + " FROM order_items"
@@ -46,14 +41,26 @@ const (
 	selectNewest     = selectOrders + " WHERE seller_id = ? ORDER BY order_id DESC LIMIT "
 )
 
-// insertOrderItems[n] inserts n + 1 items.
-var insertOrderItems = func() (statements [bench.MaxItemCount]string) {
-	for index := range statements {
-		statements[index] = formatInsert(insertItems, itemValues, index+1)
-	}
-	return statements
-}()
+var (
+	insertOrders = newInsertStatement("orders", orderColumns, "(?, ?, ?, ?, ?, ?, 0, 0)")
+	insertItems  = newInsertStatement("order_items", itemColumns, "(?, ?, ?, ?, ?, ?)")
+)
 
-func formatInsert(prefix, values string, rowCount int) string {
-	return prefix + strings.Repeat(values+", ", rowCount-1) + values
+// insertStatement is an INSERT of any number of rows.
+type insertStatement struct {
+	// longest inserts bench.MaxItemCount rows. Shorter statements are its prefixes.
+	longest string
+	nextRow string
+}
+
+func newInsertStatement(table, columns, row string) *insertStatement {
+	nextRow := ", " + row
+	return &insertStatement{"INSERT INTO " + table + " (" + columns + ") VALUES " + row + strings.Repeat(nextRow, bench.MaxItemCount-1), nextRow}
+}
+
+func (s *insertStatement) format(rowCount int) string {
+	if rowCount > bench.MaxItemCount {
+		return s.longest + strings.Repeat(s.nextRow, rowCount-bench.MaxItemCount)
+	}
+	return s.longest[:len(s.longest)-(bench.MaxItemCount-rowCount)*len(s.nextRow)]
 }

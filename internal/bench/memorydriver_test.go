@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// memoryDriver is a correct database, except for the one defect that it is given.
+// It answers some writes with ErrRetryable or ErrUnknown, truthfully.
+type memoryDriver struct {
+	defect  string
+	latency time.Duration
+
+	mu       sync.Mutex
+	random   *rand.Rand
+	orders   map[int64]map[int64]Order // By seller id and order id.
+	previous map[OrderKey]Order
+	items    map[OrderKey][]Item
+}
+
+func newMemoryDriver(defect string) *memoryDriver {
+	return &memoryDriver{
+		defect: defect, latency: time.Millisecond, random: rand.New(rand.NewPCG(1, 1)),
+		orders: make(map[int64]map[int64]Order), previous: make(map[OrderKey]Order), items: make(map[OrderKey][]Item),
+	}
+}
+
+func (d *memoryDriver) CreateSchema(context.Context) error { return nil }
+func (d *memoryDriver) Connect(int) (Client, error)        { return d, nil }
+func (d *memoryDriver) SetDeadline(time.Time)              {}
+func (d *memoryDriver) Close()                             {}
+
+// lockForCall waits for half of the latency before and after the call's effect.
+func (d *memoryDriver) lockForCall() (unlock func()) {
+	time.Sleep(d.latency / 2)
+	d.mu.Lock()
+	return func() {
+		d.mu.Unlock()
+		time.Sleep(d.latency / 2)
+	}
+}
+
+func (d *memoryDriver) hasDefect(name string) bool {
+	return d.defect == name && d.random.IntN(10) == 0
+}
+
+// drawOutcome decides whether a write is applied and what its client is told.
+func (d *memoryDriver) drawOutcome() (isApplied bool, err error) {
+	switch draw := d.random.IntN(4000); {
+	case d.hasDefect("refuses an applied write"):
+		return true, ErrRetryable
+	case d.hasDefect("acknowledges without applying"):
+		return false, nil
+	case draw < 2:
+		return draw == 0, ErrUnknown
+	case draw < 100:
+		return false, ErrRetryable
+	}
+	return true, nil
+}
+
+func (d *memoryDriver) InsertOrders(orders []Order, items []Item) error {
+	defer d.lockForCall()()
+	if _, ok := d.orders[orders[0].SellerID][orders[0].OrderID]; ok {
+		return ErrDuplicate
+	}
+	isApplied, err := true, error(nil)
+	if len(orders) == 1 {
+		isApplied, err = d.drawOutcome()
+	}
+	if !isApplied {
+		return err
+	}
+	for _, order := range orders {
+		if d.orders[order.SellerID] == nil {
+			d.orders[order.SellerID] = make(map[int64]Order)
+		}
+		if d.hasDefect("corrupts a column") {
+			order.TotalCents++
+		}
+		d.orders[order.SellerID][order.OrderID] = order
+	}
+	for _, item := range items {
+		if !d.hasDefect("drops an item") {
+			d.items[item.OrderKey] = append(d.items[item.OrderKey], item)
+		}
+	}
+	return err
+}
+
+func (d *memoryDriver) UpdateOrder(key OrderKey, token int64) (bool, error) {
+	defer d.lockForCall()()
+	order, found := d.orders[key.SellerID][key.OrderID]
+	isApplied, err := d.drawOutcome()
+	if found && isApplied {
+		d.previous[key] = order
+		order.Version, order.Token = order.Version+1, token
+		if d.hasDefect("applies an update twice") {
+			order.Version++
+		}
+		d.orders[key.SellerID][key.OrderID] = order
+	}
+	return found, err
+}
+
+func (d *memoryDriver) ReadOrder(key OrderKey, visit func(*Order)) error {
+	defer d.lockForCall()()
+	order, found := d.orders[key.SellerID][key.OrderID]
+	if previous, ok := d.previous[key]; ok && d.hasDefect("reads an old version") {
+		order = previous
+	}
+	if found && (d.defect != "cannot find a row by key" || key.OrderID%50 != 20) {
+		visit(&order)
+	}
+	return nil
+}
+
+func (d *memoryDriver) ReadItems(key OrderKey, visit func(*Item)) error {
+	defer d.lockForCall()()
+	for _, item := range d.items[key] {
+		visit(&item)
+	}
+	return nil
+}
+
+func (d *memoryDriver) ListNewestOrders(sellerID int64, limit int, visit func(*Order)) error {
+	defer d.lockForCall()()
+	orders := slices.SortedFunc(maps.Values(d.orders[sellerID]), func(a, b Order) int { return cmp.Compare(b.OrderID, a.OrderID) })
+	if len(orders) > 2 && d.hasDefect("skips a row in a list") {
+		orders = slices.Delete(orders, 1, 2)
+	}
+	if len(orders) > 2 && d.hasDefect("reorders a list") {
+		orders[0], orders[1] = orders[1], orders[0]
+	}
+	if d.hasDefect("returns an empty list") {
+		orders = nil
+	}
+	for _, order := range orders[:min(limit, len(orders))] {
+		visit(&order)
+	}
+	return nil
+}
+
+func (d *memoryDriver) ScanOrders(_ Shard, visit func(*Order)) error {
+	defer d.lockForCall()()
+	for _, orders := range d.orders {
+		for _, order := range orders {
+			if d.hasDefect("scans a row twice") {
+				visit(&order)
+			}
+			if d.hasDefect("scans a row under another key") {
+				visit(&Order{OrderKey: OrderKey{order.SellerID, order.OrderID + 1e9}})
+			}
+			visit(&order)
+		}
+	}
+	return nil
+}
+
+func (d *memoryDriver) ScanItems(_ Shard, visit func(*Item)) error {
+	defer d.lockForCall()()
+	for _, items := range d.items {
+		for _, item := range items {
+			visit(&item)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/cluster"
+)
+
+// fault is one kind of failure. inject returns after it has undone the failure.
+type fault struct {
+	name   string
+	inject func(*injector, context.Context) error
+	// isDelayAllowed is set if requests may fail or wait for the end of the fault.
+	isDelayAllowed bool
+	needsProxy     bool
+}
+
+// selector chooses the nodes that a fault hits.
+type selector func(*injector, context.Context) []*cluster.Node
+
+var allFaults = []fault{
+	{name: "kill-store", inject: killNodes((*injector).selectStore)},
+	{name: "kill-zone", inject: killNodes((*injector).selectZone)},
+	{name: "kill-controller", inject: killNodes((*injector).selectControllerLeader)},
+	{name: "kill-all-controllers", inject: killNodes((*injector).selectAllControllers)},
+	{name: "kill-routers", inject: (*injector).killRoutersRepeatedly, isDelayAllowed: true},
+	{name: "kill-all", inject: killNodes((*injector).selectAllNodes), isDelayAllowed: true},
+	{name: "rolling-restart", inject: (*injector).restartGracefully},
+	{name: "pause-store", inject: pauseNodes((*injector).selectStore)},
+	{name: "pause-controller", inject: pauseNodes((*injector).selectControllerLeader)},
+	{name: "pause-router", inject: pauseNodes((*injector).selectRouter), isDelayAllowed: true},
+	{name: "empty-store", inject: emptyDisk((*injector).selectStore)},
+	{name: "empty-controller", inject: emptyDisk((*injector).selectControllerLeader)},
+	{name: "rollback-store", inject: rollBackDisk((*injector).selectStore)},
+	{name: "rollback-controller", inject: rollBackDisk((*injector).selectControllerLeader)},
+	{name: "clone-store", inject: (*injector).cloneDisk},
+	{name: "corrupt-store", inject: corruptDisk((*injector).selectStore)},
+	{name: "corrupt-controller", inject: corruptDisk((*injector).selectControllerLeader)},
+	{name: "cut-store", inject: (*injector).isolateStore, needsProxy: true},
+	{name: "cut-store-peers", inject: (*injector).isolateStoreFromPeers, needsProxy: true},
+	{name: "cut-controllers", inject: (*injector).isolateControllers, needsProxy: true},
+	{name: "cut-one-way", inject: (*injector).cutOneWay, needsProxy: true, isDelayAllowed: true},
+	{name: "cut-random", inject: (*injector).cutRandomly, needsProxy: true, isDelayAllowed: true},
+	{name: "drop-replies", inject: (*injector).dropReplies, needsProxy: true, isDelayAllowed: true},
+}
+
+// ListFaultNames returns the names that RunLocal accepts.
+func ListFaultNames() []string {
+	var names []string
+	for _, f := range allFaults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// selectFaults accepts names, "all" and "none".
+func selectFaults(names []string) ([]fault, error) {
+	var faults []fault
+	for _, name := range names {
+		index := slices.Index(ListFaultNames(), name)
+		switch {
+		case name == "all":
+			faults = append(faults, allFaults...)
+		case index >= 0:
+			faults = append(faults, allFaults[index])
+		case name != "none":
+			return nil, fmt.Errorf("invalid --faults %q: expected all, none or any of %s", name, strings.Join(ListFaultNames(), ", "))
+		}
+	}
+	return faults, nil
+}
+
+func (i *injector) selectOne(nodes []*cluster.Node) []*cluster.Node {
+	return []*cluster.Node{nodes[i.random.IntN(len(nodes))]}
+}
+
+func (i *injector) selectStore(context.Context) []*cluster.Node { return i.selectOne(i.cluster.Stores) }
+func (i *injector) selectRouter(context.Context) []*cluster.Node {
+	return i.selectOne(i.cluster.Routers)
+}
+func (i *injector) selectAllControllers(context.Context) []*cluster.Node {
+	return i.cluster.Controllers
+}
+func (i *injector) selectAllNodes(context.Context) []*cluster.Node { return i.cluster.ListNodes() }
+
+// selectZone returns the stores of one zone, or one store if the cluster has
+// fewer than three zones.
+func (i *injector) selectZone(ctx context.Context) []*cluster.Node {
+	selected := i.selectStore(ctx)
+	zones := make(map[string][]*cluster.Node)
+	for _, store := range i.cluster.Stores {
+		zones[store.Zone] = append(zones[store.Zone], store)
+	}
+	if len(zones) < 3 {
+		return selected
+	}
+	return zones[selected[0].Zone]
+}
+
+// selectControllerLeader returns a random controller if no leader answers.
+func (i *injector) selectControllerLeader(ctx context.Context) []*cluster.Node {
+	selected := i.selectOne(i.cluster.Controllers)
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	if leader, err := i.cluster.FindControllerLeader(ctx); err == nil {
+		selected[0] = leader
+	}
+	return selected
+}
+
+func formatNames(nodes []*cluster.Node) string {
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+func (i *injector) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(i.random.Int64N(int64(maximum-minimum)))
+}
+
+// holdFault waits for the duration of one fault.
+func (i *injector) holdFault(ctx context.Context) {
+	sleep(ctx, i.drawDuration(minFaultDuration, 3*minFaultDuration))
+}
+
+func killNodes(selectNodes selector) func(*injector, context.Context) error {
+	return func(i *injector, ctx context.Context) (err error) {
+		nodes := selectNodes(i, ctx)
+		i.describef("SIGKILL %s", formatNames(nodes))
+		cluster.KillNodes(nodes...)
+		i.holdFault(ctx)
+		for _, node := range nodes {
+			err = errors.Join(err, node.Start())
+		}
+		return err
+	}
+}
+
+func pauseNodes(selectNodes selector) func(*injector, context.Context) error {
+	return func(i *injector, ctx context.Context) error {
+		node := selectNodes(i, ctx)[0]
+		i.describef("SIGSTOP %s", node.Name)
+		node.Pause()
+		i.holdFault(ctx)
+		node.Resume()
+		return nil
+	}
+}
+
+// killRoutersRepeatedly makes it likely that a router dies during a commit. One
+// store is paused for a moment first, so that commits accumulate in each phase.
+func (i *injector) killRoutersRepeatedly(ctx context.Context) error {
+	const killCount = 6
+	i.describef("SIGKILL a router %d times", killCount)
+	for range killCount {
+		router, store := i.selectRouter(ctx)[0], i.selectStore(ctx)[0]
+		store.Pause()
+		sleep(ctx, i.drawDuration(0, 100*time.Millisecond))
+		router.Kill()
+		store.Resume()
+		if err := i.startAndWait(ctx, router); err != nil {
+			return err
+		}
+		sleep(ctx, i.drawDuration(0, 500*time.Millisecond))
+	}
+	return nil
+}
+
+func (i *injector) startAndWait(ctx context.Context, node *cluster.Node) error {
+	if err := node.Start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return node.WaitUntilReady(ctx)
+}
+
+// restartGracefully restarts one node of each role with SIGTERM.
+func (i *injector) restartGracefully(ctx context.Context) error {
+	nodes := slices.Concat(i.selectStore(ctx), i.selectControllerLeader(ctx), i.selectRouter(ctx))
+	i.describef("SIGTERM %s", formatNames(nodes))
+	for _, node := range nodes {
+		if err := node.Stop(); err != nil {
+			i.session.addViolation(crashed, "%v; see %s", err, node.LogPath)
+		}
+		if err := i.startAndWait(ctx, node); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package chaos
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+const proxyBufferBytes = 32 << 10
+
+// network carries the traffic between nodes through one TCP proxy in front of
+// each controller and store. A cut holds bytes back without closing connections,
+// as a real cut does; they are delivered late once it heals.
+type network struct {
+	// identifyNode returns the name of the node that opened a connection, or "".
+	identifyNode func(accepted net.Conn) string
+	cut          atomic.Pointer[networkCut] // Nil while the network is whole.
+	group        sync.WaitGroup
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	sockets   map[net.Conn]bool // Nil after close.
+}
+
+type networkCut struct {
+	isBlocked func(from, to string) bool
+	healed    chan struct{}
+}
+
+func newNetwork(identifyNode func(net.Conn) string) *network {
+	return &network{identifyNode: identifyNode, sockets: make(map[net.Conn]bool)}
+}
+
+// addProxy returns an address that leads to targetAddress, where node name listens.
+func (n *network) addProxy(name, targetAddress string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	n.mu.Lock()
+	n.listeners = append(n.listeners, listener)
+	n.mu.Unlock()
+	n.group.Go(func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			n.group.Go(func() { n.serveConnection(accepted, name, targetAddress) })
+		}
+	})
+	return listener.Addr().String(), nil
+}
+
+func (n *network) serveConnection(accepted net.Conn, targetName, targetAddress string) {
+	defer accepted.Close()
+	dialed, err := net.Dial("tcp", targetAddress)
+	if err != nil {
+		return
+	}
+	defer dialed.Close()
+	if !n.trackSockets(true, accepted, dialed) {
+		return
+	}
+	defer n.trackSockets(false, accepted, dialed)
+	getSourceName := sync.OnceValue(func() string { return n.identifyNode(accepted) })
+	var reverse sync.WaitGroup
+	reverse.Go(func() {
+		n.forwardBytes(dialed, accepted, func(cut *networkCut) bool { return cut.isBlocked(targetName, getSourceName()) })
+	})
+	n.forwardBytes(accepted, dialed, func(cut *networkCut) bool { return cut.isBlocked(getSourceName(), targetName) })
+	reverse.Wait()
+}
+
+// forwardBytes closes destination when source ends. A cut holds that back too.
+func (n *network) forwardBytes(source, destination net.Conn, isBlocked func(*networkCut) bool) {
+	defer destination.Close()
+	buffer := make([]byte, proxyBufferBytes)
+	for {
+		byteCount, readErr := source.Read(buffer)
+		if cut := n.cut.Load(); cut != nil && isBlocked(cut) {
+			<-cut.healed
+		}
+		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// trackSockets returns false if the network is closed.
+func (n *network) trackSockets(isOpen bool, sockets ...net.Conn) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, socket := range sockets {
+		if isOpen && n.sockets != nil {
+			n.sockets[socket] = true
+		} else {
+			delete(n.sockets, socket)
+		}
+	}
+	return n.sockets != nil
+}
+
+// startCut blocks the directions for which isBlocked is true. Clients that are
+// not nodes have the name "".
+func (n *network) startCut(isBlocked func(from, to string) bool) {
+	n.healCut()
+	n.cut.Store(&networkCut{isBlocked, make(chan struct{})})
+}
+
+func (n *network) healCut() {
+	if cut := n.cut.Swap(nil); cut != nil {
+		close(cut.healed)
+	}
+}
+
+// resetConnections closes all connections, which loses the bytes that a cut holds.
+func (n *network) resetConnections() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for socket := range n.sockets {
+		socket.Close()
+	}
+}
+
+func (n *network) close() {
+	n.mu.Lock()
+	listeners, sockets := n.listeners, n.sockets
+	n.sockets = nil
+	n.mu.Unlock()
+	for _, listener := range listeners {
+		listener.Close()
+	}
+	for socket := range sockets {
+		socket.Close()
+	}
+	n.healCut()
+	n.group.Wait()
+}
