@@ -1,17 +1,37 @@
-// Package controller runs one member of the controller group.
+// Package controller runs one member of the controller group, which keeps the
+// catalog, the store membership and the partition directory, and executes the
+// planner's splits, merges and moves.
+//
+// A controller is a store that hosts only partition 1, plus a service that runs
+// on that partition's leader. The service loads its state at the start of each
+// term and persists changes through writes that are valid only in that term,
+// so a deposed leader changes nothing. It is off the data path: routers and
+// stores keep serving without it.
 package controller
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/store"
 	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const (
+	storeMemoryBytes       = 128 << 20
+	leadershipPollInterval = 20 * time.Millisecond
+	retryInterval          = 100 * time.Millisecond
 )
 
 // Config configures one controller.
@@ -35,21 +55,174 @@ type Config struct {
 }
 
 // Controller is one member of the controller group.
-type Controller struct{}
+type Controller struct {
+	config  Config
+	pool    *transport.Pool
+	client  *controlclient.Client
+	metrics *metrics
+
+	identity atomic.Pointer[protocol.StoreIdentity] // Nil while the directory is empty.
+	store    atomic.Pointer[store.Store]            // Nil until identity is set.
+	service  atomic.Pointer[service]                // Nil unless this controller leads.
+
+	failed    chan error
+	cancel    context.CancelFunc
+	waitGroup sync.WaitGroup
+}
 
 // Open starts a controller. It does not wait for the other members.
 func Open(config Config) (*Controller, error) {
-	return nil, errors.New("controller: not implemented")
+	if err := completeConfig(&config); err != nil {
+		return nil, err
+	}
+	identity, err := store.LoadIdentity(config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	c := &Controller{config: config, failed: make(chan error, 1)}
+	if identity != nil {
+		if !IsController(identity) {
+			return nil, fmt.Errorf("data directory %s belongs to store %d, not to a controller", config.Directory, identity.StoreId)
+		}
+		if identity.Address != config.Address {
+			return nil, fmt.Errorf("data directory %s belongs to address %s, not %s; a controller keeps its address", config.Directory, identity.Address, config.Address)
+		}
+		if err := c.openStore(identity); err != nil {
+			return nil, err
+		}
+	}
+	c.pool = transport.NewPool(config.Network)
+	c.client = controlclient.New(c.pool, config.InitialAddresses)
+	c.metrics = newMetrics(config.Metrics, c)
+	c.registerHandlers()
+
+	var ctx context.Context
+	ctx, c.cancel = context.WithCancel(context.Background())
+	c.waitGroup.Go(func() { c.reportFailure(ctx, c.runMember(ctx)) })
+	return c, nil
+}
+
+func completeConfig(config *Config) (err error) {
+	if len(config.InitialAddresses) == 0 {
+		config.InitialAddresses = []string{config.Address}
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(config.InitialAddresses)))) != len(config.InitialAddresses) {
+		return fmt.Errorf("initial controller addresses %v contain a duplicate", config.InitialAddresses)
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Settings, err = completeSettings(config.Settings)
+	return err
+}
+
+func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
+	localStore, err := store.Open(store.Config{
+		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
+		Identity: identity, MemoryBytes: storeMemoryBytes,
+		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	c.identity.Store(identity)
+	c.store.Store(localStore)
+	return nil
+}
+
+// runMember joins or creates the group and then serves whenever it leads.
+func (c *Controller) runMember(ctx context.Context) error {
+	if err := c.bootstrapMember(ctx); err != nil {
+		return err
+	}
+	c.waitGroup.Go(func() { c.reportFailure(ctx, c.joinGroup(ctx)) })
+	c.waitGroup.Go(func() { c.forgetReplacedMembers(ctx) })
+	c.waitGroup.Go(func() {
+		select {
+		case err := <-c.store.Load().Failed():
+			c.reportFailure(ctx, err)
+		case <-ctx.Done():
+		}
+	})
+	for sleep(ctx, leadershipPollInterval) {
+		if route, isLeader := c.getLeadership(); isLeader {
+			c.serveTerm(ctx, route.LeaderTerm)
+		}
+	}
+	return nil
+}
+
+// serveTerm runs the service until the term ends or a write fails.
+func (c *Controller) serveTerm(ctx context.Context, term uint64) {
+	s := newService(ctx, c, term)
+	defer s.stop()
+	if err := s.start(); err != nil {
+		c.config.Logger.Warn("cannot start the controller service", "term", term, "error", err)
+		sleep(ctx, retryInterval)
+		return
+	}
+	c.service.Store(s)
+	defer c.service.Store(nil)
+	c.config.Logger.Info("leading the controller group", "term", term)
+	for sleep(s.ctx, leadershipPollInterval) && s.isLeader() {
+	}
+	c.config.Logger.Info("stopped leading the controller group", "term", term, "cause", context.Cause(s.ctx))
+}
+
+// getLeadership returns this member's view of the group, or nil without a replica.
+func (c *Controller) getLeadership() (route *protocol.Route, isLeader bool) {
+	localStore := c.store.Load()
+	if localStore == nil {
+		return nil, false
+	}
+	return localStore.GetLeadership(protocol.ControllerPartitionID)
+}
+
+func (c *Controller) reportFailure(ctx context.Context, err error) {
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	select {
+	case c.failed <- err:
+	default:
+	}
 }
 
 // IsReady reports whether this controller is a voter of a group with a leader.
-func (c *Controller) IsReady() bool { return false }
+func (c *Controller) IsReady() bool {
+	route, _ := c.getLeadership()
+	return route.GetLeaderStoreId() != 0 && isVoterOn(route.Partition, c.identity.Load().StoreId) && c.store.Load().IsReady()
+}
 
 // Failed delivers a fatal error, after which the process should exit.
-func (c *Controller) Failed() <-chan error { return nil }
+func (c *Controller) Failed() <-chan error {
+	return c.failed
+}
 
 // Drain hands over the leadership. Call it before Close on a graceful stop.
-func (c *Controller) Drain(ctx context.Context) {}
+func (c *Controller) Drain(ctx context.Context) {
+	if localStore := c.store.Load(); localStore != nil {
+		localStore.Drain(ctx)
+	}
+}
 
 // Close stops all goroutines and closes the data directory.
-func (c *Controller) Close() error { return nil }
+func (c *Controller) Close() error {
+	c.cancel()
+	c.waitGroup.Wait()
+	c.pool.Close()
+	if localStore := c.store.Load(); localStore != nil {
+		return localStore.Close()
+	}
+	return nil
+}
+
+// sleep waits for duration and returns false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

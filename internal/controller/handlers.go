@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+// A handler's sqlerror is a final refusal. Any other error, such as these,
+// makes the client repeat the request.
+var (
+	errNotLeader = errors.New("not the leader")
+	errForming   = errors.New("waiting for the initial controllers to join")
+)
+
+func (c *Controller) registerHandlers() {
+	handleOnLeader(c, protocol.MethodRegisterStore, (*service).registerStore)
+	handleOnLeader(c, protocol.MethodStoreHeartbeat, (*service).handleHeartbeat)
+	handleOnLeader(c, protocol.MethodListRoutes, (*service).listRoutes)
+	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
+	handleOnLeader(c, protocol.MethodSetPrivileges, (*service).setPrivileges)
+	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
+	handleOnLeader(c, protocol.MethodChangeSchema, (*service).changeSchema)
+	handleOnLeader(c, protocol.MethodChangePartitions, (*service).changePartitions)
+	handleOnLeader(c, protocol.MethodChangeStore, (*service).changeStore)
+	handleOnLeader(c, protocol.MethodGetStatus, (*service).getStatus)
+	handleOnLeader(c, protocol.MethodListPartitions, (*service).listPartitions)
+	handleOnLeader(c, protocol.MethodListHotValues, (*service).listHotValues)
+	handleOnLeader(c, protocol.MethodListEvents, (*service).listEvents)
+	handleOnLeader(c, protocol.MethodSetSettings, (*service).setSettings)
+	handleOnLeader(c, protocol.MethodJoinController, (*service).joinController)
+	handleOnLeader(c, protocol.MethodRemoveController, (*service).removeController)
+	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
+	transport.HandleUnary(c.config.Server, protocol.MethodProbeController,
+		func(_ context.Context, request *protocol.ProbeControllerRequest) (*protocol.ControllerReply, error) {
+			return c.newReply(c.answerProbe(request), nil), nil
+		})
+}
+
+type marshaler interface {
+	MarshalVT() ([]byte, error)
+}
+
+// handleOnLeader serves method with the service of the current term. The
+// handler's context also ends with that term.
+func handleOnLeader[Request any, P interface {
+	*Request
+	transport.Decoder
+}, Response marshaler](c *Controller, method protocol.Method, handler func(*service, context.Context, P) (Response, error)) {
+	transport.HandleUnary(c.config.Server, method, func(ctx context.Context, request P) (*protocol.ControllerReply, error) {
+		s, err := c.getService(method)
+		if err != nil {
+			return c.newReply(nil, err), nil
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.ctx, cancel)()
+		return c.newReply(handler(s, ctx, request)), nil
+	})
+}
+
+// handleWatch parks the call without a goroutine: every router has one open.
+func (c *Controller) handleWatch(call transport.Call) {
+	request := &protocol.WatchRequest{}
+	if err := request.UnmarshalVT(call.Payload); err != nil {
+		call.Fail(err)
+		return
+	}
+	s, err := c.getService(protocol.MethodWatch)
+	if err == nil {
+		err = s.watchers.addWatch(call, request)
+	}
+	if err != nil {
+		call.Reply(c.newReply(nil, err))
+	}
+}
+
+func (c *Controller) getService(method protocol.Method) (*service, error) {
+	s := c.service.Load()
+	if s == nil {
+		return nil, errNotLeader
+	}
+	if !s.isServing.Load() && method != protocol.MethodJoinController {
+		return nil, errForming
+	}
+	return s, nil
+}
+
+func (c *Controller) newReply(response marshaler, err error) *protocol.ControllerReply {
+	reply := &protocol.ControllerReply{}
+	if err == nil {
+		reply.Payload, err = response.MarshalVT()
+	}
+	if refusal, ok := errors.AsType[*sqlerror.Error](err); ok {
+		reply.ErrorCode, reply.ErrorMessage = uint32(refusal.Code), refusal.Message
+	} else if err != nil {
+		reply.RetryReason = err.Error()
+		if route, isLeader := c.getLeadership(); route != nil && (!isLeader || errors.Is(err, errNotLeader)) {
+			reply.ControllerAddresses = listAddresses(route.Partition)
+			reply.LeaderAddress = route.Partition.FindReplicaOnStore(route.LeaderStoreId).GetAddress()
+		}
+	}
+	return reply
+}

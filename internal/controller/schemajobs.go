@@ -1,0 +1,250 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+const (
+	createConcurrency = 512
+	// dropNoticeTimeout bounds the wait for partitions that are about to be
+	// deleted, so that a table that has lost its quorum can still be dropped.
+	dropNoticeTimeout    = 20 * time.Second
+	progressSaveInterval = 5 * time.Second
+	stepRetryInterval    = time.Second
+)
+
+var errObsolete = sqlerror.New(sqlerror.UnknownTable, "The table was dropped while it was being changed")
+
+// runSchemaJob brings the stores in line with the job's catalog change.
+func (s *service) runSchemaJob(current *job) error {
+	record := s.getJobRecord(current)
+	if record.TableId != 0 {
+		if err := s.createReplicas(record.GroupId); err != nil {
+			return err
+		}
+	}
+	// A router with an old catalog must be refused before DROP or TRUNCATE
+	// returns, or its acknowledged writes would go to a table that nobody reads.
+	for _, table := range record.DroppedTables {
+		s.announceDrop(table, slices.Contains(record.DroppedGroupIds, table.GroupId))
+	}
+	if record.TableId == 0 {
+		return nil
+	}
+	if record.BackfillIndexId != 0 {
+		if err := s.buildIndex(current); err != nil {
+			return err
+		}
+	}
+	return s.pushSchema(record.TableId)
+}
+
+func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint64) *protocol.AdminRequest {
+	return &protocol.AdminRequest{
+		PartitionId: partition.PartitionId, ExpectedGeneration: partition.Generation,
+		Operation: &protocol.AdminRequest_CreateReplica{CreateReplica: &protocol.CreateReplica{Partition: partition, LeaderStoreId: leaderStoreID}},
+	}
+}
+
+// createReplicas creates the initial replicas of a group, unless that is done.
+func (s *service) createReplicas(groupID uint32) error {
+	var routes []*protocol.Route
+	s.mu.Lock()
+	isCreating := s.groups[groupID].GetCreating()
+	if isCreating {
+		for _, entry := range s.directory.listSpan(hashvector.GetGroupSpan(groupID)) {
+			// A later generation proves that the partition exists, and is not empty.
+			if entry.route.Partition.Generation == 1 {
+				routes = append(routes, entry.route)
+			}
+		}
+	}
+	s.mu.Unlock()
+	if !isCreating {
+		return nil
+	}
+	err := s.runStep(s.ctx, func() bool { return s.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
+		var creations errgroup.Group
+		creations.SetLimit(createConcurrency)
+		for _, route := range routes {
+			creations.Go(func() error { return s.createMajority(ctx, route) })
+		}
+		return creations.Wait()
+	})
+	if err != nil {
+		return err
+	}
+	return s.commitUpdate(s.ctx, func(u *update) error {
+		if group := s.groups[groupID].CloneVT(); group != nil {
+			group.Creating = false
+			u.putGroup(group)
+		}
+		return nil
+	})
+}
+
+// createMajority creates a partition on its running stores until a majority has
+// it. The leader sends the others a snapshot when they return.
+func (s *service) createMajority(ctx context.Context, route *protocol.Route) error {
+	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
+	// The first leader goes last, so that the others can vote for it at once.
+	missing := slices.Clone(route.Partition.Replicas)
+	if index := slices.Index(missing, route.Partition.FindReplicaOnStore(route.LeaderStoreId)); index >= 0 {
+		missing[index], missing[len(missing)-1] = missing[len(missing)-1], missing[index]
+	}
+	for ctx.Err() == nil {
+		missing = slices.DeleteFunc(missing, func(replica *protocol.Replica) bool {
+			s.mu.Lock()
+			isUp := s.getLiveness(s.stores[replica.StoreId]) == protocol.StoreState_STORE_UP
+			s.mu.Unlock()
+			if !isUp {
+				return false
+			}
+			_, err := s.callStore(ctx, replica, adminTimeout, request)
+			return err == nil
+		})
+		if 2*len(missing) < len(route.Partition.Replicas) {
+			return nil
+		}
+		sleep(ctx, retryInterval)
+	}
+	return ctx.Err()
+}
+
+func (s *service) announceDrop(table *protocol.Table, isGroupDropped bool) {
+	ctx := s.ctx
+	if isGroupDropped {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dropNoticeTimeout)
+		defer cancel()
+	}
+	// The step fails only if the group is gone or about to be, or the term ended.
+	_ = s.runStep(ctx, func() bool { return s.groups[table.GroupId] != nil }, func(ctx context.Context) error {
+		return s.rows.DropTable(ctx, table)
+	})
+}
+
+func (s *service) pushSchema(tableID uint32) error {
+	return s.runTableStep(tableID, s.rows.PushSchema)
+}
+
+// buildIndex fills an index that every partition maintains and makes it public.
+// If the rows violate it, the index is removed instead.
+func (s *service) buildIndex(current *job) error {
+	record := s.getJobRecord(current)
+	if err := s.pushSchema(record.TableId); err != nil {
+		return err
+	}
+	var violation *sqlerror.Error
+	err := s.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
+		err := s.rows.BackfillIndex(ctx, table, record.BackfillIndexId, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
+			violation = refusal
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.updateJob(current, func(u *update, record *protocol.JobRecord) {
+		indexID := record.BackfillIndexId
+		record.BackfillIndexId, record.ResumeKey = 0, nil
+		if s.catalog.GetTableByID(record.TableId) == nil {
+			return
+		}
+		table := u.editTable(record.TableId)
+		if violation != nil {
+			record.ErrorCode, record.ErrorMessage = uint32(violation.Code), violation.Message
+			removeIndex(record, table, indexID)
+		}
+		for _, index := range table.Indexes {
+			index.Public = index.Public || index.Id == indexID
+		}
+	})
+}
+
+// runPurges deletes dropped rows and index entries after the client has its answer.
+func (s *service) runPurges(current *job) {
+	for _, purge := range s.getJobRecord(current).Purges {
+		// A step fails only if its table or group is gone, and then so is its work.
+		if purge.IndexId != 0 {
+			_ = s.runTableStep(purge.Table.Id, func(ctx context.Context, table *protocol.Table) error {
+				return s.rows.PurgeIndex(ctx, table, purge.IndexId, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+			})
+		} else {
+			_ = s.runStep(s.ctx, func() bool { return s.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
+				return s.rows.PurgeTable(ctx, purge.Table, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+			})
+		}
+		err := s.updateJob(current, func(_ *update, record *protocol.JobRecord) {
+			record.Purges, record.ResumeKey = record.Purges[1:], nil
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (s *service) newProgressSaver(current *job) kvclient.Progress {
+	saveTime := time.Now()
+	return func(resumeKey []byte) {
+		if time.Since(saveTime) > progressSaveInterval {
+			saveTime = time.Now()
+			// A failed commit ends the service, and with it the step.
+			_ = s.updateJob(current, func(_ *update, record *protocol.JobRecord) { record.ResumeKey = slices.Clone(resumeKey) })
+		}
+	}
+}
+
+// runTableStep runs step with the table's current definition for as long as the table exists.
+func (s *service) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
+	return s.runStep(s.ctx, func() bool { return s.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
+		s.mu.Lock()
+		table, err := s.findTable(tableID)
+		s.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		return step(ctx, table)
+	})
+}
+
+// runStep repeats step until it succeeds or ctx ends. It gives up with
+// errObsolete once isNeeded, which runs under mu, returns false.
+func (s *service) runStep(ctx context.Context, isNeeded func() bool, step func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	defer cancel(nil)
+	waitGroup.Go(func() {
+		for sleep(ctx, retryInterval) {
+			s.mu.Lock()
+			if !isNeeded() {
+				cancel(errObsolete)
+			}
+			s.mu.Unlock()
+		}
+	})
+	for {
+		err := step(ctx)
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, stepRetryInterval) {
+			return context.Cause(ctx)
+		}
+		s.logger.Warn("repeating a step of a schema job", "error", err)
+	}
+}

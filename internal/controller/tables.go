@@ -1,0 +1,225 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/catalog"
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/placement"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+const maxInitialPartitionCount = 65536
+
+func formatTableName(table *protocol.Table) string {
+	return table.Database + "." + table.Name
+}
+
+// findTable returns the current definition of a table. The caller holds mu.
+func (s *service) findTable(tableID uint32) (*protocol.Table, error) {
+	schema := s.catalog.GetTableByID(tableID)
+	if schema == nil {
+		return nil, sqlerror.New(sqlerror.UnknownTable, "Table with id %d doesn't exist; it was dropped or truncated", tableID)
+	}
+	return schema.Table, nil
+}
+
+// claimTableName checks that table's name is free and spells its database as
+// the catalog does.
+func (s *service) claimTableName(table *protocol.Table) error {
+	database := s.catalog.GetDatabase(table.Database)
+	if database == nil {
+		return sqlerror.New(sqlerror.UnknownDatabase, "Unknown database '%s'", table.Database)
+	}
+	table.Database = database.Name
+	if s.catalog.GetTable(table.Database, table.Name) != nil {
+		return sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", table.Name)
+	}
+	return nil
+}
+
+func (u *update) createTable(record *protocol.JobRecord, request *protocol.CreateTable) error {
+	s, table := u.service, request.Table
+	if table == nil {
+		return sqlerror.New(sqlerror.WrongArguments, "create table: expected a table definition")
+	}
+	if request.PartitionCount > maxInitialPartitionCount {
+		return sqlerror.New(sqlerror.TooManyPartitions, "Too many partitions: %d, the limit is %d", request.PartitionCount, maxInitialPartitionCount)
+	}
+	requestedLayout := table.Layout
+	table.Layout = nil
+	if err := cmp.Or(s.claimTableName(table), checkLastHashBits(requestedLayout), catalog.ValidateTable(table)); err != nil {
+		return err
+	}
+	group, err := u.editGroupOf(table, request.GroupName)
+	if err != nil {
+		return err
+	}
+	if group.Layout == nil {
+		group.PartitionColumnTypes = catalog.GetPartitionColumnTypes(table)
+		group.Layout = hashvector.NewLayout(len(table.PartitionColumnIds))
+		group.Layout.LastHashBits = cmp.Or(s.groups[group.Id].GetLastHashBits(), requestedLayout.GetLastHashBits(), group.Layout.LastHashBits)
+		if err := u.placeGroup(group, int(request.PartitionCount)); err != nil {
+			return err
+		}
+	}
+	table.GroupId, table.Layout = group.Id, group.Layout
+	u.addTable(record, table)
+	if request.AutoIncrementStart > 1 {
+		u.putAutoIncrement(table.Id, request.AutoIncrementStart)
+	}
+	record.Description = "create table " + formatTableName(table)
+	return nil
+}
+
+// editGroupOf returns the update's copy of the group that table joins.
+func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol.TableGroup, error) {
+	s := u.service
+	if groupName == "" {
+		name := fmt.Sprintf("tg%d", s.cluster.NextGroupId)
+		for s.catalog.GetGroup(name) != nil {
+			name += "_"
+		}
+		group := u.addGroup(name)
+		group.Implicit = true
+		return group, nil
+	}
+	group := s.catalog.GetGroup(groupName)
+	if group == nil {
+		return nil, sqlerror.New(sqlerror.TableGroupMismatch, "Unknown table group '%s'; create it with CREATE TABLEGROUP", groupName)
+	}
+	if s.groups[group.Id].Creating {
+		return nil, errBusy
+	}
+	groups := u.editCatalog().Groups
+	return groups[slices.IndexFunc(groups, group.EqualVT)], catalog.ValidateGroupMember(group, table)
+}
+
+// addTable gives table and its indexes new ids and adds it to the catalog.
+func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) {
+	table.Id, table.Version = u.allocateTableID(), 1
+	for _, index := range table.Indexes {
+		index.Id, index.Public = u.allocateTableID(), true
+	}
+	definition := u.editCatalog()
+	definition.Tables = append(definition.Tables, table)
+	record.GroupId, record.TableId = table.GroupId, table.Id
+}
+
+// placeGroup adds the initial partitions of a group to the directory.
+func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) error {
+	s := u.service
+	if s.isAwaitingFirstReports() {
+		return errBusy
+	}
+	view := &placement.Cluster{}
+	s.fillView(view)
+	storeCount, err := selectInitialStores(view.Stores, int(s.cluster.Settings.ReplicationFactor))
+	if err != nil {
+		return err
+	}
+	groupRecord := &protocol.GroupRecord{
+		GroupId: group.Id, Creating: true,
+		InitialPartitionCount: uint32(cmp.Or(partitionCount, placement.GetDefaultPartitionCount(storeCount))),
+	}
+	placed, err := placement.PlaceGroup(view, group.Id, group.Layout, s.getPlacementGroup(groupRecord))
+	if err != nil {
+		return sqlerror.From(err)
+	}
+	u.putGroup(groupRecord)
+	firstID := u.allocatePartitionIDs(len(placed))
+	routes := make([]*protocol.Route, len(placed))
+	for index, initial := range placed {
+		partition := &protocol.Descriptor{PartitionId: firstID + uint64(index), Generation: 1, Start: initial.Start, End: initial.End, Layout: group.Layout, NextReplicaId: 1}
+		route := &protocol.Route{Partition: partition}
+		for _, storeID := range initial.StoreIDs {
+			state := s.stores[storeID]
+			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: state.record.Address})
+			partition.NextReplicaId++
+			if route.LeaderStoreId == 0 && state.isRunning() {
+				route.LeaderStoreId = storeID
+			}
+		}
+		routes[index] = route
+		u.putRecord(newKey(routeTag, partition.Start...), route)
+	}
+	u.afterCommit(func() {
+		for _, route := range routes {
+			s.directory.insertEntry(&directoryEntry{route: route})
+		}
+	})
+	return nil
+}
+
+// selectInitialStores returns the number of stores that can take new replicas.
+// If those are fewer than replicaCount but a majority, it marks stores that may
+// return as up, so that one outage does not block CREATE TABLE.
+func selectInitialStores(stores []placement.Store, replicaCount int) (int, error) {
+	upCount := 0
+	for _, candidate := range stores {
+		if candidate.State == placement.StoreUp && !candidate.IsDraining {
+			upCount++
+		}
+	}
+	usableCount := upCount
+	for index := range stores {
+		if candidate := &stores[index]; usableCount < replicaCount && candidate.State != placement.StoreUp && candidate.State != placement.StoreLost && !candidate.IsDraining {
+			candidate.State = placement.StoreUp
+			usableCount++
+		}
+	}
+	if usableCount < replicaCount || 2*upCount <= replicaCount {
+		return 0, sqlerror.New(sqlerror.CapacityExceeded, "Can't create table: %d stores are up and the replication factor is %d; start more stores", upCount, replicaCount)
+	}
+	return usableCount, nil
+}
+
+func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
+	table, err := u.service.findTable(tableID)
+	if err != nil {
+		return err
+	}
+	u.removeTable(record, table, false)
+	record.Description, record.GroupId = "drop table "+formatTableName(table), table.GroupId
+	return nil
+}
+
+// removeTable removes a table from the catalog, and with the last table of an
+// implicit group also the group, unless keepGroup is set.
+func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, keepGroup bool) {
+	s, definition := u.service, u.editCatalog()
+	definition.Tables = slices.DeleteFunc(definition.Tables, func(other *protocol.Table) bool { return other.Id == table.Id })
+	u.deleteRecord(newIDKey(autoIncrementTag, uint64(table.Id)))
+	u.afterCommit(func() { delete(s.autoIncrements, table.Id) })
+	record.DroppedTables = append(record.DroppedTables, table)
+
+	isLastTable := !slices.ContainsFunc(definition.Tables, func(other *protocol.Table) bool { return other.GroupId == table.GroupId })
+	if !keepGroup && isLastTable && s.catalog.GetGroupByID(table.GroupId).Implicit {
+		u.removeGroup(record, table.GroupId)
+		return
+	}
+	// The table's purge takes over those of its dropped indexes.
+	purged := table.CloneVT()
+	for _, other := range s.runningJobs {
+		for _, purge := range other.record.Purges {
+			if purge.Table.Id == table.Id && purge.IndexId != 0 {
+				purged.Indexes = append(purged.Indexes, &protocol.Index{Id: purge.IndexId})
+			}
+		}
+	}
+	record.Purges = append(record.Purges, &protocol.PurgeRecord{Table: purged})
+}
+
+func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error {
+	table, err := u.service.findIdleTable(tableID)
+	if err != nil {
+		return err
+	}
+	u.removeTable(record, table, true)
+	u.addTable(record, table.CloneVT())
+	record.Description = "truncate table " + formatTableName(table)
+	return nil
+}
