@@ -11,11 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
 // connectionFlags select the cluster that a client command works on: a local
 // cluster's directory, or explicit addresses.
 type connectionFlags struct {
+	securityFlags
 	clusterDirectory    string
 	controllerAddresses []string
 	sqlAddresses        []string
@@ -23,10 +26,11 @@ type connectionFlags struct {
 	password            string
 }
 
-// addControllerFlags adds --dir and --controllers.
+// addControllerFlags adds --dir, --controllers, --cert-dir and --insecure.
 func (f *connectionFlags) addControllerFlags(command *cobra.Command) {
 	f.addDirectoryFlag(command)
 	command.Flags().StringSliceVar(&f.controllerAddresses, "controllers", nil, "controller `addresses` (host:port, comma-separated)")
+	f.addSecurityFlags(command)
 }
 
 // addSQLFlags adds --dir, --sql, --user and --password.
@@ -52,6 +56,20 @@ func (f *connectionFlags) resolveControllerAddresses() ([]string, error) {
 		return nil, errors.New("no cluster selected: set --dir to a local cluster's directory or --controllers to host:port")
 	}
 	return f.readAddresses(cluster.RoleController)
+}
+
+// connectController returns a client and its pool, which the caller must close.
+func (f *connectionFlags) connectController() (*transport.Pool, *controlclient.Client, error) {
+	addresses, err := f.resolveControllerAddresses()
+	if err != nil {
+		return nil, nil, err
+	}
+	tlsConfig, err := f.loadTLS("", addresses...)
+	if err != nil {
+		return nil, nil, err
+	}
+	pool := transport.NewPool(transport.TCP{TLS: tlsConfig})
+	return pool, controlclient.New(pool, addresses), nil
 }
 
 func (f *connectionFlags) resolveSQLAddresses() ([]string, error) {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -15,10 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/hotsplit/hotsplit/internal/adminhttp"
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
@@ -34,11 +33,13 @@ func init() { runtime.LockOSThread() }
 
 // nodeFlags are common to the controller, store and router commands.
 type nodeFlags struct {
+	securityFlags
 	listenAddress     string
 	httpListenAddress string
 	joinAddresses     []string
 	logPath           string
 	logLevel          slog.Level
+	isLogJSON         bool
 	cpuList           string
 
 	// Controllers and stores only.
@@ -53,6 +54,8 @@ func (f *nodeFlags) addFlags(command *cobra.Command, defaultListenAddress string
 	flags.StringSliceVar(&f.joinAddresses, "join", []string{defaultControllerAddress}, "advertised `addresses` of the controllers, comma-separated")
 	flags.StringVar(&f.logPath, "log-file", "", "append logs to this `file` instead of standard error")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.BoolVar(&f.isLogJSON, "log-json", false, "log JSON objects instead of key=value lines")
+	f.addSecurityFlags(command)
 	flags.StringVar(&f.cpuList, "cpus", "", "pin the process to this `list` of CPUs, such as 0-3,8")
 }
 
@@ -60,7 +63,7 @@ func (f *nodeFlags) addStorageFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "`address` at which other nodes reach this one, fixed for the life of its data (default: --listen)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` for this node's data")
-	_ = command.MarkFlagRequired("data-dir") // Fails only for an undefined flag.
+	requireFlags(command, "data-dir")
 }
 
 func (f *nodeFlags) resolveAdvertiseAddress() (string, error) {
@@ -74,6 +77,7 @@ func (f *nodeFlags) resolveAdvertiseAddress() (string, error) {
 
 // node holds what every server process has.
 type node struct {
+	network transport.TCP
 	logger  *slog.Logger
 	metrics *prometheus.Registry
 	mux     *http.ServeMux
@@ -82,7 +86,13 @@ type node struct {
 }
 
 // startNode applies the process-wide flags and starts the HTTP listener.
-func (f *nodeFlags) startNode() (*node, error) {
+// address is the advertised address, or empty for a router.
+func (f *nodeFlags) startNode(address string) (*node, error) {
+	host, _, _ := net.SplitHostPort(address)
+	tlsConfig, err := f.loadTLS(host, append([]string{f.listenAddress, f.httpListenAddress, address}, f.joinAddresses...)...)
+	if err != nil {
+		return nil, err
+	}
 	if f.cpuList != "" {
 		cpus, err := cluster.ParseCPUList(f.cpuList)
 		if err != nil {
@@ -96,8 +106,14 @@ func (f *nodeFlags) startNode() (*node, error) {
 	if err := redirectStandardError(f.logPath); err != nil {
 		return nil, err
 	}
+	logOptions := &slog.HandlerOptions{Level: f.logLevel}
+	logHandler := slog.Handler(slog.NewTextHandler(os.Stderr, logOptions))
+	if f.isLogJSON {
+		logHandler = slog.NewJSONHandler(os.Stderr, logOptions)
+	}
 	n := &node{
-		logger:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.logLevel})),
+		network: transport.TCP{TLS: tlsConfig},
+		logger:  slog.New(logHandler),
 		metrics: prometheus.NewRegistry(),
 		mux:     http.NewServeMux(),
 	}
@@ -122,22 +138,19 @@ func (n *node) serveHTTP(address string) error {
 	if address == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
+	config := adminhttp.Config{
+		Address: address, Password: os.Getenv("HOTSPLIT_ADMIN_PASSWORD"), Metrics: n.metrics, Mux: n.mux, Logger: n.logger,
+		IsReady: func() bool {
+			isReady := n.checkReady.Load()
+			return isReady != nil && (*isReady)()
+		},
+	}
+	if !adminhttp.IsLoopback(address) {
+		config.TLS = n.network.TLS
+	}
+	if _, err := adminhttp.Start(config); err != nil {
 		return fmt.Errorf("invalid --http-listen: %w", err)
 	}
-	n.mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
-	n.mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
-		if isReady := n.checkReady.Load(); isReady == nil || !(*isReady)() {
-			http.Error(writer, "not ready", http.StatusServiceUnavailable)
-		}
-	})
-	n.mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
-	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: n.mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { n.logger.Error("HTTP listener stopped", "error", server.Serve(listener)) }()
 	return nil
 }
 

@@ -7,14 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hotsplit/hotsplit/internal/adminhttp"
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/router"
-	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
 type routerFlags struct {
 	nodeFlags
 	maxConnectionCount int
+	isPlaintextAllowed bool
 }
 
 func newRouterCommand() *cobra.Command {
@@ -23,20 +24,26 @@ func newRouterCommand() *cobra.Command {
 		Use:   "router",
 		Short: "Run a router, which serves the MySQL protocol",
 		Long: `Run a router. It has no data of its own. $HOTSPLIT_ROOT_PASSWORD sets the initial
-password of root; without one, root can log in from loopback only.`,
-		Example: "  hotsplit router --listen 127.0.0.1:4000 --join 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
+password of root. Off loopback that password is required, and SQL clients must use
+TLS, unless --insecure is set. Without a password root can log in from loopback only.`,
+		Example: "  hotsplit router --cert-dir /etc/hotsplit/certs --join 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runRouter(command) },
 	}
 	f.addFlags(command, fmt.Sprintf("127.0.0.1:%d", cluster.DefaultSQLPort))
 	command.Flags().Var((*positiveCount)(&f.maxConnectionCount), "max-connections", "limit on SQL clients")
+	command.Flags().BoolVar(&f.isPlaintextAllowed, "allow-plaintext-sql", false, "accept SQL clients without TLS off loopback")
 	return command
 }
 
 func (f *routerFlags) runRouter(command *cobra.Command) error {
-	n, err := f.startNode()
+	n, err := f.startNode("")
 	if err != nil {
 		return err
+	}
+	rootPassword, isProtected := os.Getenv("HOTSPLIT_ROOT_PASSWORD"), !f.isInsecure && !adminhttp.IsLoopback(f.listenAddress)
+	if isProtected && rootPassword == "" {
+		return fmt.Errorf("address %s is not on loopback: set $HOTSPLIT_ROOT_PASSWORD, or --insecure on a trusted network", f.listenAddress)
 	}
 	router.TuneGarbageCollector()
 	listener, err := net.Listen("tcp", f.listenAddress)
@@ -46,8 +53,9 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	ctx := command.Context()
 	n.logger.Info("loading the catalog", "controllers", f.joinAddresses)
 	running, err := router.Open(ctx, router.Config{
-		Listener: listener, Network: transport.TCP{}, Controllers: f.joinAddresses,
-		RootPassword: os.Getenv("HOTSPLIT_ROOT_PASSWORD"), MaxConnections: f.maxConnectionCount,
+		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
+		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed,
+		RootPassword: rootPassword, MaxConnections: f.maxConnectionCount,
 		Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {

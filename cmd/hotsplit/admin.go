@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/catalog"
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const defaultAdminTimeout = 15 * time.Second
+
+// adminSession is one run of a command that talks to the controller.
+type adminSession struct {
+	pool       *transport.Pool
+	controller *controlclient.Client
+	output     io.Writer
+	isJSON     bool
+	timeout    time.Duration
+}
+
+// newAdminCommand completes command with the connection and output flags. run
+// gets the command's context; it bounds its calls with session.limitTime.
+func newAdminCommand(command *cobra.Command, run func(ctx context.Context, session *adminSession, arguments []string) error) *cobra.Command {
+	var connection connectionFlags
+	session := &adminSession{}
+	connection.addControllerFlags(command)
+	command.Flags().BoolVar(&session.isJSON, "json", false, "print JSON")
+	command.Flags().DurationVar(&session.timeout, "timeout", defaultAdminTimeout, "how long to wait for the controller")
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if session.pool, session.controller, err = connection.connectController(); err != nil {
+			return err
+		}
+		defer session.pool.Close()
+		session.output = command.OutOrStdout()
+		return run(command.Context(), session, arguments)
+	}
+	return command
+}
+
+func (s *adminSession) limitTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s.timeout)
+}
+
+func (s *adminSession) getStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	ctx, cancel := s.limitTime(ctx)
+	defer cancel()
+	return s.controller.GetStatus(ctx)
+}
+
+func (s *adminSession) getCatalog(ctx context.Context) (*catalog.Snapshot, error) {
+	ctx, cancel := s.limitTime(ctx)
+	defer cancel()
+	definition, err := s.controller.GetCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.NewSnapshot(definition, nil)
+}
+
+// resolveGroupID returns the table group that arguments name, directly or as
+// database.table, or zero for no arguments.
+func resolveGroupID(snapshot *catalog.Snapshot, arguments []string) (uint32, error) {
+	if len(arguments) == 0 {
+		return 0, nil
+	}
+	if group := snapshot.GetGroup(arguments[0]); group != nil {
+		return group.Id, nil
+	}
+	database, table, _ := strings.Cut(arguments[0], ".")
+	if schema := snapshot.GetTable(database, table); schema != nil {
+		return schema.Table.GroupId, nil
+	}
+	return 0, fmt.Errorf("unknown table %q: expected DATABASE.TABLE or the name of a table group", arguments[0])
+}
+
+func (s *adminSession) printJSON(value any) error {
+	encoder := json.NewEncoder(s.output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// printMessage prints the outcome of a change, as text or as {"message": text}.
+func (s *adminSession) printMessage(format string, arguments ...any) error {
+	message := fmt.Sprintf(format, arguments...)
+	if s.isJSON {
+		return s.printJSON(map[string]string{"message": message})
+	}
+	_, err := fmt.Fprintln(s.output, escapeText(message))
+	return err
+}
+
+// printTable prints rows in aligned columns under the space-separated headings.
+func printTable[Row any](output io.Writer, headings string, rows []Row, getCells func(Row) []any) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, strings.ReplaceAll(headings, " ", "\t"))
+	for _, row := range rows {
+		var cells []string
+		for _, cell := range getCells(row) {
+			text := escapeText(fmt.Sprint(cell))
+			if text == "" {
+				text = "-"
+			}
+			cells = append(cells, text)
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	return table.Flush()
+}
+
+// escapeText quotes text that holds control characters, so that names and
+// column values cannot drive the terminal.
+func escapeText(text string) string {
+	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) || character == unicode.ReplacementChar }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+func formatRate(rate float64) string {
+	return strconv.FormatFloat(rate, 'f', 0, 64)
+}
+
+func formatIDs(ids []uint64) string {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = strconv.FormatUint(id, 10)
+	}
+	return strings.Join(texts, ",")
+}

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+const forgetWarning = `Use it only if the disk will never return. Restarted replicas stop waiting for
+it, and so can no longer detect that their own disk was rolled back.`
+
+func newStoreAdminCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newDrainCommand(),
+		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_UNDRAIN, "accepts replicas again", &cobra.Command{
+			Use: "undrain STORE", Short: "Let a drained store receive replicas again",
+		}),
+		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_REMOVE, "was removed; stop it and delete its data directory", &cobra.Command{
+			Use: "remove STORE", Short: "Remove a store that has no replicas from the cluster",
+		}),
+		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt", &cobra.Command{
+			Use: "forget STORE", Short: "Declare a stopped store gone for good",
+			Long: "Declare a stopped store gone for good and rebuild its replicas at once.\n" + forgetWarning,
+		}),
+	}
+}
+
+func newStoreChangeCommand(action protocol.StoreAction, outcome string, command *cobra.Command) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
+		if err := session.changeStore(ctx, arguments[0], action); err != nil {
+			return err
+		}
+		return session.printMessage("store %s %s", arguments[0], outcome)
+	})
+}
+
+func (s *adminSession) changeStore(ctx context.Context, store string, action protocol.StoreAction) error {
+	ctx, cancel := s.limitTime(ctx)
+	defer cancel()
+	return s.controller.ChangeStore(ctx, store, action)
+}
+
+func newDrainCommand() *cobra.Command {
+	var isWaiting bool
+	command := &cobra.Command{
+		Use:   "drain STORE",
+		Short: "Move all replicas off a store",
+		Long: `Move all replicas off a store, given by id or address, and place no new ones on
+it. The drain continues if this command is interrupted.`,
+		Example: "  hotsplit store drain 4 --dir data",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.Flags().BoolVar(&isWaiting, "wait", true, "print progress until the store is empty")
+	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
+		name := arguments[0]
+		if err := session.changeStore(ctx, name, protocol.StoreAction_STORE_ACTION_DRAIN); err != nil {
+			return err
+		}
+		if !isWaiting {
+			return session.printMessage("store %s is draining", name)
+		}
+		if err := session.waitUntilDrained(ctx, name); err != nil {
+			return err
+		}
+		return session.printMessage("store %s is empty; to remove it, run \"hotsplit store remove %s\"", name, name)
+	})
+}
+
+func (s *adminSession) waitUntilDrained(ctx context.Context, name string) error {
+	var printedCount uint32
+	for ; ; time.Sleep(drainPollInterval) {
+		status, err := s.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		var replicaCount uint32
+		var sizeBytes uint64
+		for _, store := range status.Stores {
+			if store.Address == name || strconv.FormatUint(store.StoreId, 10) == name {
+				replicaCount, sizeBytes = replicaCount+store.ReplicaCount, sizeBytes+store.SizeBytes
+			}
+		}
+		if replicaCount == 0 {
+			return nil
+		}
+		if replicaCount != printedCount && !s.isJSON {
+			printedCount = replicaCount
+			fmt.Fprintf(s.output, "store %s: %d replicas and %s left\n", name, replicaCount, humanize.IBytes(sizeBytes))
+		}
+	}
+}
+
+func newControllerAdminCommands() []*cobra.Command {
+	remove := newAdminCommand(&cobra.Command{
+		Use:     "remove ADDRESS",
+		Short:   "Remove a controller from the group",
+		Long:    "Remove a controller from the group. To replace one, first start its successor\nwith an empty data directory and --join.",
+		Example: "  hotsplit controller remove 10.0.0.3:7000 --controllers 10.0.0.1:7000 --cert-dir certs/admin",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, session *adminSession, arguments []string) error {
+		return session.removeController(ctx, arguments[0])
+	})
+	forget := newAdminCommand(&cobra.Command{
+		Use:   "forget ADDRESS",
+		Short: "Declare a stopped controller gone for good, even without a leader",
+		Long:  "Tell every running controller that a stopped one is gone for good, then remove it.\n" + forgetWarning,
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, session *adminSession, arguments []string) error {
+		if err := session.forgetController(ctx, arguments[0]); err != nil {
+			return err
+		}
+		return session.removeController(ctx, arguments[0])
+	})
+	return []*cobra.Command{remove, forget}
+}
+
+func (s *adminSession) removeController(ctx context.Context, address string) error {
+	ctx, cancel := s.limitTime(ctx)
+	defer cancel()
+	status, err := s.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(status.Controllers, func(member *protocol.ControllerStatus) bool { return member.Address == address }) {
+		return fmt.Errorf("unknown controller %q: expected an address from \"hotsplit status\"", address)
+	}
+	if err := s.controller.RemoveController(ctx, address); err != nil {
+		return err
+	}
+	return s.printMessage("controller %s was removed; stop it and delete its data directory", address)
+}
+
+// forgetController tells each member that it can reach, since a group that
+// waits for the missing one has no leader to pass the message on.
+func (s *adminSession) forgetController(ctx context.Context, address string) error {
+	addresses, isMember := s.controller.GetAddresses(), false
+	var recipients []string
+	for index := 0; index < len(addresses); index++ {
+		probe, err := s.controller.ProbeController(ctx, addresses[index], &protocol.ProbeControllerRequest{})
+		if err != nil {
+			continue
+		}
+		if addresses[index] == address {
+			return fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
+		}
+		recipients = append(recipients, addresses[index])
+		for _, member := range probe.Route.GetPartition().GetReplicas() {
+			isMember = isMember || member.Address == address
+			if !slices.Contains(addresses, member.Address) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	if !isMember {
+		return fmt.Errorf("none of the %d controllers that answered has a member at %q", len(recipients), address)
+	}
+	var errs []error
+	for _, recipient := range recipients {
+		_, err := s.controller.ProbeController(ctx, recipient, &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}})
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}

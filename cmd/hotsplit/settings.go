@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/controller"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+type settingsView struct {
+	ReplicationFactor       uint32  `json:"replication_factor"`
+	MaxPartitionBytes       uint64  `json:"max_partition_bytes"`
+	IsAutoSplit             bool    `json:"auto_split"`
+	StoreDeadTimeoutSeconds float64 `json:"store_dead_timeout_seconds"`
+}
+
+func newSettingsView(settings *protocol.ClusterSettings) settingsView {
+	return settingsView{settings.ReplicationFactor, settings.MaxPartitionBytes, !settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds()}
+}
+
+// settingsFlags are the cluster settings, as flags of "controller" and "settings".
+type settingsFlags struct {
+	replicationFactor uint32
+	maxPartitionBytes int64
+	disableAutoSplit  bool
+	storeDeadTimeout  time.Duration
+}
+
+func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Uint32Var(&f.replicationFactor, "replication-factor", controller.DefaultReplicationFactor, "replicas of each partition: 3 or 5, or 1 for development")
+	addSplitFlags(command, &f.maxPartitionBytes, &f.disableAutoSplit)
+	flags.DurationVar(&f.storeDeadTimeout, "store-dead-timeout", controller.DefaultStoreDeadTimeout, "replace a store's replicas after this long without a heartbeat")
+}
+
+func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAutoSplit *bool) {
+	flags := command.Flags()
+	flags.Var((*byteSize)(maxPartitionBytes), "max-partition-size", "split partitions above this size (default 1GiB)")
+	flags.Var((*negatedBool)(disableAutoSplit), "auto-split", "split hot partitions automatically")
+	flags.Lookup("auto-split").NoOptDefVal = "true"
+}
+
+// applyTo overwrites the settings whose flags were given.
+func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.ClusterSettings) *protocol.ClusterSettings {
+	flags := command.Flags()
+	if flags.Changed("replication-factor") {
+		settings.ReplicationFactor = f.replicationFactor
+	}
+	if flags.Changed("max-partition-size") {
+		settings.MaxPartitionBytes = uint64(f.maxPartitionBytes)
+	}
+	if flags.Changed("auto-split") {
+		settings.AutoSplitDisabled = f.disableAutoSplit
+	}
+	if flags.Changed("store-dead-timeout") {
+		settings.StoreDeadTimeoutNanoseconds = int64(f.storeDeadTimeout)
+	}
+	return settings
+}
+
+func newSettingsCommand() *cobra.Command {
+	var f settingsFlags
+	command := &cobra.Command{
+		Use:     "settings",
+		Short:   "Show the cluster settings, after changing those given as flags",
+		Example: "  hotsplit settings --dir data --store-dead-timeout 10m",
+	}
+	f.addSettingsFlags(command)
+	return newAdminCommand(command, func(ctx context.Context, session *adminSession, _ []string) error {
+		ctx, cancel := session.limitTime(ctx)
+		defer cancel()
+		status, err := session.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if settings := f.applyTo(command, status.Settings.CloneVT()); !settings.EqualVT(status.Settings) {
+			if err := session.controller.SetSettings(ctx, settings); err != nil {
+				return err
+			}
+			if status, err = session.getStatus(ctx); err != nil {
+				return err
+			}
+		}
+		if session.isJSON {
+			return session.printJSON(newSettingsView(status.Settings))
+		}
+		return session.printMessage("%s", controller.FormatSettings(status.Settings))
+	})
+}

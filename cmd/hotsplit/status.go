@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/controller"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+type statusView struct {
+	ClusterID            string           `json:"cluster_id"`
+	Settings             settingsView     `json:"settings"`
+	PartitionCount       uint32           `json:"partitions"`
+	UnderReplicatedCount uint32           `json:"under_replicated"`
+	UnavailableCount     uint32           `json:"unavailable"`
+	RouterCount          uint32           `json:"routers"`
+	Controllers          []controllerView `json:"controllers"`
+	Stores               []storeView      `json:"stores"`
+	Operators            []operatorView   `json:"operators"`
+	Jobs                 []string         `json:"jobs"`
+}
+
+type controllerView struct {
+	Address string `json:"address"`
+	Role    string `json:"role"`
+	IsUp    bool   `json:"up"`
+}
+
+type storeView struct {
+	ID                 uint64  `json:"id"`
+	Address            string  `json:"address"`
+	Zone               string  `json:"zone"`
+	Machine            string  `json:"machine"`
+	State              string  `json:"state"`
+	ReplicaCount       uint32  `json:"replicas"`
+	LeaderCount        uint32  `json:"leaders"`
+	RecoveringCount    uint32  `json:"recovering"`
+	SizeBytes          uint64  `json:"size_bytes"`
+	DiskUsedBytes      uint64  `json:"disk_used_bytes"`
+	DiskAvailableBytes uint64  `json:"disk_available_bytes"`
+	IsDiskFull         bool    `json:"disk_full"`
+	WritesPerSecond    float64 `json:"writes_per_second"`
+	ReadsPerSecond     float64 `json:"reads_per_second"`
+	CoresUsed          float64 `json:"cpu_cores_used"`
+}
+
+type operatorView struct {
+	Kind        string    `json:"kind"`
+	PartitionID uint64    `json:"partition"`
+	Description string    `json:"description"`
+	Reason      string    `json:"reason"`
+	StartTime   time.Time `json:"started"`
+	CopiedBytes uint64    `json:"copied_bytes"`
+	TotalBytes  uint64    `json:"total_bytes"`
+	LagEntries  uint64    `json:"lag_entries"`
+}
+
+func newStatusCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:     "status",
+		Short:   "Show the controllers, the stores and the moves in progress",
+		Example: "  hotsplit status --dir data\n  hotsplit status --controllers db1:7000 --cert-dir certs/admin --json",
+	}, func(ctx context.Context, session *adminSession, _ []string) error {
+		status, err := session.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		view := newStatusView(status)
+		for index, member := range status.Controllers {
+			probe, err := session.controller.ProbeController(ctx, member.Address, &protocol.ProbeControllerRequest{})
+			view.Controllers[index].IsUp = err == nil && probe.Identity.GetStoreId() == member.ControllerId
+		}
+		if session.isJSON {
+			return session.printJSON(view)
+		}
+		fmt.Fprintf(session.output, "cluster %s: %s\n", view.ClusterID, controller.FormatSettings(status.Settings))
+		return view.printTables(session.output)
+	})
+}
+
+func newStatusView(status *protocol.ClusterStatus) *statusView {
+	view := &statusView{
+		ClusterID: fmt.Sprintf("%016x", status.ClusterId), Settings: newSettingsView(status.Settings), RouterCount: status.RouterCount,
+		PartitionCount: status.PartitionCount, UnderReplicatedCount: status.UnderReplicatedCount, UnavailableCount: status.UnavailableCount,
+		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...),
+	}
+	for _, member := range status.Controllers {
+		role := "learner"
+		if member.Leader {
+			role = "leader"
+		} else if member.Voter {
+			role = "follower"
+		}
+		view.Controllers = append(view.Controllers, controllerView{Address: member.Address, Role: role})
+	}
+	for _, store := range status.Stores {
+		statistics := store.Statistics
+		view.Stores = append(view.Stores, storeView{
+			ID: store.StoreId, Address: store.Address, Zone: store.Zone, Machine: store.Machine, State: controller.FormatStoreState(store.State),
+			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, RecoveringCount: statistics.GetRecoveringCount(), SizeBytes: store.SizeBytes,
+			DiskUsedBytes: statistics.GetDiskUsedBytes(), DiskAvailableBytes: statistics.GetDiskAvailableBytes(), IsDiskFull: statistics.GetDiskFull(),
+			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(),
+		})
+	}
+	for _, operator := range status.Operators {
+		running := operatorView{
+			Kind: operator.Kind, PartitionID: operator.PartitionId, Description: operator.Description, Reason: operator.Reason,
+			StartTime: time.Unix(0, operator.StartUnixNanoseconds),
+		}
+		for _, progress := range operator.Progress {
+			running.CopiedBytes += progress.CopiedBytes
+			running.TotalBytes += progress.TotalBytes
+			running.LagEntries = max(running.LagEntries, progress.LagEntries)
+		}
+		view.Operators = append(view.Operators, running)
+	}
+	return view
+}
+
+func (v *statusView) printTables(output io.Writer) error {
+	fmt.Fprintf(output, "partitions: %d, under-replicated: %d, unavailable: %d, routers: %d\n\n", v.PartitionCount, v.UnderReplicatedCount, v.UnavailableCount, v.RouterCount)
+	err := printTable(output, "CONTROLLER ROLE STATE", v.Controllers, func(member controllerView) []any {
+		return []any{member.Address, member.Role, map[bool]string{true: "up", false: "down"}[member.IsUp]}
+	})
+	fmt.Fprintln(output)
+	err = errors.Join(err, printTable(output, "STORE ADDRESS ZONE STATE REPLICAS LEADERS SIZE FREE WRITES/S READS/S CPU", v.Stores, func(store storeView) []any {
+		return []any{
+			store.ID, store.Address, store.Zone, store.formatState(), store.ReplicaCount, store.LeaderCount, humanize.IBytes(store.SizeBytes),
+			humanize.IBytes(store.DiskAvailableBytes), formatRate(store.WritesPerSecond), formatRate(store.ReadsPerSecond), fmt.Sprintf("%.2f", store.CoresUsed),
+		}
+	}))
+	if len(v.Operators) > 0 {
+		fmt.Fprintln(output)
+		err = errors.Join(err, printTable(output, "OPERATOR ELAPSED PROGRESS REASON", v.Operators, func(operator operatorView) []any {
+			return []any{operator.Description, time.Since(operator.StartTime).Round(100 * time.Millisecond), operator.formatProgress(), operator.Reason}
+		}))
+	}
+	if len(v.Jobs) > 0 {
+		fmt.Fprintln(output)
+		err = errors.Join(err, printTable(output, "JOB", v.Jobs, func(job string) []any { return []any{job} }))
+	}
+	return err
+}
+
+func (v storeView) formatState() string {
+	switch {
+	case v.State != "up":
+		return v.State
+	case v.IsDiskFull:
+		return "up, disk full"
+	case v.RecoveringCount > 0:
+		return fmt.Sprintf("up, %d recovering", v.RecoveringCount)
+	}
+	return v.State
+}
+
+func (v operatorView) formatProgress() string {
+	switch {
+	case v.CopiedBytes < v.TotalBytes:
+		return fmt.Sprintf("%s of %s (%d%%)", humanize.IBytes(v.CopiedBytes), humanize.IBytes(v.TotalBytes), 100*v.CopiedBytes/v.TotalBytes)
+	case v.LagEntries > 0:
+		return fmt.Sprintf("%d log entries behind", v.LagEntries)
+	}
+	return ""
+}

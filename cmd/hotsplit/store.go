@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/controller"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/store"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const (
+	defaultStoreAddress = "127.0.0.1:7100"
+	// controllerWarningInterval spaces the warnings about an unreachable controller.
+	controllerWarningInterval = 10 * time.Second
+)
+
+type storeFlags struct {
+	nodeFlags
+	zone        string
+	machine     string
+	memoryBytes byteSize
+}
+
+func newStoreCommand() *cobra.Command {
+	f := &storeFlags{}
+	command := &cobra.Command{
+		Use:   "store --data-dir DIRECTORY",
+		Short: "Run a store, which holds partition replicas",
+		Long: `Run a store. With an empty data directory it registers with the controllers as a
+new store, and any earlier store at its address counts as lost.`,
+		Example: `  hotsplit store --data-dir /var/lib/hotsplit --listen 10.0.1.1:7100 --zone a \
+      --cert-dir /etc/hotsplit/certs --join 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runStore(command.Context()) },
+	}
+	f.addFlags(command, defaultStoreAddress)
+	f.addStorageFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.zone, "zone", "", "failure `domain`; a partition's replicas go to different zones")
+	flags.StringVar(&f.machine, "machine", "", "`name` shared by the stores of one machine (default: the host name)")
+	flags.Var(&f.memoryBytes, "memory", "memory budget (default 1GiB)")
+	command.AddCommand(newStoreAdminCommands()...)
+	return command
+}
+
+func (f *storeFlags) runStore(signalContext context.Context) error {
+	address, err := f.resolveAdvertiseAddress()
+	if err != nil {
+		return err
+	}
+	if f.machine == "" {
+		if f.machine, err = os.Hostname(); err != nil {
+			return fmt.Errorf("%w; set --machine", err)
+		}
+	}
+	n, err := f.startNode(address)
+	if err != nil {
+		return err
+	}
+	// Listening comes first: registering would make a running store at this address lost.
+	listener, err := n.network.Listen(f.listenAddress)
+	if err != nil {
+		return fmt.Errorf("invalid --listen: %w", err)
+	}
+	pool := transport.NewPool(n.network)
+	defer pool.Close()
+	ctx, stop := context.WithCancelCause(signalContext)
+	defer stop(nil)
+	link := &controllerLink{client: controlclient.New(pool, f.joinAddresses), logger: n.logger, stop: stop, warnings: rate.Sometimes{Interval: controllerWarningInterval}}
+
+	identity, err := store.Join(ctx, vfs.Default, f.dataDirectory, address, link)
+	if err != nil {
+		return ignoreCancellation(ctx, err)
+	}
+	if controller.IsController(identity) {
+		return fmt.Errorf("data directory %s belongs to a controller, not to a store", f.dataDirectory)
+	}
+	server := transport.NewServer(n.logger)
+	running, err := store.Open(store.Config{
+		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
+		Zone: f.zone, Machine: f.machine, MemoryBytes: int64(f.memoryBytes), Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	server.Serve(listener)
+	n.markStarted(address, running.IsReady)
+	if err := n.serveUntilStopped(ctx, running, server); err != nil || signalContext.Err() != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// controllerLink is a store's controller client. It logs why the controller does
+// not answer, and stops the process if the store was removed from the cluster.
+type controllerLink struct {
+	client   *controlclient.Client
+	logger   *slog.Logger
+	stop     context.CancelCauseFunc
+	warnings rate.Sometimes
+}
+
+func (l *controllerLink) RegisterStore(ctx context.Context, request *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, controllerWarningInterval)
+		response, err := l.client.RegisterStore(attemptContext, request)
+		cancel()
+		if !errors.Is(err, controlclient.ErrUnavailable) || ctx.Err() != nil {
+			return response, err
+		}
+		l.logger.Warn("waiting to register", "error", err)
+	}
+}
+
+func (l *controllerLink) SendHeartbeat(ctx context.Context, request *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error) {
+	response, err := l.client.SendHeartbeat(ctx, request)
+	if sqlerror.HasCode(err, sqlerror.WrongArguments) {
+		l.stop(err)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		l.warnings.Do(func() { l.logger.Warn("cannot send a heartbeat; serving continues", "error", err) })
+	}
+	return response, err
+}
