@@ -83,6 +83,7 @@ type Group struct {
 	id           uint64
 	replicaID    uint64
 	stateMachine StateMachine
+	startTime    time.Time
 	status       atomic.Pointer[Status]
 	// term is the Raft term. It is published before any vote or acknowledgement in
 	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
@@ -138,6 +139,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 		replicaID:    partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
 		stateMachine: config.StateMachine,
 		partition:    partition,
+		startTime:    time.Now(),
 		applied:      config.AppliedIndex,
 	}
 	g.term.Store(math.MaxUint64)

@@ -210,7 +210,9 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 		}
 	case protocol.NoticeKind_NOTICE_MISSING:
 		g.forgetLeader(notice.From)
-		if sender != g.newcomer && notice.Partition.GetGeneration() < g.partition.Generation {
+		// A voter of a new group is about to be created by its own store.
+		isDue := sender.Role == protocol.ReplicaRole_ROLE_LEARNER || g.node.lastTick.Sub(g.startTime) > earlyMessageTimeout
+		if isDue && sender != g.newcomer && notice.Partition.GetGeneration() < g.partition.Generation {
 			g.requestPull(sender)
 			g.wake()
 		}
