@@ -22,6 +22,7 @@ import (
 
 const (
 	defaultStoreAddress = "127.0.0.1:7100"
+	minStoreMemory      = 64 << 20
 	// controllerWarningInterval spaces the warnings about an unreachable controller.
 	controllerWarningInterval = 10 * time.Second
 )
@@ -34,7 +35,7 @@ type storeFlags struct {
 }
 
 func newStoreCommand() *cobra.Command {
-	f := &storeFlags{}
+	f := &storeFlags{memoryBytes: store.DefaultMemoryBytes}
 	command := &cobra.Command{
 		Use:   "store --data-dir DIRECTORY",
 		Short: "Run a store, which holds partition replicas",
@@ -50,7 +51,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags := command.Flags()
 	flags.StringVar(&f.zone, "zone", "", "failure `domain`; a partition's replicas go to different zones")
 	flags.StringVar(&f.machine, "machine", "", "`name` shared by the stores of one machine (default: the host name)")
-	flags.Var(&f.memoryBytes, "memory", "memory budget (default 1GiB)")
+	flags.Var(&f.memoryBytes, "memory", "memory budget of the process")
 	command.AddCommand(newStoreAdminCommands()...)
 	return command
 }
@@ -65,10 +66,14 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 			return fmt.Errorf("%w; set --machine", err)
 		}
 	}
+	if f.memoryBytes < minStoreMemory {
+		return fmt.Errorf("invalid --memory %s: expected at least 64MiB", &f.memoryBytes)
+	}
 	n, err := f.startNode(address)
 	if err != nil {
 		return err
 	}
+	tuneStoreRuntime(int64(f.memoryBytes))
 	// Listening comes first: registering would make a running store at this address lost.
 	listener, err := n.network.Listen(f.listenAddress)
 	if err != nil {
