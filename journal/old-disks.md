@@ -1,0 +1,45 @@
+# Old, empty and cloned disks
+
+## Problem
+
+A rolled-back disk passes every checksum. Raft then forgets a vote or an acknowledgement, and can elect a leader
+that lacks a committed entry. etcd/raft also panics when a heartbeat commits past the end of the log, and loops
+for ever when a follower rejects an append at an index that it once acknowledged.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Trust a clean-shutdown nonce held by peers, recover only after a crash | Not built. A rolling restart has all peers up, so recovery costs it one round trip and the nonce would save nothing. It would add a second start path that tests rarely take. |
+| Treat every start as a possible rollback | Chosen. One path, taken by every restart in every test. |
+| Replace a replica that is behind its acknowledgements under a new id | Not built. Raising the term makes the leader forget its match index, and the log or a snapshot then repairs the replica. It needs no controller and no copy. |
+| The controller witnesses that a dead peer was fenced | Not built. Removing the dead voter (or demoting it to a learner) is the same proof, recorded in the partition's own log. |
+
+A restarted replica probes the other voters, and ignores Raft until their reports intersect every quorum. It then
+grants no vote at or below the highest reported term and none for a log behind the highest reported log.
+
+## What the first design missed
+
+These came from working through schedules before the code ran.
+
+- **A floor can be unreachable.** A report may name an entry that its sender then loses in a crash. Two replicas
+  with that floor would refuse every candidate. So probing continues until the floor is met, and the lowest floor of any
+  sufficient set of reports counts.
+- **Three reports of four are not enough with five replicas.** The silent voter may hold the forgotten acknowledgement and
+  complete a quorum with it after the reports were sent. Reporters therefore first move 1,024 terms ahead, which ends
+  anything that the silent voter had begun. It costs one election, and only when a voter is silent.
+- **A membership can be committed without any reporter knowing.** Reports carry the unapplied memberships in the
+  sender's log, and a quorum is required under each.
+- **A replica may be absent only because its split is not replayed yet.** The store then answers from the child's Raft
+  log, which outlives the crash, rather than with "never ran".
+- **Clamping a heartbeat's commit index to the log's end is unsafe.** A rolled-back log can end in entries of an older
+  term that the leader has since replaced. A heartbeat is accepted only up to an index verified in its term.
+
+A clone cannot take part beside its original: a data directory is bound to its advertised address, and answers to probes
+go to that address.
+
+## Cost
+
+With three replicas, a restart while another voter is down blocks the partition until that voter returns, is removed,
+or is forgotten by the operator. A replica that arrives by snapshot waits in the same way, because a rolled-back disk may
+have lost the whole replica.

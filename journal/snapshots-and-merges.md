@@ -1,0 +1,33 @@
+# Snapshots and merges
+
+## Snapshots are pulled
+
+etcd/raft has the leader push a snapshot. During a sale the leader is the busiest store, a push cannot resume without
+a protocol of its own, and a replica that has no state yet must exist half-initialized to receive it.
+
+Here `Storage.Snapshot` never succeeds. A member tells the lagging store which index it needs, and that store reads
+chunks by key from a follower. Pulling gives resumption (repeat the request), pacing (the receiver asks when it is ready)
+and parallel sources without further code. A store drops messages for a partition that it does not have, so there is no
+uninitialized replica whose vote a late split could overwrite.
+
+The source holds a Pebble `EventuallyFileOnlySnapshot`. An ordinary snapshot loses rows when a neighbouring replica's
+span is excised, and an iterator pins memtables for the whole copy.
+
+Every ingest follows a flush. Flushing only when the span overlaps the memtable is not enough: an ingest is durable at
+once, so it could survive a crash that loses the split or deletion that freed its span.
+
+A store's records for one partition are adjacent keys in a file of their own. One file from the partition's metadata to
+its applied index would overlap the applied indexes of all other partitions, which are always in the memtable.
+
+## The left partition drives a merge
+
+The first design let the frozen right partition lift its freeze after it saw that the left one had a newer generation and
+did not own its keys. That is wrong: a merge followed by a split at the same key looks the same as an abort. The left
+partition now records the merge in its own state, and its leader sends the unfreeze only after an abort has committed.
+The unfreeze increments the right partition's generation, which also fences a delayed freeze.
+
+A left replica that applies a merge and finds no frozen neighbour, after a rollback for example, stops and pulls a
+snapshot. It deletes nothing.
+
+A replica that learns of its removal is kept until it has applied what it knows to be committed. Otherwise a partition that
+splits and moves at once could be destroyed on two stores before its children exist there.
