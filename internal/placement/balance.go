@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -10,14 +11,17 @@ import (
 const (
 	// balanceStartDelay lets a new planner's averages settle.
 	balanceStartDelay = 3 * time.Second
+	// A store that is less than two margins from the mean is balanced only after
+	// imbalanceDuration, so that a load that comes and goes is not followed.
+	imbalanceDuration = 30 * time.Second
 	// balanceSearchInterval separates the searches on a store that had no move.
 	balanceSearchInterval = 3 * time.Second
 	// These bound the time that one round spends on balancing.
 	maxSourceCount       = 128
 	maxOperatorsPerStore = 4
-	// overloadFactor is the average load, over the mean, from which a store that
-	// no move can relieve has its hottest partition split.
-	overloadFactor = 1.1
+	// A store is overloaded from overloadFactor times the mean average load.
+	overloadFactor   = 1.15
+	maxOverloadCount = 4
 )
 
 var routineDimensions = []int{averageLoadDimension, sizeDimension, leaderCountDimension}
@@ -29,36 +33,75 @@ func (r *round) balanceStores() {
 		return
 	}
 	o := r.newRoutineObjective()
+	r.recordImbalances(o)
 	for _, source := range r.listSources(o) {
 		r.indexReplicas()
+		isOverloaded := r.needsBalancing(o, source, averageLoadDimension, 1)
+		r.protectsRelievedStores = !isOverloaded
 		operatorCount := 0
 		for operatorCount < maxOperatorsPerStore && !r.isAtOperatorLimit() && (r.transferLeadership(o, source) || r.moveReplica(o, source)) {
 			operatorCount++
 		}
 		if operatorCount == 0 && source.copyCount == 0 && !r.isAtOperatorLimit() {
-			r.nextBalanceTimes[source.ID] = r.cluster.Now.Add(balanceSearchInterval)
-			r.splitBlockingPartition(source)
+			r.recordFailedSearch(source)
+		} else if operatorCount > 0 && isOverloaded {
+			source.history.overloadCount = 0
+			if slices.ContainsFunc(source.partitions, func(p *partition) bool { return p.isHot }) {
+				source.history.delayRefill(r.now)
+			}
 		}
 	}
 }
 
-// listSources returns the stores that exceed another by more than a margin, the
-// most overloaded first.
+// recordImbalances notes since when each store is more than a margin from the mean.
+func (r *round) recordImbalances(o *objective) {
+	for _, s := range r.activeStores {
+		for _, dimension := range routineDimensions {
+			deviation, sign := s.usage[dimension]-r.meanUsage[dimension], 0.0
+			if math.Abs(deviation) > o.margins[dimension] {
+				sign = math.Copysign(1, deviation)
+			}
+			if sign != s.history.imbalanceSigns[dimension] {
+				s.history.imbalanceSigns[dimension], s.history.imbalanceStartTimes[dimension] = sign, r.now
+			}
+		}
+	}
+}
+
+// needsBalancing reports whether s is out of balance above (sign 1) or below
+// (sign -1) the mean, either by two margins or for imbalanceDuration.
+func (r *round) needsBalancing(o *objective, s *store, dimension int, sign float64) bool {
+	return s.history.imbalanceSigns[dimension] == sign && (r.now-s.history.imbalanceStartTimes[dimension] >= imbalanceDuration ||
+		sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*o.margins[dimension])
+}
+
+// listSources returns the stores to move from, the most overloaded first: those
+// that need relief, and all above the mean if another store is too far below it.
 func (r *round) listSources(o *objective) []*store {
 	excesses := make([]float64, len(r.stores))
 	for _, dimension := range routineDimensions {
-		floor := findLeastUsed(r.activeStores, dimension).usage[dimension] + o.margins[dimension]
+		hasReceiver := slices.ContainsFunc(r.activeStores, func(s *store) bool {
+			return r.needsBalancing(o, s, dimension, -1) && r.now >= s.history.refillTime
+		})
 		for _, s := range r.activeStores {
-			if excess := s.usage[dimension] - floor; excess > 0 && s.usage[dimension] > r.meanUsage[dimension] {
+			if excess := s.usage[dimension] - r.meanUsage[dimension]; excess > 0 && (hasReceiver || r.needsBalancing(o, s, dimension, 1)) {
 				excesses[s.index] += o.weights[dimension] * excess * excess
 			}
 		}
 	}
 	sources := slices.DeleteFunc(slices.Clone(r.activeStores), func(s *store) bool {
-		return excesses[s.index] == 0 || r.cluster.Now.Before(r.nextBalanceTimes[s.ID])
+		return excesses[s.index] == 0 || r.now < s.history.nextSearchTime
 	})
 	slices.SortStableFunc(sources, func(a, b *store) int { return cmp.Compare(excesses[b.index], excesses[a.index]) })
 	return sources[:min(len(sources), maxSourceCount)]
+}
+
+// refillsTooEarly reports whether target adds to a store that was overloaded
+// recently. Only the relief of another overloaded store justifies that.
+func (r *round) refillsTooEarly(p *partition, target placement) bool {
+	return r.protectsRelievedStores && slices.ContainsFunc(target.voters, func(s *store) bool {
+		return r.now < s.history.refillTime && (!slices.Contains(p.voters, s) || (s == target.leader && s != p.leader))
+	})
 }
 
 func findLeastUsed(stores []*store, dimension int) *store {
@@ -66,16 +109,8 @@ func findLeastUsed(stores []*store, dimension int) *store {
 }
 
 func (r *round) canBalance(p *partition) bool {
-	return p.isStable && p.leader != nil && !p.isSurging && r.now >= p.history.cooldownEndTime && r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p)
-}
-
-// getPreference favours the pieces of a split value over partitions with an equal
-// gain, so that a value that is split ahead of its sale is spread too.
-func getPreference(p *partition) float64 {
-	if getEnclosingValue(p.descriptor) != nil {
-		return 1.5
-	}
-	return 1
+	isHeld := p.isSurging || r.now < p.history.cooldownEndTime || (r.now < p.history.holdEndTime && !p.isHot)
+	return !isHeld && p.isStable && p.leader != nil && r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p)
 }
 
 // transferLeadership adds the best transfer away from source, if any has a gain.
@@ -89,8 +124,8 @@ func (r *round) transferLeadership(o *objective, source *store) bool {
 		}
 		leadership := getLeadershipUsage(r.getReplicaUsage(p))
 		for _, target := range p.voters {
-			if gain := o.getTransferGain(source, target, &leadership); gain > 0 && gain*getPreference(p) > bestGain {
-				best, bestTarget, bestGain = p, target, gain*getPreference(p)
+			if gain := o.getTransferGain(source, target, &leadership); gain > bestGain && !r.refillsTooEarly(p, placement{p.voters, target}) {
+				best, bestTarget, bestGain = p, target, gain
 			}
 		}
 	}
@@ -111,10 +146,10 @@ func (r *round) moveReplica(o *objective, source *store) bool {
 		// If no store is a peer of the other replicas, they move too.
 		for _, kept := range [][]*store{removeStore(p.voters, source), nil} {
 			target := s.selectPlacement(kept)
-			if !isSafeMove(p, target) || !canStartCopies(p, target) || s.exceedsPeerLimit(target) {
+			if !isSafeMove(p, target) || !canStartCopies(p, target) || s.exceedsPeerLimit(target) || r.refillsTooEarly(p, target) {
 				continue
 			}
-			if gain := r.getMoveGain(o, p, target) * getPreference(p) / float64(countNewVoters(p.placement, target)); gain > bestGain {
+			if gain := r.getMoveGain(o, p, target) / float64(countNewVoters(p.placement, target)); gain > bestGain {
 				best, bestTarget, bestGain = p, target, gain
 			}
 		}
@@ -153,8 +188,8 @@ func (r *round) listMoveCandidates(o *objective, source *store) []*partition {
 		}
 		for index, target := range targets {
 			gain := o.getTransferGain(source, target, &moved)
-			if gain > 0 && gain*getPreference(p) > gains[index] && !slices.Contains(p.voters, target) && !slices.Contains(candidates, p) {
-				candidates[index], gains[index] = p, gain*getPreference(p)
+			if gain > gains[index] && !slices.Contains(p.voters, target) && !slices.Contains(candidates, p) {
+				candidates[index], gains[index] = p, gain
 			}
 		}
 	}
@@ -181,10 +216,16 @@ func (r *round) addBalancingMove(o *objective, source *store, p *partition, targ
 		source.ID, source.usage[dimension]/mean, name, receiver.ID, receiver.usage[dimension]/mean)})
 }
 
-// splitBlockingPartition splits the hottest partition of an overloaded store
-// from which nothing can be moved.
-func (r *round) splitBlockingPartition(source *store) {
-	if source.usage[averageLoadDimension] < overloadFactor*r.meanUsage[averageLoadDimension] || len(source.partitions) == 0 {
+// recordFailedSearch delays the next search on source. If source stays
+// overloaded, its hottest partition is too large to place and is split.
+func (r *round) recordFailedSearch(source *store) {
+	history := source.history
+	history.nextSearchTime = r.now + balanceSearchInterval
+	history.overloadCount++
+	if source.usage[averageLoadDimension] <= overloadFactor*r.meanUsage[averageLoadDimension] {
+		history.overloadCount = 0
+	}
+	if history.overloadCount < maxOverloadCount || len(source.partitions) == 0 {
 		return
 	}
 	hottest := slices.MaxFunc(source.partitions, func(a, b *partition) int {

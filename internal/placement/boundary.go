@@ -68,10 +68,11 @@ func divideRange(descriptor *protocol.Descriptor, prefix []byte, columnCount, pi
 	}
 	step := (lastHash-firstHash)/uint64(pieceCount) + 1
 	var keys [][]byte
+	previous := hashvector.NormalizeBoundary(prefix)
 	for index := uint64(1); index < uint64(pieceCount) && index*step <= lastHash-firstHash; index++ {
 		key := hashvector.NormalizeBoundary(hashvector.AppendHash(bytes.Clone(prefix), descriptor.Layout, columnCount, firstHash+index*step))
-		if isInnerKey(descriptor, key) && (len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1])) {
-			keys = append(keys, key)
+		if isInnerKey(descriptor, key) && !bytes.Equal(key, previous) {
+			keys, previous = append(keys, key), key
 		}
 	}
 	return keys

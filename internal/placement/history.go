@@ -39,8 +39,14 @@ type partitionHistory struct {
 	pieces []pieceEstimate
 	// lastWarmTime is when the load last ruled out a merge.
 	lastWarmTime time.Duration
+	// holdEndTime keeps balancing away from the pieces of a value that was hot
+	// until recently, so that they are still spread if its load returns.
+	holdEndTime time.Duration
 	// needsSpreading is set from a hot split until the piece is first placed.
 	needsSpreading bool
+	// isManualPiece is set from a split that the planner did not plan until the
+	// piece is found inside a Pin.
+	isManualPiece bool
 
 	// If the generation and leader are unchanged after an operator, it failed.
 	hasPendingResult                   bool
@@ -124,6 +130,7 @@ func (p *Planner) inheritHistory(parent *partitionHistory, reports []Partition, 
 		history := p.createHistory(report.Route.Partition, now)
 		history.averageLoad, history.expectedLoad = estimate.currentLoad, estimate.projectedLoad
 		history.needsSpreading = estimate.isHot
+		history.isManualPiece = !isMerge && !parent.hasPendingResult
 		if isMerge {
 			history.lastWarmTime = parent.lastWarmTime
 		}
@@ -174,15 +181,14 @@ func (h *partitionHistory) startCooldown(now time.Duration) {
 }
 
 // deleteStaleHistories forgets merged and dropped partitions and expired holds.
-func (p *Planner) deleteStaleHistories(now time.Time) {
+func (r *round) deleteStaleHistories() {
 	const roundsPerSweep = 64
-	if p.roundNumber%roundsPerSweep != 0 {
+	if r.roundNumber%roundsPerSweep != 0 {
 		return
 	}
-	maps.DeleteFunc(p.partitionHistories, func(_ uint64, history *partitionHistory) bool {
-		return history.roundNumber+roundsPerSweep < p.roundNumber
+	maps.DeleteFunc(r.partitionHistories, func(_ uint64, history *partitionHistory) bool {
+		return history.roundNumber+roundsPerSweep < r.roundNumber
 	})
-	hasExpired := func(_ uint64, deadline time.Time) bool { return now.After(deadline) }
-	maps.DeleteFunc(p.nextBalanceTimes, hasExpired)
-	maps.DeleteFunc(p.manualHoldTimes, hasExpired)
+	maps.DeleteFunc(r.storeHistories, func(storeID uint64, _ *storeHistory) bool { return r.storesByID[storeID] == nil })
+	maps.DeleteFunc(r.manualHoldTimes, func(_ uint64, endTime time.Time) bool { return r.cluster.Now.After(endTime) })
 }

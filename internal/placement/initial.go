@@ -21,7 +21,8 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 	r := NewPlanner(Config{}).startRound(cluster)
 	r.indexReplicas()
 	// The new group is balanced by itself, in the load dimension, which is
-	// cleared for the purpose. Existing replicas and leaders break the ties.
+	// cleared for the purpose. Ties go to the store that shares the fewest
+	// partitions with the other voters, and then to the emptiest.
 	for _, s := range r.stores {
 		s.usage[currentLoadDimension] = 0
 		s.reservedBytes /= 4 // An empty replica fits on any store that is not full.
@@ -35,7 +36,7 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 	for _, end := range append(hashvector.DividePrefix(layout, start, 0, group.InitialPartitionCount), groupEnd) {
 		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group, plannedLoad: load{write: minBalancedLoad}}
 		s := r.newSelector(o, p)
-		s.peerLimit, s.isUrgent = initialPeerLimit, true
+		s.peerLimit, s.isUrgent, s.sharingCost = initialPeerLimit, true, 1e-4
 		target := s.selectPlacement(nil)
 		if len(target.voters) <= group.ReplicaCount/2 {
 			return nil, fmt.Errorf("place table group %d: replication factor is %d, but only %d stores are up and have disk space",

@@ -1,6 +1,9 @@
 package placement
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // The dimensions in which stores are balanced.
 const (
@@ -21,9 +24,10 @@ func (u *usage) add(other usage, factor float64) {
 }
 
 const (
-	// minBalancedLoad is the least mean store load that differences are measured
-	// against, so that load matters less and less on an idle cluster.
-	minBalancedLoad = 100
+	// Differences are measured against at least these means, and sizes against at
+	// least the maximum partition size, so that small amounts cause no moves.
+	minBalancedLoad        = 100
+	minBalancedLeaderCount = 10
 	// Each replica counts as 1/replicaOverheadDivisor of the maximum size more
 	// than it has, so that small partitions are balanced by count.
 	replicaOverheadDivisor = 16
@@ -51,7 +55,7 @@ type objective struct {
 
 // newObjective takes weights and margins that are relative to the mean usage.
 func (r *round) newObjective(weights, margins usage) *objective {
-	minScales := usage{minBalancedLoad, minBalancedLoad, 1, 1}
+	minScales := usage{minBalancedLoad, minBalancedLoad, float64(r.config.MaxPartitionBytes), minBalancedLeaderCount}
 	var o objective
 	for dimension := range weights {
 		scale := max(r.meanUsage[dimension], minScales[dimension])
@@ -61,16 +65,20 @@ func (r *round) newObjective(weights, margins usage) *objective {
 	return &o
 }
 
-// newRoutineObjective balances average load first, then size, then leaders.
+// newRoutineObjective balances average load first and then size. The leader count
+// stands in for the load of an idle cluster.
 func (r *round) newRoutineObjective() *objective {
 	o := r.newObjective(usage{0, 1, 0.25, 0.02}, usage{0, 0.06, 0.06, 0.1})
 	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
+	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
+		o.weights[leaderCountDimension] = 0
+	}
 	return o
 }
 
 // newUrgentObjective balances the current load; size only breaks ties.
 func (r *round) newUrgentObjective(margin float64) *objective {
-	return r.newObjective(usage{1, 0, 0.001, 0}, usage{margin, 0, 1, 0})
+	return r.newObjective(usage{1, 0, 0.001, 0}, usage{margin, 0, 0.25, 0})
 }
 
 // getCost returns half the growth of the objective if a store with storeUsage
@@ -92,44 +100,53 @@ func (o *objective) getMarginCost(moved *usage) float64 {
 	return cost
 }
 
-// getTransferGain returns the gain, net of the margin, of moving the given
-// usage from source to target.
+// getNetGain weighs the gain in one dimension and deducts the margin for the
+// moved amount. A gain within the margin counts as none, and a loss in full.
+func (o *objective) getNetGain(dimension int, gain, moved float64) float64 {
+	if gain > 0 {
+		gain = max(0, gain-moved*o.margins[dimension])
+	}
+	return o.weights[dimension] * gain
+}
+
+// getTransferGain returns the net gain of moving usage from source to target.
 func (o *objective) getTransferGain(source, target *store, moved *usage) float64 {
 	gain := 0.0
-	for dimension := range moved {
-		gap := source.usage[dimension] - target.usage[dimension]
-		gain += o.weights[dimension] * moved[dimension] * (gap - moved[dimension] - o.margins[dimension])
+	for dimension, amount := range moved {
+		gain += o.getNetGain(dimension, amount*(source.usage[dimension]-target.usage[dimension]-amount), amount)
 	}
 	return gain
 }
 
-// getMoveGain returns the gain, net of the margin, of moving p to target.
+// getMoveGain returns the net gain of moving p to target.
 func (r *round) getMoveGain(o *objective, p *partition, target placement) float64 {
 	followerUsage, leaderUsage := r.getReplicaUsage(p)
-	getPlacementCost := func(candidate placement) float64 {
-		cost := 0.0
-		for _, s := range candidate.voters {
-			if s == candidate.leader {
-				cost += o.getCost(&s.usage, &leaderUsage)
-			} else {
-				cost += o.getCost(&s.usage, &followerUsage)
-			}
+	getUsageOn := func(s *store, candidate placement) usage {
+		if s == candidate.leader {
+			return leaderUsage
+		} else if slices.Contains(candidate.voters, s) {
+			return followerUsage
 		}
-		return cost
+		return usage{}
 	}
-	r.addUsage(p, -1)
-	gain := getPlacementCost(p.placement) - getPlacementCost(target)
-	r.addUsage(p, 1)
-
-	var moved usage
-	moved.add(followerUsage, math.Sqrt(float64(countNewVoters(p.placement, target))))
-	if target.leader != p.leader {
-		moved.add(getLeadershipUsage(followerUsage, leaderUsage), 1)
+	var gains, moved usage
+	for index, s := range slices.Concat(p.voters, target.voters) {
+		if index >= len(p.voters) && slices.Contains(p.voters, s) {
+			continue
+		}
+		change := getUsageOn(s, target)
+		change.add(getUsageOn(s, p.placement), -1)
+		for dimension, amount := range change {
+			gains[dimension] -= amount * (s.usage[dimension] + amount/2)
+			// The errors of different stores are independent and add in squares.
+			moved[dimension] += amount * amount / 2
+		}
 	}
-	if moved == (usage{}) {
-		return 0 // Rounding must not make an unchanged placement look better.
+	gain := 0.0
+	for dimension := range gains {
+		gain += o.getNetGain(dimension, gains[dimension], math.Sqrt(moved[dimension]))
 	}
-	return gain - o.getMarginCost(&moved)
+	return gain
 }
 
 // getLeadershipUsage returns the usage that a transfer of leadership moves.

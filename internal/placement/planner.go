@@ -11,10 +11,11 @@ type Planner struct {
 
 	startTime, lastRoundTime time.Time
 	roundNumber              uint64
-	partitionHistories       map[uint64]*partitionHistory
-	valueHistories           map[string]*valueHistory
-	// nextBalanceTimes holds the stores for which balancing found no move.
-	nextBalanceTimes map[uint64]time.Time
+	// averageTotalLoad is the moving average of round.totalLoad.
+	averageTotalLoad   float64
+	partitionHistories map[uint64]*partitionHistory
+	valueHistories     map[string]*valueHistory
+	storeHistories     map[uint64]*storeHistory
 	// manualHoldTimes holds the end of each manually moved partition's hold.
 	manualHoldTimes map[uint64]time.Time
 
@@ -33,7 +34,7 @@ func NewPlanner(config Config) *Planner {
 		config:             config,
 		partitionHistories: map[uint64]*partitionHistory{},
 		valueHistories:     map[string]*valueHistory{},
-		nextBalanceTimes:   map[uint64]time.Time{},
+		storeHistories:     map[uint64]*storeHistory{},
 		manualHoldTimes:    map[uint64]time.Time{},
 	}
 }
@@ -44,6 +45,7 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r := p.startRound(cluster)
 	r.measureValues()
 	r.splitHotValues()
+	r.expectPinnedLoad()
 	r.spreadSurgingPartitions()
 	r.splitLargePartitions()
 	r.repairPartitions()
@@ -52,7 +54,7 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 		r.mergeColdPartitions()
 		r.balanceStores()
 	}
-	p.deleteStaleHistories(cluster.Now)
+	r.deleteStaleHistories()
 	return r.plan
 }
 

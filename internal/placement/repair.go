@@ -17,6 +17,10 @@ const (
 	// repairSearchInterval separates searches for a partition that no available
 	// store can improve.
 	repairSearchInterval = 2 * time.Second
+	// A full store waits for reliefInterval after each replica has left, to
+	// report the freed space, and receives none for fullHoldDuration.
+	reliefInterval   = 5 * time.Second
+	fullHoldDuration = 10 * time.Minute
 )
 
 // repairPartitions restores each partition's replication factor, and then its
@@ -171,12 +175,14 @@ func (r *round) separateReplicas(o *objective, p *partition) {
 }
 
 // relieveFullStores moves the largest replica that fits elsewhere off each store
-// whose disk is nearly full. Freed space is reported late, so a store releases
-// one replica at a time.
+// whose disk is nearly full.
 func (r *round) relieveFullStores() {
 	const maxCandidateCount = 16
 	for _, source := range r.activeStores {
-		if !source.isFull() || r.isAtOperatorLimit() || source.availableBytes > float64(source.Statistics.DiskAvailableBytes) {
+		if source.isReleasing {
+			source.history.nextReliefTime = r.now + reliefInterval
+		}
+		if !source.isFull() || r.isAtOperatorLimit() || r.now < source.history.nextReliefTime {
 			continue
 		}
 		r.indexReplicas()
@@ -190,6 +196,7 @@ func (r *round) relieveFullStores() {
 			if target := s.selectPlacement(removeStore(p.voters, source)); isSafeMove(p, target) {
 				r.addMove(p, target, Operator{Reason: fmt.Sprintf("store %d has only %s of disk space left",
 					source.ID, humanize.IBytes(source.Statistics.DiskAvailableBytes))})
+				source.history.nextReliefTime, source.history.fullHoldEndTime = r.now+reliefInterval, r.now+fullHoldDuration
 				break
 			}
 		}

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
@@ -33,6 +35,8 @@ type round struct {
 
 	plan              Plan
 	hasUrgentOperator bool
+	// protectsRelievedStores is set while balancing a store that is not overloaded.
+	protectsRelievedStores bool
 }
 
 // partition is a Partition within one round.
@@ -49,8 +53,9 @@ type partition struct {
 	operator *Operator
 	// isStable is set if all replicas are voters on active stores and there are
 	// as many as the replication factor.
-	isStable  bool
-	isSurging bool
+	isStable bool
+	// isHot is set for a piece of a hot value, and isSurging if its load has just risen.
+	isHot, isSurging bool
 }
 
 // placement is the set of a partition's voters. leader is one of them, or nil
@@ -164,6 +169,18 @@ func (r *round) addRunningOperators() {
 	}
 }
 
+// findPartitions returns the partitions that overlap keys.
+func (r *round) findPartitions(keys span) []partition {
+	firstIndex := sort.Search(len(r.partitions), func(index int) bool {
+		return bytes.Compare(r.partitions[index].descriptor.End, keys.start) > 0
+	})
+	endIndex := firstIndex
+	for endIndex < len(r.partitions) && bytes.Compare(r.partitions[endIndex].descriptor.Start, keys.end) < 0 {
+		endIndex++
+	}
+	return r.partitions[firstIndex:endIndex]
+}
+
 // addUsage adds factor times the partition's usage to its stores.
 func (r *round) addUsage(p *partition, factor float64) {
 	followerUsage, leaderUsage := r.getReplicaUsage(p)
@@ -189,7 +206,7 @@ func (r *round) applyPlacement(p *partition, target placement) {
 	}
 	for _, s := range p.voters {
 		if !slices.Contains(target.voters, s) {
-			s.availableBytes += float64(p.SizeBytes)
+			s.isReleasing = true
 		}
 	}
 	r.addUsage(p, -1)

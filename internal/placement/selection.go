@@ -49,6 +49,10 @@ func (r *round) addPeers(voters []*store, delta int32) {
 	}
 }
 
+func (r *round) getSharedCount(first, second *store) int32 {
+	return r.sharedCounts[first.index*len(r.stores)+second.index]
+}
+
 // selector chooses the stores of one partition.
 type selector struct {
 	*round
@@ -57,6 +61,9 @@ type selector struct {
 	peerLimit int
 	// isUrgent ignores the limit on copies.
 	isUrgent bool
+	// sharingCost is charged for each partition that a candidate already shares
+	// with the other voters.
+	sharingCost float64
 	// excluded is never chosen. It may be nil.
 	excluded *store
 }
@@ -137,6 +144,9 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		}
 		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
 		candidateRank.cost = s.objective.getCost(&candidate.usage, added)
+		for _, voter := range voters {
+			candidateRank.cost += s.sharingCost * float64(s.getSharedCount(voter, candidate))
+		}
 		if !isMember {
 			candidateRank.cost += copyCost
 		}
@@ -155,7 +165,7 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 func (s selector) countExcessPeers(candidate *store, voters []*store) int {
 	excessCount, newPeerCount := 0, 0
 	for _, voter := range voters {
-		if s.sharedCounts[voter.index*len(s.stores)+candidate.index] == 0 {
+		if s.getSharedCount(voter, candidate) == 0 {
 			newPeerCount++
 			if candidate.peerCount+newPeerCount > s.peerLimit || voter.peerCount >= s.peerLimit {
 				excessCount++

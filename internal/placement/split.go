@@ -67,7 +67,7 @@ func (r *round) splitHotValues() {
 				ownLoad = ownLoad.subtract(inner.totalLoad)
 			}
 		}
-		if r.now-v.history.hotStartTime < confirmationTime || ownLoad.getCertainLeaderCost() < r.getHotCost() {
+		if r.now-v.history.hotStartTime < confirmationTime || ownLoad.getCertainLeaderCost() < v.hotCost {
 			continue
 		}
 		for index := range v.partitions {
@@ -75,7 +75,7 @@ func (r *round) splitHotValues() {
 			if !r.needsCut(v, index) {
 				continue
 			}
-			if c := r.planCut(v, index, ownLoad.getTotal()/v.totalLoad.getTotal()); len(c.keys) > 0 {
+			if c := r.planCut(v, index, v.loads[index].scale(ownLoad.getTotal()/v.totalLoad.getTotal()), getGrowthFactor(v), pieceFraction); len(c.keys) > 0 {
 				if cuts[p] == nil {
 					partitions = append(partitions, p)
 				}
@@ -107,16 +107,20 @@ func (r *round) canSplit(p *partition, class operatorClass) bool {
 	return r.canStartOperator(p, class) && !p.descriptor.IsJoint()
 }
 
-// planCut plans the cut of ownShare of the value's load on its partition at index.
-func (r *round) planCut(v *value, index int, ownShare float64) cut {
-	descriptor := v.partitions[index].descriptor
+// getGrowthFactor predicts the value's load over its current load. On a linear
+// ramp, the average lags by the slope times averagingTime.
+func getGrowthFactor(v *value) float64 {
 	cost := v.totalLoad.getLeaderCost()
-	growth := 1 + projectionFactor*(cost-v.history.averageLoad.getLeaderCost())/cost
-	c := cut{value: v, currentLoad: v.loads[index].scale(ownShare)}
-	c.projectedLoad = c.currentLoad.scale(min(max(growth, 1), maxGrowthFactor))
+	return min(max(1, 1+projectionFactor*(cost-v.history.averageLoad.getLeaderCost())/cost), maxGrowthFactor)
+}
 
+// planCut cuts the value's partition at index so that, once currentLoad has grown
+// by growthFactor, no piece has more than targetFraction of the mean store load.
+func (r *round) planCut(v *value, index int, currentLoad load, growthFactor, targetFraction float64) cut {
+	descriptor := v.partitions[index].descriptor
+	c := cut{value: v, currentLoad: currentLoad, projectedLoad: currentLoad.scale(growthFactor)}
 	// A power of two divides a narrow last hash evenly.
-	pieceCost := max(minPieceCost, pieceFraction*r.meanUsage[currentLoadDimension])
+	pieceCost := max(minPieceCost, targetFraction*r.meanUsage[currentLoadDimension])
 	neededCount := uint(min(maxPieceCount, math.Ceil(c.projectedLoad.getLeaderCost()/pieceCost)))
 	pieceCount := min(1<<bits.Len(max(2, neededCount)-1), 1<<bits.Len(uint(len(r.activeStores))))
 	c.keys = divideRange(descriptor, v.prefix, v.columnCount, pieceCount)
@@ -164,7 +168,7 @@ func (r *round) addValueSplit(p *partition, cuts []cut, isUrgent bool) {
 	r.addOperator(p, Operator{
 		Kind: Split, SplitKeys: keys, IsUrgent: isUrgent,
 		HotKey: largest.value.history.sampleKey, HotColumnCount: largest.value.columnCount,
-		Reason: fmt.Sprintf("hot value with %.0f%% of the cluster's load: %s", 100*largest.value.totalLoad.getTotal()/r.totalLoad, action),
+		Reason: fmt.Sprintf("one value has %.0f%% of the cluster's load: %s", 100*largest.value.totalLoad.getTotal()/r.totalLoad, action),
 	})
 }
 
@@ -210,7 +214,7 @@ func (r *round) splitByLoad(p *partition, maxFraction float64) bool {
 	}
 	if dominant != nil {
 		// A value that has just become hot is left to splitHotValues.
-		c := r.planCut(dominant, dominantIndex, 1)
+		c := r.planCut(dominant, dominantIndex, dominant.loads[dominantIndex], 1, rangeFraction)
 		if len(c.keys) == 0 || r.now < dominant.history.surgeEndTime {
 			return false
 		}

@@ -18,6 +18,28 @@ const (
 	urgentCooldown = time.Second
 )
 
+// expectPinnedLoad gives the new pieces of a manually split value the load that
+// they would have in a sale, so that they are spread like those of a hot value.
+func (r *round) expectPinnedLoad() {
+	pieceCost := pieceFraction * max(minBalancedLoad, r.meanUsage[currentLoadDimension])
+	for _, pin := range r.cluster.Pins {
+		pieces := r.findPartitions(span{pin.Start, pin.End})
+		for index := range pieces {
+			p := &pieces[index]
+			if !p.history.isManualPiece || r.now-p.history.creationTime >= settlingTime || len(pieces) < 2 {
+				continue
+			}
+			p.history.isManualPiece, p.history.needsSpreading = false, true
+			if p.plannedLoad.getLeaderCost() < pieceCost {
+				r.addUsage(p, -1)
+				p.plannedLoad = load{write: pieceCost / (1 + leaderWriteOverhead)}
+				p.history.expectedLoad = p.plannedLoad
+				r.addUsage(p, 1)
+			}
+		}
+	}
+}
+
 // spreadSurgingPartitions moves the pieces of hot values to the stores with the
 // least current load, all at once and without the limit on copies.
 func (r *round) spreadSurgingPartitions() {
@@ -56,6 +78,9 @@ func (r *round) spreadSurgingPartitions() {
 		p.history.needsSpreading = false
 		if !isSafeMove(p, target) || r.getMoveGain(s.objective, p, target) <= 0 {
 			continue
+		}
+		if margin != firstSpreadMargin {
+			busiest.history.delayRefill(r.now)
 		}
 		r.addMove(p, target, Operator{IsUrgent: true,
 			Reason: fmt.Sprintf("piece of a hot value; store %d has %.1f times the mean load", busiest.ID, loadRatio)})

@@ -3,19 +3,25 @@ package placement
 import (
 	"math"
 	"strconv"
+	"time"
 )
 
 // store is a Store within one round.
 type store struct {
 	Store
+	history *storeHistory
 	// index is the position in round.stores. Equal zone or machine numbers mean
 	// equal names.
 	index, zoneNumber, machineNumber int
 	// usage counts every running and planned move as complete.
 	usage usage
-	// availableBytes counts them too. It is infinite if the store has not
-	// reported its disk.
+	// availableBytes counts arriving replicas, but not leaving ones, whose space
+	// is freed late. It is infinite if the store has not reported its disk.
 	availableBytes float64
+	// isReleasing is set if a replica is leaving.
+	isReleasing bool
+	// wasFull is set for fullHoldDuration after a move for disk space.
+	wasFull bool
 	// Below reservedBytes a store receives no replica. Below a quarter of it,
 	// replicas are moved away.
 	reservedBytes float64
@@ -25,6 +31,34 @@ type store struct {
 	// These are set by round.indexReplicas.
 	partitions []*partition
 	peerCount  int
+}
+
+// storeHistory is what the planner remembers about one store.
+type storeHistory struct {
+	// imbalanceSigns holds the side of the mean on which the store is out of
+	// balance in each dimension, or zero; imbalanceStartTimes holds since when.
+	imbalanceSigns      [dimensionCount]float64
+	imbalanceStartTimes [dimensionCount]time.Duration
+	// nextSearchTime follows a search for a balancing move that found none.
+	// overloadCount counts the consecutive ones during an overload.
+	nextSearchTime time.Duration
+	overloadCount  int
+	// refillTime is when a store that a sale overloaded may be filled up again.
+	refillTime, refillDelay time.Duration
+
+	nextReliefTime, fullHoldEndTime time.Duration
+}
+
+// delayRefill keeps the store from being filled up in a pause of a sale. The
+// delay doubles if the store is overloaded again soon after it has ended.
+func (h *storeHistory) delayRefill(now time.Duration) {
+	const minDelay, maxDelay = 5 * time.Minute, time.Hour
+	if h.refillDelay == 0 || now > h.refillTime+h.refillDelay {
+		h.refillDelay = minDelay
+	} else if now > h.refillTime {
+		h.refillDelay = min(maxDelay, 2*h.refillDelay)
+	}
+	h.refillTime = now + h.refillDelay
 }
 
 // maxCopiesPerStore limits the snapshots of moves that are not urgent.
@@ -41,6 +75,11 @@ func (r *round) addStore(reported Store) *store {
 		s.availableBytes = float64(s.Statistics.DiskAvailableBytes)
 		s.reservedBytes = min(float64(capacity)/10, 4*float64(r.config.MaxPartitionBytes))
 	}
+	if s.history = r.storeHistories[s.ID]; s.history == nil {
+		s.history = &storeHistory{}
+		r.storeHistories[s.ID] = s.history
+	}
+	s.wasFull = r.now < s.history.fullHoldEndTime
 	r.stores = append(r.stores, s)
 	r.storesByID[s.ID] = s
 	if s.isActive() {
@@ -76,7 +115,7 @@ func (s *store) canKeepReplicas() bool {
 }
 
 func (s *store) canReceive(sizeBytes uint64) bool {
-	return s.isActive() && !s.Statistics.GetDiskFull() && s.availableBytes-float64(sizeBytes) >= s.reservedBytes
+	return s.isActive() && !s.wasFull && !s.Statistics.GetDiskFull() && s.availableBytes-float64(sizeBytes) >= s.reservedBytes
 }
 
 func (s *store) isFull() bool {

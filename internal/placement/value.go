@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
@@ -22,6 +21,11 @@ const (
 	minStoreCount = 12
 	// minHotCost is the least leader cost worth a split: 100 writes/s.
 	minHotCost = 150
+	// A value whose share of the load is risingFactor times its average share is
+	// hot from risingFraction of the threshold. Its stores are not prepared for
+	// it, as they are for a large ordinary value.
+	risingFactor   = 3
+	risingFraction = 0.5
 	// A value is tracked from trackedFraction of the hot threshold, and keeps its
 	// partitions from merging from warmFraction.
 	trackedFraction = 0.2
@@ -61,6 +65,8 @@ type value struct {
 	partitions []partition
 	loads      []load
 	totalLoad  load
+	// hotCost is the leader cost from which this value is hot.
+	hotCost float64
 }
 
 // getHotCost returns the leader cost from which a value is hot.
@@ -69,8 +75,13 @@ func (r *round) getHotCost() float64 {
 	return max(minHotCost, hotFraction*r.meanUsage[currentLoadDimension]*storeCount/max(storeCount, minStoreCount))
 }
 
+func (r *round) getAveragingWeight() float64 {
+	return min(1, float64(r.interval)/float64(averagingTime))
+}
+
 // measureValues sums the load of each noticeable value over its partitions.
 func (r *round) measureValues() {
+	r.averageTotalLoad += (r.totalLoad - r.averageTotalLoad) * r.getAveragingWeight()
 	hotCost := r.getHotCost()
 	minTrackedLoad := trackedFraction * hotCost / (1 + leaderWriteOverhead)
 	valuesByPrefix := map[string]*value{}
@@ -117,12 +128,9 @@ func isValidPrefix(descriptor *protocol.Descriptor, hot *protocol.HotPrefix) boo
 
 func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCount int) *value {
 	v := &value{prefix: prefix, columnCount: columnCount, span: getPrefixSpan(layout, prefix, columnCount)}
-	firstIndex := sort.Search(len(r.partitions), func(index int) bool {
-		return bytes.Compare(r.partitions[index].descriptor.End, v.span.start) > 0
-	})
-	endIndex := firstIndex
-	for ; endIndex < len(r.partitions) && bytes.Compare(r.partitions[endIndex].descriptor.Start, v.span.end) < 0; endIndex++ {
-		p := &r.partitions[endIndex]
+	v.partitions = r.findPartitions(v.span)
+	for index := range v.partitions {
+		p := &v.partitions[index]
 		share := 0.0
 		if v.span.containsPartition(p.descriptor) {
 			share = 1
@@ -132,7 +140,6 @@ func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCo
 		v.loads = append(v.loads, p.measuredLoad.scale(share))
 		v.totalLoad = v.totalLoad.add(p.measuredLoad.scale(share))
 	}
-	v.partitions = r.partitions[firstIndex:endIndex]
 	return v
 }
 
@@ -153,13 +160,17 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 		r.valueHistories[string(v.prefix)] = history
 	}
 	v.history, history.lastSeenTime = history, r.now
-	history.averageLoad = history.averageLoad.blend(v.totalLoad, min(1, float64(r.interval)/float64(averagingTime)))
+	history.averageLoad = history.averageLoad.blend(v.totalLoad, r.getAveragingWeight())
 
 	cost := v.totalLoad.getCertainLeaderCost()
-	if cost >= hotCost && !history.isHot {
+	v.hotCost = hotCost
+	if cost*r.averageTotalLoad > risingFactor*history.averageLoad.getLeaderCost()*r.totalLoad {
+		v.hotCost = max(minHotCost, risingFraction*hotCost)
+	}
+	if cost >= v.hotCost && !history.isHot {
 		history.hotStartTime = r.now
 	}
-	history.isHot = cost >= hotCost
+	history.isHot = cost >= v.hotCost
 	if history.isHot && cost > surgeFactor*history.averageLoad.getLeaderCost() {
 		history.surgeEndTime = r.now + surgeDuration
 	}
@@ -171,16 +182,40 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 		if hot := findHotPrefix(p, v.prefix); hot != nil && len(hot.SampleKey) > len(history.sampleKey) {
 			history.sampleKey = hot.SampleKey
 		}
-		if cost >= warmFraction*hotCost {
+		if history.isHot || cost >= warmFraction*hotCost {
 			p.history.lastWarmTime = r.now
 		}
-		if r.now < history.surgeEndTime && v.span.containsPartition(p.descriptor) {
-			p.isSurging = true
-			// The average would lag, and routine balancing would undo the urgent moves.
-			r.addUsage(p, -1)
-			p.history.averageLoad = p.history.averageLoad.blend(p.measuredLoad, min(1, r.interval.Seconds()))
-			r.addUsage(p, 1)
+		if history.isHot && len(v.partitions) > 1 {
+			p.isHot, p.history.holdEndTime = true, r.now+coldDuration
 		}
+		p.isSurging = p.isSurging || (r.now < history.surgeEndTime && v.span.containsPartition(p.descriptor))
+	}
+	if r.now < history.surgeEndTime || (history.isHot && len(v.partitions) > 1) {
+		r.rescaleAverages(v)
+	}
+}
+
+// rescaleAverages makes the average loads of a hot value's pieces follow their
+// current sum, which has little noise. With lagging averages, routine balancing
+// would undo the urgent moves and fall behind a ramp.
+func (r *round) rescaleAverages(v *value) {
+	var pieces []*partition
+	var averageSum, measuredSum float64
+	for index := range v.partitions {
+		if p := &v.partitions[index]; v.span.containsPartition(p.descriptor) {
+			pieces = append(pieces, p)
+			averageSum += p.history.averageLoad.getTotal()
+			measuredSum += p.measuredLoad.getTotal()
+		}
+	}
+	if averageSum == 0 {
+		return
+	}
+	for _, p := range pieces {
+		r.addUsage(p, -1)
+		average := &p.history.averageLoad
+		*average = average.blend(average.scale(measuredSum/averageSum), min(1, r.interval.Seconds()))
+		r.addUsage(p, 1)
 	}
 }
 
