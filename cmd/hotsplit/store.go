@@ -29,9 +29,12 @@ const (
 
 type storeFlags struct {
 	nodeFlags
-	zone        string
-	machine     string
-	memoryBytes byteSize
+	zone         string
+	machine      string
+	memoryBytes  byteSize
+	leaseReads   bool
+	syncInterval time.Duration
+	copyRate     byteSize
 }
 
 func newStoreCommand() *cobra.Command {
@@ -52,6 +55,9 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.StringVar(&f.zone, "zone", "", "failure `domain`; a partition's replicas go to different zones")
 	flags.StringVar(&f.machine, "machine", "", "`name` shared by the stores of one machine (default: the host name)")
 	flags.Var(&f.memoryBytes, "memory", "memory budget of the process")
+	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
+	flags.DurationVar(&f.syncInterval, "sync-interval", 0, "minimum time between two writes of the Raft log")
+	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
 	command.AddCommand(newStoreAdminCommands()...)
 	return command
 }
@@ -96,6 +102,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: int64(f.memoryBytes), Logger: n.logger, Metrics: n.metrics,
+		SnapshotBytesPerSecond: int(f.copyRate), SyncInterval: f.syncInterval, LeaseReads: f.leaseReads,
 	})
 	if err != nil {
 		return err

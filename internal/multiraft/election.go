@@ -95,7 +95,7 @@ func (g *Group) tickElection(now time.Time) bool {
 	if g.electionDeadline.IsZero() {
 		g.electionDeadline = now.Add(time.Duration(g.getElectionRank()) * electionStagger)
 	}
-	if !now.Before(g.electionDeadline) {
+	if !now.Before(g.electionDeadline) && !g.isBoundByLease() {
 		g.electionCount = min(g.electionCount+1, maxElectionRetries)
 		interval := time.Duration(g.electionCount) * electionRetryInterval
 		g.electionDeadline = now.Add(interval + rand.N(interval))

@@ -87,7 +87,9 @@ type Group struct {
 	status       atomic.Pointer[Status]
 	// term is the Raft term. It is published before any vote or acknowledgement in
 	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
-	term atomic.Uint64
+	term         atomic.Uint64
+	lease        atomic.Pointer[lease]
+	transferTerm atomic.Uint64 // The last term in which this leader began a transfer.
 
 	// The remaining fields are guarded by node.mu.
 	raw       *raft.RawNode
@@ -123,6 +125,7 @@ type Group struct {
 	urgent           bool
 	electionDeadline time.Time
 	electionCount    int
+	leaseGrantTime   time.Time
 	lastPing         time.Time
 
 	active, dirty, removed bool
@@ -184,6 +187,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	n.groupsMu.Unlock()
 
 	if config.Recover {
+		g.leaseGrantTime = g.startTime
 		g.startRecovery()
 	} else if config.Campaign {
 		g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})

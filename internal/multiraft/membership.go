@@ -184,6 +184,7 @@ func (g *Group) TransferLeadership(replicaID uint64) {
 	if g.removed || g.state != raft.StateLeader {
 		return
 	}
+	g.transferTerm.Store(g.hardState.Term)
 	g.raw.TransferLeader(replicaID)
 	g.sendEmptyAppends = true
 	g.wake()

@@ -51,6 +51,12 @@ type Config struct {
 	Logger   *slog.Logger
 	// SyncInterval is the minimum time from the start of one log write to the next.
 	SyncInterval time.Duration
+	// LeaseReads lets one confirmation cover a partition's reads for 400 ms, which saves
+	// a round trip and store CPU on each read. It is off by default because a clock
+	// that stops or runs 20% slow, as in a suspended virtual machine, then permits
+	// a stale read. Turn it on, on all stores, where clocks are trusted and reads
+	// dominate the cost. See journal/reads.md.
+	LeaseReads bool
 }
 
 // Node drives the Raft groups of one store.
@@ -102,7 +108,7 @@ func NewNode(config Config) *Node {
 		logQueue:    &logQueue{},
 		lastTick:    time.Now(),
 	}
-	n.reads = readConfirmer{identity: config.Identity, pool: transport.NewPool(config.Network)}
+	n.reads = readConfirmer{identity: config.Identity, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
 	return n
 }
 

@@ -29,6 +29,7 @@ type Read struct {
 	// Guarded by readConfirmer.mu.
 	group       *Group
 	status      *Status
+	start       time.Time
 	asked       uint32 // Bit sets over status.members.
 	confirmed   uint32
 	outstanding int
@@ -46,8 +47,9 @@ type ReadOwner interface {
 // readConfirmer batches the confirmations of all groups for each peer. It asks
 // only as many voters as a quorum needs, and shares no lock with the Raft state.
 type readConfirmer struct {
-	identity *protocol.StoreIdentity
-	pool     *transport.Pool
+	identity       *protocol.StoreIdentity
+	pool           *transport.Pool
+	requestsLeases bool
 
 	mu        sync.Mutex
 	busyPeers []*peer // Have a request in flight.
@@ -77,11 +79,12 @@ func (g *Group) ConfirmLeadership(read *Read) bool {
 		return false
 	}
 	read.group, read.status = g, status
-	if read.hasQuorum(0) {
+	c, now := &g.node.reads, time.Now()
+	if g.hasLease(status, now) || read.hasQuorum(0) {
 		read.Owner.Confirm(status.ReadIndex)
 		return true
 	}
-	c, now := &g.node.reads, time.Now()
+	read.start = now
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for !read.hasQuorum(read.asked) {
@@ -150,7 +153,7 @@ func (c *readConfirmer) send(p *peer, now time.Time) {
 	queue := &p.confirms
 	queue.inflight, queue.next, queue.sentAt, queue.isHedged = queue.next, nil, now, false
 	request := &queue.request
-	request.ClusterId, request.ToStoreId = c.identity.ClusterId, p.storeID
+	request.ClusterId, request.ToStoreId, request.Lease = c.identity.ClusterId, p.storeID, c.requestsLeases
 	request.PartitionIds, request.ReplicaIds, request.Terms = request.PartitionIds[:0], request.ReplicaIds[:0], request.Terms[:0]
 	for _, ticket := range queue.inflight {
 		request.PartitionIds = append(request.PartitionIds, ticket.read.group.id)
@@ -164,6 +167,9 @@ func (c *readConfirmer) send(p *peer, now time.Time) {
 		}
 		for _, ticket := range c.receive(p, response.Confirmed) {
 			if read := ticket.read; read.hasQuorum(read.confirmed) {
+				if c.requestsLeases {
+					read.group.lease.Store(&lease{read.status, read.start.Add(usableLeaseDuration)})
+				}
 				read.Owner.Confirm(read.status.ReadIndex)
 			} else {
 				read.Owner.Reject()
@@ -244,12 +250,12 @@ func (n *Node) handleConfirm(call transport.Call) {
 	if request.UnmarshalVTUnsafe(call.Payload) == nil && request.ClusterId == n.config.Identity.ClusterId && request.ToStoreId == n.config.Identity.StoreId &&
 		len(request.ReplicaIds) == len(request.Terms) && len(request.PartitionIds) == len(request.Terms) {
 		response.Confirmed = make([]bool, len(request.Terms))
-		n.groupsMu.RLock()
 		for index, term := range request.Terms {
+			n.groupsMu.RLock()
 			g := n.groups[request.PartitionIds[index]]
-			response.Confirmed[index] = g != nil && g.replicaID == request.ReplicaIds[index] && g.term.Load() <= term
+			n.groupsMu.RUnlock()
+			response.Confirmed[index] = g != nil && g.replicaID == request.ReplicaIds[index] && g.term.Load() <= term && (!request.Lease || g.grantLease(term))
 		}
-		n.groupsMu.RUnlock()
 	}
 	call.Reply(&response)
 }

@@ -120,8 +120,10 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	case raftpb.MsgVote:
 		// The candidate gets time to win before this replica campaigns.
 		g.electionDeadline = time.Now().Add(firstElectionDelay)
-		return g.recovery.admitsVote(wire)
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return g.recovery.admitsVote(wire) && (isTransferVote(wire) || !g.isBoundByLease())
+	case raftpb.MsgPreVoteResp:
+		return !g.isBoundByLease()
+	case raftpb.MsgVoteResp:
 		return true
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()

@@ -583,12 +583,14 @@ func (x *RaftNotice) GetTotalBytes() uint64 {
 // ConfirmRequest asks a store whether its replicas have seen a higher term than
 // the sender's. The three lists have equal lengths.
 type ConfirmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ToStoreId     uint64                 `protobuf:"varint,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
-	PartitionIds  []uint64               `protobuf:"varint,3,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
-	ReplicaIds    []uint64               `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
-	Terms         []uint64               `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId    uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ToStoreId    uint64                 `protobuf:"varint,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
+	PartitionIds []uint64               `protobuf:"varint,3,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	ReplicaIds   []uint64               `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	Terms        []uint64               `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// Each confirmation must also grant a lease.
+	Lease         bool `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *ConfirmRequest) GetTerms() []uint64 {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *ConfirmRequest) GetLease() bool {
+	if x != nil {
+		return x.Lease
+	}
+	return false
 }
 
 type ConfirmResponse struct {
@@ -823,7 +832,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06urgent\x18\v \x01(\bR\x06urgent\x12!\n" +
 	"\fcopied_bytes\x18\f \x01(\x04R\vcopiedBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\r \x01(\x04R\n" +
-	"totalBytes\"\xab\x01\n" +
+	"totalBytes\"\xc1\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -831,7 +840,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIds\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
-	"\x05terms\x18\x05 \x03(\x04R\x05terms\"/\n" +
+	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12\x14\n" +
+	"\x05lease\x18\x06 \x01(\bR\x05lease\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"t\n" +
 	"\bLogEntry\x12\x1c\n" +

@@ -53,7 +53,9 @@ type Config struct {
 	// for live members that are behind or copy a snapshot.
 	CatchUpRetentionBytes uint64
 	// SyncInterval is the minimum time between the starts of two log writes.
-	SyncInterval       time.Duration
+	SyncInterval time.Duration
+	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
+	LeaseReads         bool
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the routine snapshots that the store receives.
 	SnapshotBytesPerSecond int

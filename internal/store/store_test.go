@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/statemachine"
 )
 
 // useTinyLog makes members that miss a few writes need a snapshot.
@@ -192,6 +193,27 @@ func TestFiveReplicasRecoverWhileOneIsDown(t *testing.T) {
 	c.stop(2)
 	c.put(makeKey(2), "value")
 	c.expectValue(makeKey(1), "value")
+}
+
+func TestLeaseReadsFollowLeadership(t *testing.T) {
+	c := startTestCluster(t, 4, 3, func(config *Config) { config.LeaseReads = true })
+	stop := c.startWriters()
+	defer stop()
+	for round := range 8 {
+		c.move(makeKey(0), (round+1)%4, (round+2)%4, round%4)
+	}
+	c.move(makeKey(0), 0, 1, 2)
+	c.put(makeKey(1000), "value")
+	c.expectValue(makeKey(1000), "value")
+	leader := c.stores[0]
+	c.stop(1)
+	c.stop(2)
+	time.Sleep(time.Second)
+	if leader.Read(t.Context(), statemachine.NewRawScan(makeKey(0), makeKey(1))).Failure == nil {
+		t.Error("a leader without a quorum answered after its lease had expired")
+	}
+	c.start(1)
+	c.start(2)
 }
 
 func TestDrainHandsOverLeadership(t *testing.T) {
