@@ -1,0 +1,57 @@
+// Package chaos runs short chaos tests. They check every answer but no delay.
+package chaos
+
+import (
+	"encoding/json"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/chaos"
+	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/history"
+)
+
+// runChaos runs "hotsplit chaos" and requires that each workload made progress.
+func runChaos(t *testing.T, arguments ...string) *chaos.Report {
+	if runtime.GOOS != "linux" {
+		t.Skip("hotsplit chaos requires Linux")
+	}
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(append([]string{"chaos"}, arguments...), "--rate=300", "--max-delay=0", "--json")...)
+	var progress strings.Builder
+	command.Stderr = &progress
+	output, err := command.Output()
+	t.Log("\n" + progress.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := &chaos.Report{}
+	if err := json.Unmarshal(output, report); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"transfer", "audit", "on-call", "booking"} {
+		if report.Transactions[name][history.Acknowledged] == 0 {
+			t.Errorf("no %s transaction was acknowledged", name)
+		}
+	}
+	for _, name := range []string{"split", "move"} {
+		if report.Repartitions[name][history.Acknowledged] == 0 {
+			t.Errorf("no %s succeeded", name)
+		}
+	}
+	return report
+}
+
+func TestLocalFaults(t *testing.T) {
+	report := runChaos(t, "--stores=4", "--zones=1", "--duration=40s", "--faults=kill-routers,kill-all,rollback-store,cut-store-peers,drop-replies")
+	if len(report.Faults) < 2 {
+		t.Errorf("injected %d faults, expected at least 2", len(report.Faults))
+	}
+}
+
+func TestLoadOnRunningCluster(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{StoreCount: 4})
+	runChaos(t, "load", "--dir", c.Directory, "--duration=8s")
+}
