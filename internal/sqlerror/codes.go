@@ -39,6 +39,7 @@ const (
 	UnknownKeyColumn          Code = 1072
 	ColumnLengthTooBig        Code = 1074
 	WrongAutoIncrementKey     Code = 1075
+	WrongFieldTerminators     Code = 1083
 	CannotDropAllColumns      Code = 1090
 	CannotDropColumnOrIndex   Code = 1091
 	UnknownConnection         Code = 1094
@@ -85,6 +86,7 @@ const (
 	OperandColumnCount        Code = 1241
 	SubqueryRowCount          Code = 1242
 	UnknownStatement          Code = 1243
+	CollationMismatch         Code = 1253
 	TooFewFields              Code = 1261
 	TooManyFields             Code = 1262
 	OutOfRange                Code = 1264
@@ -182,7 +184,8 @@ func (c Code) GetSQLState() string {
 		TableAccessDenied, WrongColumnName, BlobInKey, NullablePrimaryKey, PrimaryKeyRequired, UnknownIndex,
 		PrivilegeRequired, WrongVariableValue, NotSupported, WrongIndexName, DoesNotExist, ScaleTooBig,
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
-		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled, UserLimitReached:
+		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled, UserLimitReached,
+		CollationMismatch, WrongFieldTerminators:
 		return "42000"
 	case TableExists:
 		return "42S01"

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,9 @@ const (
 	// MySQL and MariaDB skip. Clients do not strip it, unlike a plain comment.
 	ExtensionCommentPrefix = "/*!99999"
 )
+
+// forSharePattern matches the spelling of LOCK IN SHARE MODE that the library lacks.
+var forSharePattern = regexp.MustCompile(`^(?i)FOR\s+SHARE\b`)
 
 type tokenKind uint8
 
@@ -109,6 +113,14 @@ func (l *lexer) scanNext() error {
 		if err := l.scanQuoted(rest, true); err != nil {
 			return err
 		}
+	case strings.HasPrefix(rest, "N'") || strings.HasPrefix(rest, "n'"):
+		// The library would read a national string as a column with an alias.
+		l.replaceWithSpace(1)
+		return nil
+	case character|0x20 == 'f' && forSharePattern.MatchString(rest):
+		l.output = append(l.output, "LOCK IN SHARE MODE"...)
+		l.position += len(forSharePattern.FindString(rest))
+		return nil
 	case isWordByte(character):
 		kind = tokenWord
 		length := 1

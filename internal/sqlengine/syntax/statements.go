@@ -60,9 +60,10 @@ type ToggleKeys struct {
 	Table ast.TableName
 }
 
-// ShowTopology is SHOW TOPOLOGY FROM table.
+// ShowTopology is SHOW TOPOLOGY FROM table [FOR VALUE (values)].
 type ShowTopology struct {
-	Table ast.TableName
+	Table  ast.TableName
+	Values []ast.Expr
 }
 
 // ShowHotKeys is SHOW HOTKEY [FROM table] [LIMIT n].
@@ -173,7 +174,11 @@ func parseShow(p *parser) any {
 	switch {
 	case p.accept("TOPOLOGY"):
 		p.accept("FROM")
-		return &ShowTopology{Table: p.readTableName()}
+		statement := &ShowTopology{Table: p.readTableName()}
+		if p.accept("FOR VALUE") {
+			statement.Values = p.parseExpressionList(p.readParenthesized())
+		}
+		return statement
 	case p.acceptAny("TABLEGROUP", "TABLEGROUPS"):
 		return &ShowTableGroups{}
 	case p.accept("STORES"):

@@ -1,0 +1,147 @@
+package sqlengine
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+const (
+	// A router reserves AUTO_INCREMENT values in blocks. A block that lasts less
+	// than targetBlockLifetime doubles the size of the next one, so that inserts
+	// continue for a while without a controller.
+	initialBlockSize    = 1024
+	maxBlockSize        = 1 << 20
+	targetBlockLifetime = time.Minute
+	// A block takes at most this fraction of a narrow column's range.
+	minBlocksPerRange = 1024
+)
+
+// sequence is this router's block of one table's AUTO_INCREMENT values.
+type sequence struct {
+	// lock is a mutex that may be held across a controller call.
+	lock chan struct{}
+	// Invariant: this router owns [next, end), and every value that it has
+	// generated or observed is below next. Guarded by lock.
+	next, end   uint64
+	blockSize   uint64
+	reserveTime time.Time
+}
+
+// AllocateAutoIncrement returns the first of count consecutive values that no
+// router has generated before.
+func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error) {
+	state, err := e.lockSequence(ctx, table)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { <-state.lock }()
+	if state.end-state.next < uint64(count) {
+		if err := e.reserveBlock(ctx, table, state, uint64(count), 0); err != nil {
+			return 0, err
+		}
+	}
+	first = state.next
+	state.next += uint64(count)
+	return first, nil
+}
+
+// ObserveAutoIncrement keeps the values that this router generates, and all
+// blocks that are reserved later, above an explicitly stored value.
+func (e *Engine) ObserveAutoIncrement(ctx context.Context, table *protocol.Table, value uint64) error {
+	state, err := e.lockSequence(ctx, table)
+	if err != nil {
+		return err
+	}
+	defer func() { <-state.lock }()
+	switch {
+	case value == 0 || value < state.next:
+	case value < state.end:
+		state.next = value + 1
+	default:
+		err = e.reserveBlock(ctx, table, state, 0, min(value, math.MaxUint64-1)+1)
+	}
+	return err
+}
+
+func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequence, error) {
+	entry, found := e.sequences.Load(table.Id)
+	if !found {
+		e.sequences.Range(func(tableID, _ any) bool {
+			if e.watcher.Get().GetTableByID(tableID.(uint32)) == nil {
+				e.sequences.Delete(tableID)
+			}
+			return true
+		})
+		entry, _ = e.sequences.LoadOrStore(table.Id, &sequence{lock: make(chan struct{}, 1)})
+	}
+	state := entry.(*sequence)
+	select {
+	case state.lock <- struct{}{}:
+		return state, nil
+	default:
+	}
+	select {
+	case state.lock <- struct{}{}:
+		return state, nil
+	case <-time.After(controllerTimeout):
+		return nil, sqlerror.New(sqlerror.Retryable, "the controller has not supplied AUTO_INCREMENT values for table '%s'; not applied, retry", table.Name)
+	case <-ctx.Done():
+		return nil, convertError(ctx.Err())
+	}
+}
+
+// reserveBlock leaves at least count values in state, none below minimum.
+func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *sequence, count, minimum uint64) error {
+	maxValue := getMaxAutoIncrement(table)
+	if time.Since(state.reserveTime) < targetBlockLifetime && minimum < state.end+state.blockSize {
+		state.blockSize *= 2
+	}
+	state.blockSize = min(max(state.blockSize, initialBlockSize), maxBlockSize, maxValue/minBlocksPerRange+1)
+	size := min(count+state.blockSize-1, math.MaxUint64-max(minimum, state.end))
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	first, err := e.controller.AllocateAutoIncrement(ctx, table.Id, size, minimum)
+	if sqlerror.HasCode(err, sqlerror.UnknownTable) {
+		return newStaleSchemaError(table)
+	} else if err != nil {
+		return convertError(err)
+	}
+	// A block that continues the previous one leaves no gap.
+	if first != state.end || minimum != 0 {
+		state.next = first
+	}
+	state.end, state.reserveTime = first+size, time.Now()
+	if count > 0 && (state.end-state.next < count || state.next+count-1 > maxValue) {
+		state.next = state.end
+		return sqlerror.New(sqlerror.AutoIncrementExhausted, "AUTO_INCREMENT of table '%s' has reached its maximum %d", table.Name, maxValue)
+	}
+	return nil
+}
+
+// peekAutoIncrement returns a value above all generated ones, or zero if the
+// table has no such column or the controller is unavailable.
+func (e *Engine) peekAutoIncrement(ctx context.Context, table *protocol.Table) uint64 {
+	maxValue := getMaxAutoIncrement(table)
+	if maxValue == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalRefreshTimeout)
+	defer cancel()
+	next, _ := e.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+	return min(next, maxValue)
+}
+
+func getMaxAutoIncrement(table *protocol.Table) uint64 {
+	if index := slices.IndexFunc(table.Columns, (*protocol.Column).GetAutoIncrement); index >= 0 {
+		if columnType, err := rowcodec.NewType(table.Columns[index].Type); err == nil {
+			return columnType.GetMaxInteger()
+		}
+	}
+	return 0
+}

@@ -1,0 +1,79 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// maxWarningCount limits the rows of SHOW WARNINGS.
+const maxWarningCount = 64
+
+// convertError gives a MySQL code to an error of an operation that was not applied.
+func convertError(err error) error {
+	sqlError, hasCode := errors.AsType[*sqlerror.Error](err)
+	switch {
+	case err == nil:
+		return nil
+	case hasCode:
+		return sqlError
+	case errors.Is(err, kvclient.ErrStaleSchema):
+		return sqlerror.New(sqlerror.Retryable, "a table definition changed; not applied, retry")
+	case errors.Is(err, context.Canceled):
+		return sqlerror.New(sqlerror.Interrupted, "Query execution was interrupted")
+	case errors.Is(err, controlclient.ErrUnavailable):
+		return sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return sqlerror.New(sqlerror.QueryTimeout, "Query execution was interrupted, maximum statement execution time exceeded")
+	}
+	return sqlerror.From(err)
+}
+
+// convertChangeError is convertError for a change that was sent to the controller.
+func convertChangeError(err error) error {
+	if errors.Is(err, controlclient.ErrUnavailable) {
+		return sqlerror.New(sqlerror.OutcomeUnknown, "%v; outcome unknown, the change may still complete", err)
+	}
+	return convertError(err)
+}
+
+func newStaleSchemaError(table *protocol.Table) error {
+	return fmt.Errorf("table '%s': %w", table.Name, kvclient.ErrStaleSchema)
+}
+
+// mayBeStale reports whether a newer catalog could make the failed statement succeed.
+func mayBeStale(err error) bool {
+	switch sqlerror.From(err).Code {
+	case sqlerror.UnknownTable, sqlerror.UnknownDatabase, sqlerror.UnknownColumn, sqlerror.ValueCountMismatch,
+		sqlerror.TableAccessDenied, sqlerror.DatabaseAccessDenied, sqlerror.NoDefault:
+		return true
+	}
+	return errors.Is(err, kvclient.ErrStaleSchema)
+}
+
+type condition struct {
+	level string
+	*sqlerror.Error
+}
+
+// diagnostics holds the conditions of the latest statement.
+type diagnostics struct {
+	conditions []condition
+	count      int
+}
+
+func (d *diagnostics) clear() {
+	d.conditions, d.count = d.conditions[:0], 0
+}
+
+func (d *diagnostics) add(level string, count int, err *sqlerror.Error) {
+	d.count += count
+	for range min(count, maxWarningCount-len(d.conditions)) {
+		d.conditions = append(d.conditions, condition{level, err})
+	}
+}

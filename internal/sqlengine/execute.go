@@ -1,0 +1,262 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime/debug"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/catalog"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// maxPlanAttempts limits how often one statement is planned with a newer catalog.
+const maxPlanAttempts = 10
+
+// RowSink receives a result set.
+type RowSink interface {
+	WriteColumns([]Column) error
+	// WriteRow receives MySQL's text form of each value, or nil for NULL. The
+	// values are valid only during the call.
+	WriteRow(values [][]byte) error
+}
+
+// Result describes a successful statement.
+type Result struct {
+	HasRows                    bool
+	AffectedRows, LastInsertID uint64
+	WarningCount               uint16
+	Info                       string
+}
+
+// execution is one statement in progress.
+type execution struct {
+	*Session
+	ctx        context.Context
+	startTime  time.Time
+	parameters []rowcodec.Value
+	sink       RowSink
+	snapshot   *catalog.Snapshot
+	// statements hold memory reservations until the execution ends.
+	statements []*query.Statement
+
+	result        Result
+	foundRowCount int64
+	generatedID   uint64
+	// assignedID is the argument of LAST_INSERT_ID(expression), if it was called.
+	assignedID *uint64
+}
+
+// Execute runs one statement. An error may follow rows that sink has received.
+func (s *Session) Execute(ctx context.Context, text string, parameters []rowcodec.Value, sink RowSink) (result Result, err error) {
+	x, finish := s.startExecution(ctx, text, &err)
+	defer finish()
+	x.parameters, x.sink = parameters, sink
+	statement, err := syntax.Parse(text, s.settings.mode)
+	if err != nil {
+		return Result{}, err
+	}
+	if _, showsWarnings := statement.Node.(*syntax.ShowWarnings); !showsWarnings {
+		s.diagnostics.clear()
+	}
+	if err := x.runStatement(statement); err != nil {
+		return Result{}, err
+	}
+	rowCount := int64(x.result.AffectedRows)
+	if x.result.HasRows {
+		rowCount = -1
+	}
+	if x.assignedID != nil && x.generatedID == 0 {
+		s.lastInsertID, x.result.LastInsertID = *x.assignedID, *x.assignedID
+	}
+	s.recordOutcome(rowCount, x.foundRowCount, x.generatedID)
+	x.result.WarningCount = uint16(min(s.diagnostics.count, math.MaxUint16))
+	return x.result, nil
+}
+
+// Prepare checks a statement and describes it. It keeps no state: the caller
+// passes the same text to Execute.
+func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int, columns []Column, err error) {
+	x, finish := s.startExecution(ctx, text, &err)
+	defer finish()
+	return x.prepare(text)
+}
+
+// startExecution returns the function to defer. It converts *err, and turns a
+// panic into an error, so that one statement cannot end the router.
+func (s *Session) startExecution(ctx context.Context, text string, err *error) (x *execution, finish func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	x = &execution{Session: s, ctx: ctx, startTime: time.Now(), snapshot: s.engine.watcher.Get()}
+	s.activity.setStatement(text, cancel)
+	return x, func() {
+		if recovered := recover(); recovered != nil {
+			s.engine.logger.Error("statement panicked", "panic", recovered, "stack", string(debug.Stack()))
+			s.Rollback()
+			*err = sqlerror.New(sqlerror.OutcomeUnknown, "internal error: %v; outcome unknown, the transaction is rolled back", recovered)
+		}
+		if *err != nil {
+			*err = s.FailStatement(*err)
+		}
+		x.releaseMemory()
+		s.activity.setStatement("", nil)
+		cancel()
+	}
+}
+
+func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
+	statement, err := syntax.Parse(text, x.settings.mode)
+	if err != nil {
+		return 0, nil, err
+	}
+	x.parameters = make([]rowcodec.Value, statement.ParameterCount)
+	err = x.retryWithNewerCatalog(func() error {
+		compiler := x.newStatement()
+		compiler.IsPreparing = true
+		switch node := statement.Node.(type) {
+		case ast.SelectStatement:
+			relation, err := compiler.CompileSelect(node)
+			if err == nil && node.GetInto() == nil {
+				columns = describeFields(relation.Fields)
+			}
+			return err
+		case *ast.Insert, *ast.Update, *ast.Delete:
+			_, err := compiler.CompileWrite(node.(ast.Statement))
+			return err
+		}
+		return nil
+	})
+	return statement.ParameterCount, columns, err
+}
+
+func (x *execution) runStatement(statement *syntax.Statement) error {
+	if len(x.parameters) != statement.ParameterCount {
+		return sqlerror.New(sqlerror.Syntax, "syntax error: the statement has %d placeholders and %d parameters", statement.ParameterCount, len(x.parameters))
+	}
+	switch node := statement.Node.(type) {
+	case nil:
+		return nil
+	case ast.SelectStatement:
+		return x.retryWithNewerCatalog(func() error { return x.runSelect(node) })
+	case *ast.Insert, *ast.Update, *ast.Delete:
+		return x.retryWithNewerCatalog(func() error { return x.runWrite(node.(ast.Statement)) })
+	case *ast.Explain:
+		return x.retryWithNewerCatalog(func() error { return x.explain(node) })
+	case *ast.Load:
+		return x.loadData(node)
+	case *syntax.Do:
+		_, err := x.evaluateAll(node.Expressions)
+		return err
+	case *syntax.Begin:
+		return x.begin(node)
+	case *syntax.EndTransaction:
+		return x.endTransaction(node)
+	case *syntax.SetTransaction:
+		return x.setTransaction(node)
+	case *ast.Savepoint:
+		return x.createSavepoint(node.Identifier)
+	case *ast.RollbackSavepoint:
+		return x.rollBackToSavepoint(node.Identifier)
+	case *ast.ReleaseSavepoint:
+		return x.releaseSavepoint(node.Identifier)
+	case *syntax.Set:
+		return x.setVariables(node)
+	case *ast.Use:
+		return x.UseDatabase(x.ctx, node.DBName.String())
+	case *ast.Prepare:
+		return x.prepareNamed(node)
+	case *ast.Execute:
+		return x.executeNamed(node)
+	case *ast.Deallocate:
+		return x.deallocateNamed(node.Name)
+	case *ast.Kill:
+		return x.kill(node)
+	case *syntax.ShowWarnings:
+		return x.showWarnings(node)
+	case *ast.Show:
+		return x.show(node)
+	case *syntax.ShowTopology, *syntax.ShowTableGroups, *syntax.ShowHotKeys, *syntax.ShowStores, *syntax.ShowClusterEvents:
+		return x.showCluster(node)
+	case *ast.LockTables, *ast.UnlockTables, *ast.Flush, *ast.Analyze, *syntax.ToggleKeys:
+		return x.runMaintenance(node)
+	}
+	if accounts.IsStatement(statement.Node) {
+		return x.runAccountStatement(statement.Node.(ast.Statement))
+	}
+	if change := x.findSchemaChange(statement.Node); change != nil {
+		return x.runSchemaChange(change)
+	}
+	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
+}
+
+// retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
+func (x *execution) retryWithNewerCatalog(attempt func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		x.snapshot = x.engine.watcher.Get()
+		err := attempt()
+		if err == nil || !mayBeStale(err) {
+			return err
+		}
+		isNewer := x.engine.tryRefresh(x.ctx).GetVersion() > x.snapshot.GetVersion()
+		isRefused := errors.Is(err, kvclient.ErrStaleSchema)
+		switch {
+		case x.result.HasRows && isRefused:
+			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition has changed during the query, please retry")
+		case x.result.HasRows || attemptCount == maxPlanAttempts || !isNewer && !isRefused:
+			return err
+		case !isNewer:
+			// The stores learn of a change just before the controller publishes it.
+			time.Sleep(time.Duration(attemptCount) * 10 * time.Millisecond)
+		}
+		x.releaseMemory()
+		x.diagnostics.clear()
+	}
+}
+
+// newStatement returns a compiler for the open transaction, if there is one.
+func (x *execution) newStatement() *query.Statement {
+	statement := &query.Statement{
+		Environment: &scalar.Environment{
+			Context: x.ctx, Session: expressionSession{x}, Parameters: x.parameters, Now: x.startTime,
+			Location: x.settings.location, Collation: x.settings.collation, Memory: &x.engine.memory,
+		},
+		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
+		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
+	}
+	x.statements = append(x.statements, statement)
+	return statement
+}
+
+func (x *execution) releaseMemory() {
+	for _, statement := range x.statements {
+		statement.ReleaseMemory()
+	}
+	x.statements = nil
+}
+
+func (x *execution) evaluate(node ast.Expr) (rowcodec.Value, error) {
+	return x.newStatement().Evaluate(node)
+}
+
+func (x *execution) evaluateAll(nodes []ast.Expr) (values []rowcodec.Value, err error) {
+	values = make([]rowcodec.Value, len(nodes))
+	for index, node := range nodes {
+		if values[index], err = x.evaluate(node); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+func (x *execution) addWarning(format string, arguments ...any) {
+	x.diagnostics.add("Warning", 1, &sqlerror.Error{Code: sqlerror.NotSupported, Message: fmt.Sprintf(format, arguments...)})
+}

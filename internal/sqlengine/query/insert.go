@@ -1,0 +1,244 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+func (s *scope) compileInsert(node *ast.Insert) Write {
+	kind, privilege := kvclient.Insert, accounts.PrivilegeInsert
+	switch {
+	case node.Action == ast.ReplaceStr:
+		kind, privilege = kvclient.Replace, privilege|accounts.PrivilegeDelete
+	case len(node.OnDup) > 0:
+		kind, privilege = kvclient.Upsert, privilege|accounts.PrivilegeUpdate
+	case node.Ignore != "":
+		kind = kvclient.InsertIgnore
+	}
+	s.refuseExtensions(node.Returning, node.Partitions)
+	schema, err := s.Tables.ResolveTable(node.Table, privilege)
+	if err != nil {
+		s.Fail(err)
+		return nil
+	}
+	s.declareCommonTables(node.With)
+	builder := s.newRowBuilder(schema)
+	columnIndexes := s.resolveColumnList(schema, node.Columns)
+	var addRows func() error
+	values, hasValues := node.Rows.(*ast.AliasedValues)
+	if hasValues {
+		addRows = s.compileValues(builder, columnIndexes, values.Values, len(node.Columns) == 0)
+	} else if query, ok := node.Rows.(ast.SelectStatement); ok {
+		addRows = s.compileInsertSelect(builder, columnIndexes, query)
+	} else {
+		s.Fail(syntax.NewUnsupportedError("the row source %.60q", ast.String(node.Rows)))
+	}
+	var onDuplicate *upsert
+	if kind == kvclient.Upsert {
+		onDuplicate = s.compileUpsert(node, schema, values)
+	}
+
+	return func() (WriteResult, error) {
+		if err := addRows(); err != nil {
+			return WriteResult{}, err
+		}
+		counts, err := builder.writeRows(kind, onDuplicate)
+		result := builder.finishResult(kind, counts)
+		if hasValues && builder.rowCount == 1 {
+			result.Info = ""
+		}
+		return result, err
+	}
+}
+
+func (s *scope) refuseExtensions(returning ast.SelectExprs, partitions ast.Partitions) {
+	if len(returning) > 0 || len(partitions) > 0 {
+		s.Fail(syntax.NewUnsupportedError("RETURNING or PARTITION clauses in a write"))
+	}
+}
+
+func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples ast.Values, allowsEmptyRows bool) func() error {
+	// A nil expression selects the column's default.
+	rows := make([][]*scalar.Expression, len(tuples))
+	for rowIndex, tuple := range tuples {
+		if len(tuple) != len(columnIndexes) && (len(tuple) > 0 || !allowsEmptyRows) {
+			s.Fail(newValueCountError(rowIndex + 1))
+			return nil
+		}
+		rows[rowIndex] = make([]*scalar.Expression, len(tuple))
+		for position, node := range tuple {
+			if keyword, isDefault := node.(*ast.Default); !isDefault || keyword.ColName != "" {
+				rows[rowIndex][position] = s.compile(node).GetUnrounded()
+			}
+		}
+	}
+	return func() (err error) {
+		values, isSet := make([]rowcodec.Value, len(builder.defaults)), make([]bool, len(builder.defaults))
+		for _, row := range rows {
+			clear(isSet)
+			for position, item := range row {
+				if index := columnIndexes[position]; item != nil {
+					if values[index], err = item.Evaluate(); err != nil {
+						return err
+					}
+					isSet[index] = true
+				}
+			}
+			if err := builder.addRow(values, isSet); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func newValueCountError(rowNumber int) error {
+	return sqlerror.New(sqlerror.ValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
+}
+
+func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, query ast.SelectStatement) func() error {
+	relation := s.compileSibling(query, s.commonTables)
+	if len(relation.Fields) != len(columnIndexes) {
+		s.Fail(newValueCountError(1))
+	}
+	values, isSet := make([]rowcodec.Value, len(builder.defaults)), make([]bool, len(builder.defaults))
+	return func() error {
+		return relation.Run(func(row []rowcodec.Value) error {
+			for position, index := range columnIndexes {
+				values[index], isSet[index] = row[position], true
+			}
+			return builder.addRow(values, isSet)
+		})
+	}
+}
+
+// writeRows applies the buffered rows. onDuplicate is set for an upsert.
+func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) (kvclient.Result, error) {
+	var assignments []byte
+	if onDuplicate != nil {
+		if assignments = onDuplicate.compileForStores(); assignments == nil {
+			return onDuplicate.applyRows(b)
+		}
+	}
+	mutations, err := b.takeMutations(kind, assignments)
+	if err != nil {
+		return kvclient.Result{}, err
+	}
+	if len(b.storedTables) > 0 && len(mutations) > 0 {
+		return b.Transaction.Mutate(b.Context, mutations...)
+	}
+	return b.mutateBlindly(mutations)
+}
+
+func (b *rowBuilder) finishResult(kind protocol.MutationKind, counts kvclient.Result) WriteResult {
+	result, rowCount := b.result, uint64(b.rowCount)
+	result.Result = counts
+	duplicateCount, warningCount := uint64(0), uint64(0)
+	switch {
+	case kind == kvclient.InsertIgnore:
+		duplicateCount = rowCount - counts.AffectedRows
+		warningCount = duplicateCount
+		b.Session.AddWarnings(int(warningCount), sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", b.schema.Table.Name))
+	case counts.FoundRows > rowCount:
+		duplicateCount = counts.FoundRows - rowCount
+	}
+	// A statement that inserted no row reports no id.
+	if counts.AffectedRows == 0 || kind == kvclient.Upsert && counts.AffectedRows == 2*rowCount {
+		result.GeneratedID, result.InsertID = 0, 0
+	}
+	result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", rowCount, duplicateCount, warningCount)
+	return result
+}
+
+// upsert is a compiled ON DUPLICATE KEY UPDATE clause.
+type upsert struct {
+	*target
+	inserted *table
+}
+
+func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema, values *ast.AliasedValues) *upsert {
+	existing := s.newStoredTable(node.Table.Name.String(), schema)
+	s.from = newSingleTableClause(existing)
+	s.inserted = s.newStoredTable("", schema)
+	if values != nil && !values.As.IsEmpty() {
+		if len(values.Columns) > 0 {
+			s.Fail(syntax.NewUnsupportedError("column aliases for the inserted row; write %s.column", values.As.String()))
+		}
+		s.inserted.source.Alias = values.As.String()
+		s.from.tables = append(s.from.tables, s.inserted)
+	}
+	targets := s.compileAssignments(ast.AssignmentExprs(node.OnDup), []*table{existing})
+	if s.Err() != nil {
+		return nil
+	}
+	return &upsert{target: targets[0], inserted: s.inserted}
+}
+
+// compileForStores returns nil if the stores cannot evaluate the assignments.
+func (u *upsert) compileForStores() []byte {
+	if len(u.storedTables) > 0 {
+		return nil
+	}
+	return u.compileStoreAssignments(u.inserted.source)
+}
+
+// applyRows evaluates the upsert row by row in the statement's transaction.
+func (u *upsert) applyRows(builder *rowBuilder) (total kvclient.Result, err error) {
+	rows := builder.rows
+	mutations, err := builder.takeMutations(kvclient.InsertIgnore, nil)
+	if err != nil {
+		return total, err
+	}
+	for index, row := range rows {
+		counts, err := u.Transaction.Mutate(u.Context, mutations[index])
+		if err == nil && counts.AffectedRows == 0 {
+			counts, err = u.updateDuplicate(row, index+1)
+		}
+		if err != nil {
+			return total, err
+		}
+		total.Add(counts)
+	}
+	return total, nil
+}
+
+func (u *upsert) updateDuplicate(row []rowcodec.Value, rowNumber int) (kvclient.Result, error) {
+	var existing []rowcodec.Value
+	for _, index := range slices.Concat([]*rowcodec.Index{u.schema.Primary}, u.schema.Indexes) {
+		var key alternative
+		for _, columnIndex := range index.Columns {
+			if point := (rowcodec.Bound{Value: row[columnIndex], Inclusive: true}); !point.Value.IsNull() {
+				key = append(key, constraint{columnIndex, point, point})
+			}
+		}
+		if existing != nil || len(key) < len(index.Columns) || !index.Unique && index != u.schema.Primary {
+			continue
+		}
+		err := u.readStoredRows(u.buildPath(index, []alternative{key}), func() error {
+			existing = slices.Clone(u.source.Row)
+			return nil
+		})
+		if err != nil {
+			return kvclient.Result{}, err
+		}
+	}
+	if existing == nil {
+		return kvclient.Result{}, sqlerror.New(sqlerror.Retryable, "the duplicate row in table '%s' changed concurrently; not applied, retry", u.schema.Table.Name)
+	}
+	u.inserted.source.Row = row
+	mutations, err := u.appendUpdate(nil, existing, rowNumber)
+	if err != nil || len(mutations) == 0 {
+		return kvclient.Result{FoundRows: 1}, err
+	}
+	return kvclient.Result{AffectedRows: 2, FoundRows: 2}, u.applyChanges(mutations)
+}

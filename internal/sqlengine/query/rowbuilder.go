@@ -1,0 +1,181 @@
+package query
+
+import (
+	"math"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// rowBuilder completes, converts and buffers the new rows of an INSERT or LOAD DATA.
+type rowBuilder struct {
+	*Statement
+	schema *rowcodec.Schema
+	// defaults is compiled on first use, by column index.
+	defaults           []*scalar.Expression
+	autoIncrementIndex int
+	rows               [][]rowcodec.Value
+	rowCount           int
+	reservation        *scalar.Reservation
+	result             WriteResult
+}
+
+func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
+	builder := &rowBuilder{
+		Statement: s, schema: schema, defaults: make([]*scalar.Expression, len(schema.Columns)),
+		autoIncrementIndex: -1, reservation: s.NewReservation("INSERT"),
+	}
+	for index, column := range schema.Columns {
+		if column.Definition.AutoIncrement {
+			builder.autoIncrementIndex = index
+		}
+	}
+	return builder
+}
+
+// resolveColumnList returns the indexes of names, or of all columns if there are none.
+func (s *scope) resolveColumnList(schema *rowcodec.Schema, names ast.Columns) []int {
+	var columnIndexes []int
+	isListed := make([]bool, len(schema.Columns))
+	for _, name := range names {
+		index := schema.FindColumn(name.String())
+		if index < 0 {
+			s.failUnknownColumn(&ast.ColName{Name: name})
+			return nil
+		}
+		if isListed[index] {
+			s.Fail(sqlerror.New(sqlerror.ColumnSpecifiedTwice, "Column '%s' specified twice", name.String()))
+		}
+		columnIndexes, isListed[index] = append(columnIndexes, index), true
+	}
+	if len(names) == 0 {
+		for index := range schema.Columns {
+			columnIndexes = append(columnIndexes, index)
+		}
+	}
+	return columnIndexes
+}
+
+// compileDefault returns the default of column, which fails when evaluated if there is none.
+func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
+	switch {
+	case column.Definition.DefaultSql != "":
+		node, err := syntax.ParseExpression(column.Definition.DefaultSql)
+		if err != nil {
+			return scalar.NewFailure(err)
+		}
+		return s.newScope().compile(node)
+	case column.Nullable || column.Definition.AutoIncrement:
+		return scalar.NewNull()
+	case column.Kind == protocol.TypeKind_TYPE_ENUM:
+		return scalar.NewConstant(rowcodec.NewString(column.EnumValues[0]))
+	}
+	return scalar.NewFailure(sqlerror.New(sqlerror.NoDefault, "Field '%s' doesn't have a default value", column.Name))
+}
+
+// addRow buffers one row. values has one entry for each column; where isSet is
+// false, the column takes its default. addRow overwrites values.
+func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
+	b.rowCount++
+	for index, column := range b.schema.Columns {
+		if !isSet[index] {
+			if b.defaults[index] == nil {
+				b.defaults[index] = b.compileDefault(column)
+			}
+			if values[index], err = b.defaults[index].Evaluate(); err != nil {
+				return err
+			}
+		}
+		if index == b.autoIncrementIndex && values[index].IsNull() {
+			continue
+		}
+		if values[index], err = b.ConvertForStorage(column, values[index], b.rowCount); err != nil {
+			return err
+		}
+	}
+	// The extra bytes stand for the encoded key and row.
+	row, err := b.reservation.RetainRow(values, 16*len(values))
+	b.rows = append(b.rows, row)
+	return err
+}
+
+// takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows.
+func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
+	if err := b.assignAutoIncrement(); err != nil {
+		return nil, err
+	}
+	mutations := make([]kvclient.Mutation, len(b.rows))
+	for index, row := range b.rows {
+		encoded, err := b.schema.AppendRow(nil, row)
+		if err != nil {
+			return nil, err
+		}
+		mutations[index] = kvclient.Mutation{Kind: kind, Schema: b.schema, Key: b.schema.AppendKey(nil, row), Row: encoded, Assignments: assignments}
+	}
+	b.rows = nil
+	return mutations, nil
+}
+
+// assignAutoIncrement gives each run of rows without a value consecutive values,
+// above every explicit value before them.
+func (b *rowBuilder) assignAutoIncrement() error {
+	if b.autoIncrementIndex < 0 {
+		return nil
+	}
+	needsValue := func(row []rowcodec.Value) bool {
+		value := row[b.autoIncrementIndex]
+		return value.IsNull() || value.Uint() == 0 && !b.KeepsZeroID
+	}
+	for rows := b.rows; len(rows) > 0; {
+		runLength := 1
+		for runLength < len(rows) && needsValue(rows[runLength]) == needsValue(rows[0]) {
+			runLength++
+		}
+		process := b.observeValues
+		if needsValue(rows[0]) {
+			process = b.generateValues
+		}
+		if err := process(rows[:runLength]); err != nil {
+			return err
+		}
+		rows = rows[runLength:]
+	}
+	if b.result.GeneratedID != 0 {
+		b.result.InsertID = b.result.GeneratedID
+	}
+	return nil
+}
+
+func (b *rowBuilder) observeValues(rows [][]rowcodec.Value) error {
+	var largest uint64
+	for _, row := range rows {
+		value := row[b.autoIncrementIndex]
+		b.result.InsertID = value.Uint()
+		if value.Kind() == rowcodec.KindUint || value.Uint() <= math.MaxInt64 {
+			largest = max(largest, value.Uint())
+		}
+	}
+	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema.Table, largest)
+}
+
+func (b *rowBuilder) generateValues(rows [][]rowcodec.Value) error {
+	first, err := b.AutoIncrement.AllocateAutoIncrement(b.Context, b.schema.Table, len(rows))
+	if err != nil {
+		return err
+	}
+	if b.result.GeneratedID == 0 {
+		b.result.GeneratedID = first
+	}
+	for offset, row := range rows {
+		if row[b.autoIncrementIndex], err = b.schema.Columns[b.autoIncrementIndex].Convert(rowcodec.NewUint(first+uint64(offset)), offset+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// aliasRule says how a name in the current clause may refer to the select list.
+type aliasRule uint8
+
+const (
+	aliasesHidden aliasRule = iota
+	aliasesLast
+	aliasesFirst
+)
+
+// scope resolves the names of one query block. It implements scalar.Scope.
+type scope struct {
+	*Statement
+	parent       *scope
+	commonTables *commonTable
+	from         fromClause
+	// outerSources are the sources of enclosing blocks that this block reads.
+	outerSources []*scalar.Source
+
+	// clause names the clause being compiled, for error messages.
+	clause     string
+	selectList []scalar.Field
+	aliasRule  aliasRule
+	// grouping is set once the clauses that run before grouping are compiled.
+	grouping        *grouping
+	windows         *windowStage
+	insideAggregate bool
+	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
+	inserted *table
+}
+
+func (s *Statement) newScope() *scope {
+	return &scope{Statement: s, clause: "field list"}
+}
+
+func (s *scope) newChild() *scope {
+	child := s.newScope()
+	child.parent, child.commonTables = s, s.commonTables
+	return child
+}
+
+func (s *scope) getCompiler() scalar.Compiler {
+	return scalar.Compiler{Environment: s.Environment, Scope: s}
+}
+
+func (s *scope) compile(node ast.Expr) *scalar.Expression {
+	return s.getCompiler().Compile(node)
+}
+
+func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Expression {
+	s.clause = clause
+	return scalar.SplitConjunction(s.compile(node))
+}
+
+func (s *scope) compileWhere(where *ast.Where) {
+	if where != nil {
+		s.from.group.conditions = append(s.from.group.conditions, s.compileCondition(where.Expr, "where clause")...)
+	}
+}
+
+// ResolveColumn searches this block, then the enclosing ones.
+func (s *scope) ResolveColumn(name *ast.ColName) *scalar.Expression {
+	for owner := s; owner != nil; owner = owner.parent {
+		if found := owner.findName(name); found != nil {
+			for inner := s; inner != owner; inner = inner.parent {
+				inner.outerSources = scalar.MergeSources(inner.outerSources, found.Sources)
+			}
+			return found
+		}
+	}
+	return s.failUnknownColumn(name)
+}
+
+func (s *scope) failUnknownColumn(name *ast.ColName) *scalar.Expression {
+	text := name.Name.String()
+	if !name.Qualifier.IsEmpty() {
+		text = name.Qualifier.Name.String() + "." + text
+	}
+	return s.Fail(sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", text, s.clause))
+}
+
+func (s *scope) findName(name *ast.ColName) *scalar.Expression {
+	var alias *scalar.Expression
+	if s.aliasRule != aliasesHidden && !s.insideAggregate && name.Qualifier.IsEmpty() {
+		if index := findField(s.selectList, name.Name.String()); index >= 0 {
+			alias = s.selectList[index].Expression
+		}
+	}
+	columns := s.findColumns(name)
+	isGroupKey := len(columns) == 1 && s.grouping != nil && slices.Contains(s.grouping.keys, columns[0])
+	switch {
+	case len(columns) == 0, alias != nil && (len(columns) > 1 || s.aliasRule == aliasesFirst && !isGroupKey):
+		return alias
+	case len(columns) > 1:
+		return s.Fail(sqlerror.New(sqlerror.AmbiguousColumn, "Column '%s' in %s is ambiguous", name.Name.String(), s.clause))
+	}
+	s.retainColumn(columns[0])
+	return columns[0]
+}
+
+func (s *scope) findColumns(name *ast.ColName) []*scalar.Expression {
+	fields := s.from.fields
+	if !name.Qualifier.IsEmpty() {
+		fields = s.from.listQualifiedFields(name.Qualifier)
+	}
+	var columns []*scalar.Expression
+	for _, field := range fields {
+		if strings.EqualFold(field.Name, name.Name.String()) {
+			columns = append(columns, field.Expression)
+		}
+	}
+	return columns
+}
+
+// retainColumn notes that column is read after rows are grouped or buffered.
+func (s *scope) retainColumn(column *scalar.Expression) {
+	if s.grouping != nil && !s.insideAggregate && !slices.Contains(s.grouping.retained, column) {
+		s.grouping.retained = append(s.grouping.retained, column)
+	}
+}
+
+// ResolveInserted resolves VALUES(name).
+func (s *scope) ResolveInserted(name *ast.ColName) *scalar.Expression {
+	if s.inserted == nil {
+		return scalar.NewNull()
+	}
+	if index := findField(s.inserted.fields, name.Name.String()); index >= 0 {
+		return s.inserted.fields[index].Expression
+	}
+	return s.failUnknownColumn(name)
+}
+
+// CompileSubquery compiles a query that may read the current rows of this block.
+func (s *scope) CompileSubquery(node ast.SelectStatement) *scalar.Relation {
+	return s.newChild().compileQuery(node)
+}
+
+// compileSibling compiles a derived table or an operand of a set operation. It
+// sees the enclosing blocks but not the tables of this one.
+func (s *scope) compileSibling(node ast.SelectStatement, commonTables *commonTable) *scalar.Relation {
+	sibling := s.newScope()
+	sibling.parent, sibling.commonTables = s.parent, commonTables
+	relation := sibling.compileQuery(node)
+	s.outerSources = scalar.MergeSources(s.outerSources, relation.OuterSources)
+	return relation
+}
+
+func findField(fields []scalar.Field, name string) int {
+	return slices.IndexFunc(fields, func(field scalar.Field) bool { return strings.EqualFold(field.Name, name) })
+}

@@ -1,0 +1,139 @@
+// Package query plans and runs SELECT, INSERT, UPDATE and DELETE.
+//
+// A statement is compiled for one execution, with its parameters as constants.
+// Rows flow through callbacks: each table in FROM owns a scalar.Source that
+// holds its current row, and expressions read from there. A row passed to a
+// callback is valid only during the call.
+//
+// Invariant: key ranges only narrow a scan. Every condition is also evaluated,
+// at the stores or here, so a result never depends on the access path.
+//
+// Compilation records its first error in the scalar.Environment and continues
+// with placeholders. See journal/sql-engine.md.
+package query
+
+import (
+	"context"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+)
+
+// Tables resolves table names for one session and checks its privileges.
+type Tables interface {
+	// ResolveTable returns a stored table.
+	ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error)
+	// ResolveSystemTable returns nil, nil unless name is in a system database.
+	ResolveSystemTable(name ast.TableName) (*scalar.Relation, error)
+}
+
+// AutoIncrement generates AUTO_INCREMENT values.
+type AutoIncrement interface {
+	AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error)
+	ObserveAutoIncrement(ctx context.Context, table *protocol.Table, value uint64) error
+}
+
+// Statement is the state of one execution of one statement.
+type Statement struct {
+	*scalar.Environment
+	Tables        Tables
+	AutoIncrement AutoIncrement
+	Client        *kvclient.Client
+	// Transaction is nil only for an autocommit read.
+	Transaction *kvclient.Transaction
+	// IsAutocommit lets a write that reads nothing bypass Transaction.
+	IsAutocommit bool
+	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.
+	KeepsZeroID bool
+	// MaxRecursionDepth limits the iterations of a recursive common table.
+	MaxRecursionDepth int
+	// IsPreparing means that the parameters are placeholders and nothing will run.
+	IsPreparing bool
+
+	// FoundRowCount is the result of SQL_CALC_FOUND_ROWS.
+	FoundRowCount int64
+
+	storedTables        []*table
+	commonTableUseCount int
+}
+
+// WriteResult describes a finished INSERT, UPDATE or DELETE.
+type WriteResult struct {
+	kvclient.Result
+	// GeneratedID is the first AUTO_INCREMENT value generated, or zero.
+	GeneratedID uint64
+	// InsertID is GeneratedID, or else the last explicit AUTO_INCREMENT value.
+	InsertID uint64
+	Info     string
+}
+
+// Write runs a compiled INSERT, UPDATE or DELETE.
+type Write func() (WriteResult, error)
+
+// CompileSelect compiles a query.
+func (s *Statement) CompileSelect(node ast.SelectStatement) (*scalar.Relation, error) {
+	relation := s.newScope().compileQuery(node)
+	return relation, s.Err()
+}
+
+// CompileWrite compiles an *ast.Insert, *ast.Update or *ast.Delete.
+func (s *Statement) CompileWrite(node ast.Statement) (Write, error) {
+	s.IsWrite = true
+	var write Write
+	switch node := node.(type) {
+	case *ast.Insert:
+		write = s.newScope().compileInsert(node)
+	case *ast.Update:
+		write = s.newScope().compileUpdate(node)
+	case *ast.Delete:
+		write = s.newScope().compileDelete(node)
+	}
+	return write, s.Err()
+}
+
+// Evaluate computes an expression that is outside any query.
+func (s *Statement) Evaluate(node ast.Expr) (rowcodec.Value, error) {
+	compiled := s.newScope().compile(node)
+	if err := s.Err(); err != nil {
+		return rowcodec.Value{}, err
+	}
+	return compiled.Evaluate()
+}
+
+// FilterRelation returns the rows of relation for which condition is true.
+func (s *Statement) FilterRelation(relation *scalar.Relation, condition ast.Expr) (*scalar.Relation, error) {
+	block, filtered := s.newScope(), s.newDerivedTable("", relation)
+	block.from = newSingleTableClause(filtered)
+	conditions := block.compileCondition(condition, "where clause")
+	return &scalar.Relation{Fields: relation.Fields, Run: func(emit rowCallback) error {
+		return filtered.readRows(conditions, false, func() error { return emit(filtered.source.Row) })
+	}}, s.Err()
+}
+
+// ReadsStoredTables reports whether the compiled statement reads from the stores.
+func (s *Statement) ReadsStoredTables() bool { return len(s.storedTables) > 0 }
+
+func (s *Statement) getExecutor() kvclient.Executor {
+	if s.Transaction == nil {
+		return s.Client
+	}
+	return s.Transaction
+}
+
+// mutateBlindly applies mutations that do not depend on a read. In autocommit
+// mode the stores evaluate them, so concurrent statements do not conflict.
+func (s *Statement) mutateBlindly(mutations []kvclient.Mutation) (kvclient.Result, error) {
+	switch {
+	case len(mutations) == 0:
+		return kvclient.Result{}, nil
+	case s.IsAutocommit:
+		return s.Client.Mutate(s.Context, mutations...)
+	default:
+		return s.Transaction.Mutate(s.Context, mutations...)
+	}
+}

@@ -1,0 +1,214 @@
+package sqlengine
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+var errServerFile = sqlerror.New(sqlerror.OptionPreventsStatement, "SQL has no access to the router's files; use LOAD DATA LOCAL INFILE, or write the result on the client")
+
+func (x *execution) runSelect(node ast.SelectStatement) error {
+	into := node.GetInto()
+	if into != nil && len(into.Variables) == 0 {
+		return errServerFile
+	}
+	x.applySelectLimit(node)
+	statement := x.newStatement()
+	if milliseconds := x.getNumericVariable("max_execution_time"); milliseconds > 0 {
+		ctx, cancel := context.WithTimeout(x.ctx, time.Duration(milliseconds)*time.Millisecond)
+		defer cancel()
+		statement.Context = ctx
+	}
+	relation, err := statement.CompileSelect(node)
+	if err != nil {
+		return err
+	}
+	if statement.ReadsStoredTables() {
+		statement.Transaction = x.GetTransaction()
+	}
+	if into != nil {
+		return x.selectInto(relation, into.Variables)
+	}
+	err = x.sendRelation(relation)
+	x.foundRowCount = max(x.foundRowCount, statement.FoundRowCount)
+	if err != nil && statement.Context.Err() != nil {
+		return statement.Context.Err()
+	}
+	return err
+}
+
+// applySelectLimit gives @@sql_select_limit to a query without a LIMIT.
+func (x *execution) applySelectLimit(node ast.SelectStatement) {
+	value, isSet := x.systemVariables["sql_select_limit"]
+	if !isSet {
+		return
+	}
+	limit := &ast.Limit{Rowcount: ast.NewIntVal(strconv.AppendUint(nil, value.Uint(), 10))}
+	if plain, ok := node.(*ast.Select); ok && plain.Limit == nil {
+		plain.Limit = limit
+	} else if combined, ok := node.(*ast.SetOp); ok && combined.Limit == nil {
+		combined.Limit = limit
+	}
+}
+
+// sendRelation sends the columns with the first row, so that the statement can
+// still be planned again until then.
+func (x *execution) sendRelation(relation *scalar.Relation) error {
+	sendColumns := func() error {
+		if x.result.HasRows {
+			return nil
+		}
+		x.result.HasRows = true
+		return x.sink.WriteColumns(describeFields(relation.Fields))
+	}
+	texts, buffer := make([][]byte, len(relation.Fields)), make([]byte, 0, 256)
+	err := relation.Run(func(row []rowcodec.Value) error {
+		if err := sendColumns(); err != nil {
+			return err
+		}
+		buffer = buffer[:0]
+		for index, value := range row {
+			start := len(buffer)
+			if texts[index] = nil; !value.IsNull() {
+				buffer = value.AppendText(buffer)
+				texts[index] = buffer[start:]
+			}
+			if len(buffer) > MaxPacketBytes {
+				return sqlerror.New(sqlerror.PacketTooLarge, "a result row is larger than max_allowed_packet (%d)", MaxPacketBytes)
+			}
+		}
+		x.foundRowCount++
+		return x.sink.WriteRow(texts)
+	})
+	if err != nil {
+		return err
+	}
+	return sendColumns()
+}
+
+func (x *execution) selectInto(relation *scalar.Relation, variables ast.Variables) error {
+	if len(variables) != len(relation.Fields) {
+		return sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns")
+	}
+	x.result.AffectedRows = 0
+	return relation.Run(func(row []rowcodec.Value) error {
+		if x.result.AffectedRows++; x.result.AffectedRows > 1 {
+			return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
+		}
+		for index, variable := range variables {
+			name, isVariable := strings.CutPrefix(variable.String(), "@")
+			if !isVariable {
+				return sqlerror.New(sqlerror.Syntax, "syntax error: INTO %s: expected a user variable", name)
+			}
+			if err := x.setUserVariable(name, row[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (x *execution) runWrite(node ast.Statement) error {
+	return x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
+		write, err := statement.CompileWrite(node)
+		if err != nil {
+			return query.WriteResult{}, err
+		}
+		return write()
+	})
+}
+
+// writeAtomically runs write in the session's transaction and undoes it on an
+// error, or else runs it in a transaction of its own. That one is repeated after
+// a conflict if isRepeatable.
+func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Statement) (query.WriteResult, error)) (err error) {
+	if x.isReadOnly() {
+		return errReadOnly
+	}
+	var result query.WriteResult
+	attemptCount := 0
+	attempt := func(transaction *kvclient.Transaction) (err error) {
+		if attemptCount++; attemptCount > 1 && !isRepeatable {
+			return sqlerror.New(sqlerror.Retryable, "the statement conflicts with another transaction; not applied, retry")
+		}
+		x.releaseMemory()
+		x.diagnostics.clear()
+		statement := x.newStatement()
+		statement.Transaction, statement.IsAutocommit = transaction, x.transaction == nil
+		result, err = write(statement)
+		return err
+	}
+	if transaction := x.GetTransaction(); transaction == nil {
+		err = x.engine.kv.RunTransaction(x.ctx, attempt)
+	} else {
+		start := transaction.GetSavepoint()
+		if err = attempt(transaction); err == nil && x.settings.checksInserts {
+			err = transaction.CheckInserts(x.ctx)
+		}
+		if err != nil {
+			transaction.RollbackTo(start)
+		}
+	}
+	x.result, x.generatedID = Result{AffectedRows: result.AffectedRows, LastInsertID: result.InsertID, Info: result.Info}, result.GeneratedID
+	if x.options.FoundRows {
+		x.result.AffectedRows = result.FoundRows
+	}
+	return err
+}
+
+var errReadOnly = sqlerror.New(sqlerror.ReadOnlyTransaction, "Cannot execute statement in a READ ONLY transaction")
+
+func (x *execution) loadData(node *ast.Load) error {
+	if !node.Local {
+		return errServerFile
+	}
+	if x.options.OpenLocalFile == nil {
+		return sqlerror.New(sqlerror.LocalFileDisabled, "LOAD DATA LOCAL is disabled; enable local files in the client")
+	}
+	// The file can be read only once, so the catalog must be current beforehand.
+	x.snapshot = x.engine.tryRefresh(x.ctx)
+	return x.writeAtomically(false, func(statement *query.Statement) (query.WriteResult, error) {
+		load, err := statement.CompileLoad(node)
+		if err != nil {
+			return query.WriteResult{}, err
+		}
+		file, err := x.options.OpenLocalFile(node.Infile)
+		if err != nil {
+			return query.WriteResult{}, err
+		}
+		defer file.Close()
+		return load.Run(file, int(x.getNumericVariable("hotsplit_load_batch_rows")))
+	})
+}
+
+func (x *execution) explain(node *ast.Explain) (err error) {
+	statement := x.newStatement()
+	switch explained := node.Statement.(type) {
+	case ast.SelectStatement:
+		_, err = statement.CompileSelect(explained)
+	default:
+		_, err = statement.CompileWrite(explained)
+	}
+	if err != nil {
+		return err
+	}
+	if node.Analyze {
+		return syntax.NewUnsupportedError("EXPLAIN ANALYZE")
+	}
+	relation, err := statement.Explain()
+	if err != nil {
+		return err
+	}
+	return x.sendRelation(relation)
+}

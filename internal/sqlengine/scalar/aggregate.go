@@ -1,0 +1,264 @@
+package scalar
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+)
+
+// Aggregate is a compiled aggregate function.
+type Aggregate struct {
+	Type
+	// Sources are the tables that the arguments read.
+	Sources []*Source
+	// CountsRows is set for COUNT(*) and its equivalents.
+	CountsRows bool
+
+	// operands holds argumentCount arguments, then the sort keys of GROUP_CONCAT.
+	operands      []*Expression
+	argumentCount int
+	isDistinct    bool
+	values        []Value
+	// add receives the operands of a row that has no NULL argument.
+	add    func(state *accumulator, values []Value) error
+	finish func(state *accumulator) (Value, error)
+}
+
+// Accumulator computes an aggregate for one group.
+type Accumulator interface {
+	// AddRow adds the current rows of the aggregate's sources.
+	AddRow() error
+	GetResult() (Value, error)
+}
+
+type accumulator struct {
+	aggregate   *Aggregate
+	reservation *Reservation
+	seen        map[string]struct{}
+	// rowCount includes the row being added.
+	rowCount int64
+	value    Value
+	// mean and squares are the running sums of Welford's variance algorithm.
+	mean, squares float64
+	rows          [][]Value
+}
+
+var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xor std stddev stddev_pop stddev_samp variance var_pop var_samp")
+
+func isAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
+
+// NewAggregate compiles a call of an aggregate function.
+func (c Compiler) NewAggregate(node ast.Expr) *Aggregate {
+	a := &Aggregate{}
+	switch node := node.(type) {
+	case *ast.GroupConcatExpr:
+		c.compileGroupConcat(a, node)
+	case *ast.FuncExpr:
+		c.compileAggregateCall(a, node)
+	}
+	for _, operand := range a.operands {
+		a.Sources = MergeSources(a.Sources, operand.Sources)
+	}
+	a.values = make([]Value, len(a.operands))
+	return a
+}
+
+func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.FuncExpr) {
+	name, maxArgumentCount := node.Name.Lowered(), 1
+	if !isAggregate(name) {
+		c.Fail(syntax.NewUnsupportedError("the window function %.64s", name))
+		return
+	}
+	if a.isDistinct = node.Distinct; name == "count" && a.isDistinct {
+		maxArgumentCount = anyCount
+	}
+	if text := ast.String(node.Exprs); name == "count" && !a.isDistinct && (text == "*" || text == "1") {
+		a.CountsRows = true
+	} else {
+		a.operands = c.CompileArguments(node, 1, maxArgumentCount)
+	}
+	a.argumentCount = len(a.operands)
+	a.finish = func(state *accumulator) (Value, error) { return state.value, nil }
+	switch name {
+	case "count":
+		a.Type, a.add = integerType, func(*accumulator, []Value) error { return nil }
+		a.finish = func(state *accumulator) (Value, error) { return rowcodec.NewInt(state.rowCount), nil }
+	case "sum", "avg":
+		a.operands[0] = c.toNumeric(a.operands[0]).GetUnrounded()
+		a.defineSum(name == "avg")
+	case "min", "max":
+		a.defineExtreme(name == "max")
+	case "bit_and", "bit_or", "bit_xor":
+		a.defineBitAggregate(name)
+	default:
+		a.defineVariance(strings.HasSuffix(name, "_samp"), strings.HasPrefix(name, "std"))
+	}
+}
+
+// defineSum adds exact numbers as decimals, so that no digit is lost.
+func (a *Aggregate) defineSum(isAverage bool) {
+	zero := rowcodec.NewDouble(0)
+	if a.Type = a.operands[0].getNumericType(); a.Kind.IsExact() {
+		a.Kind, zero = rowcodec.KindDecimal, rowcodec.NewDecimal(0, 0)
+		if isAverage {
+			a.Scale = min(a.Scale+rowcodec.DivisionScaleIncrement, rowcodec.MaxDecimalScale)
+		}
+	}
+	a.add = func(state *accumulator, values []Value) (err error) {
+		if state.rowCount == 1 {
+			state.value = zero
+		}
+		state.value, err = rowcodec.Add(state.value, values[0])
+		return err
+	}
+	a.finish = func(state *accumulator) (result Value, err error) {
+		if result = state.value; isAverage && state.rowCount > 0 {
+			if result, err = rowcodec.Divide(result, rowcodec.NewInt(state.rowCount)); err != nil {
+				return Value{}, err
+			}
+		}
+		return a.Cast(result)
+	}
+}
+
+// defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
+func (a *Aggregate) defineExtreme(isMaximum bool) {
+	a.Type = MergeTypes(a.operands[0].Type)
+	a.add = func(state *accumulator, values []Value) error {
+		if state.rowCount > 1 {
+			if order := rowcodec.CompareValues(values[0], state.value, a.Collation); order == 0 || order > 0 != isMaximum {
+				return nil
+			}
+		}
+		growth := len(values[0].Text()) - len(state.value.Text())
+		state.value = CloneValue(values[0])
+		return state.reservation.addBytes(growth)
+	}
+	a.finish = func(state *accumulator) (Value, error) { return a.Cast(state.value) }
+}
+
+func (a *Aggregate) defineBitAggregate(name string) {
+	var initial uint64
+	if name == "bit_and" {
+		initial = math.MaxUint64
+	}
+	operation := bitOperations[map[string]string{"bit_and": ast.BitAndStr, "bit_or": ast.BitOrStr, "bit_xor": ast.BitXorStr}[name]]
+	a.Type = unsignedType
+	a.finish = func(state *accumulator) (Value, error) {
+		if state.value.IsNull() {
+			return rowcodec.NewUint(initial), nil
+		}
+		return state.value, nil
+	}
+	a.add = func(state *accumulator, values []Value) error {
+		previous, err := a.finish(state)
+		state.value = rowcodec.NewUint(operation(previous.Uint(), toBits(values[0])))
+		return err
+	}
+}
+
+func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
+	a.Type = doubleType
+	a.add = func(state *accumulator, values []Value) error {
+		number := values[0].ToDouble()
+		deviation := number - state.mean
+		state.mean += deviation / float64(state.rowCount)
+		state.squares += deviation * (number - state.mean)
+		return nil
+	}
+	a.finish = func(state *accumulator) (Value, error) {
+		divisor := state.rowCount
+		if isSample {
+			divisor--
+		}
+		switch {
+		case divisor <= 0:
+			return Value{}, nil
+		case takesRoot:
+			return rowcodec.NewDouble(math.Sqrt(state.squares / float64(divisor))), nil
+		}
+		return rowcodec.NewDouble(state.squares / float64(divisor)), nil
+	}
+}
+
+func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
+	a.operands = c.CompileArguments(&ast.FuncExpr{Name: ast.NewColIdent("group_concat"), Exprs: node.Exprs}, 1, anyCount)
+	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.Distinct != "", getResultType(a.operands...)
+	for _, item := range node.OrderBy {
+		key := c.Compile(item.Expr)
+		if position, isConstant := c.evaluateConstant(key); isConstant && position >= 1 && position <= int64(a.argumentCount) {
+			key = a.operands[position-1]
+		}
+		a.operands = append(a.operands, key)
+	}
+	separator := node.Separator.SeparatorString
+	if node.Separator.DefaultSeparator {
+		separator = ","
+	}
+	a.add = func(state *accumulator, values []Value) error {
+		row, err := state.reservation.RetainRow(values, 0)
+		state.rows = append(state.rows, row)
+		return err
+	}
+	a.finish = func(state *accumulator) (_ Value, err error) {
+		if len(state.rows) == 0 {
+			return Value{}, nil
+		}
+		slices.SortStableFunc(state.rows, func(left, right []Value) int {
+			for position, item := range node.OrderBy {
+				index := a.argumentCount + position
+				if order := a.operands[index].Compare(left[index], right[index]); order != 0 && item.Direction == ast.DescScr {
+					return -order
+				} else if order != 0 {
+					return order
+				}
+			}
+			return 0
+		})
+		texts := make([]Value, len(state.rows))
+		for index, row := range state.rows {
+			if texts[index], err = a.joinTexts(row[:a.argumentCount], ""); err != nil {
+				return Value{}, err
+			}
+		}
+		return a.joinTexts(texts, separator)
+	}
+}
+
+// NewAccumulator starts a group. Its memory is charged to reservation.
+func (a *Aggregate) NewAccumulator(reservation *Reservation) Accumulator {
+	state := &accumulator{aggregate: a, reservation: reservation}
+	if a.isDistinct {
+		state.seen = map[string]struct{}{}
+	}
+	return state
+}
+
+func (s *accumulator) AddRow() error {
+	a := s.aggregate
+	if err := EvaluateAll(a.operands, a.values); err != nil || slices.ContainsFunc(a.values[:a.argumentCount], Value.IsNull) {
+		return err
+	}
+	if a.isDistinct {
+		var key []byte
+		for index, value := range a.values[:a.argumentCount] {
+			key = a.operands[index].AppendHashKey(key, value)
+		}
+		if _, isSeen := s.seen[string(key)]; isSeen {
+			return nil
+		}
+		s.seen[string(key)] = struct{}{}
+		if err := s.reservation.AddEntry(len(key)); err != nil {
+			return err
+		}
+	}
+	s.rowCount++
+	return a.add(s, a.values)
+}
+
+func (s *accumulator) GetResult() (Value, error) { return s.aggregate.finish(s) }

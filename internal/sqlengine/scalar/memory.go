@@ -1,0 +1,101 @@
+package scalar
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// entryOverheadBytes estimates the bookkeeping of one map or slice entry.
+const entryOverheadBytes = 48
+
+// MemoryBudget bounds the rows that statements hold in sorts, joins, groups and
+// pending writes. It is safe for concurrent use.
+type MemoryBudget struct {
+	// StatementBytes limits one statement, TotalBytes all of them together.
+	StatementBytes, TotalBytes int
+	usedBytes                  atomic.Int64
+}
+
+// Reservation is the memory of one operator.
+type Reservation struct {
+	environment *Environment
+	operation   string
+	byteCount   int
+}
+
+// NewReservation returns an empty reservation. operation appears in errors.
+func (e *Environment) NewReservation(operation string) *Reservation {
+	return &Reservation{environment: e, operation: operation}
+}
+
+// ReleaseMemory ends all reservations of the statement.
+func (e *Environment) ReleaseMemory() {
+	e.Memory.usedBytes.Add(-int64(e.reservedBytes))
+	e.reservedBytes = 0
+}
+
+func (r *Reservation) addBytes(byteCount int) error {
+	environment, budget := r.environment, r.environment.Memory
+	r.byteCount += byteCount
+	environment.reservedBytes += byteCount
+	totalBytes := budget.usedBytes.Add(int64(byteCount))
+	switch {
+	case environment.reservedBytes > budget.StatementBytes:
+		return sqlerror.New(sqlerror.CapacityExceeded, "%s exceeds the limit of %d MiB of router memory for one statement; not applied, select fewer rows or add a LIMIT",
+			r.operation, budget.StatementBytes>>20)
+	case totalBytes > int64(budget.TotalBytes):
+		return sqlerror.New(sqlerror.CapacityExceeded, "%s exceeds the limit of %d MiB of router memory for all statements; not applied, retry later",
+			r.operation, budget.TotalBytes>>20)
+	}
+	return nil
+}
+
+// AddEntry reserves one map entry with a key of keyBytes.
+func (r *Reservation) AddEntry(keyBytes int) error { return r.addBytes(entryOverheadBytes + keyBytes) }
+
+// RetainRow reserves and returns a copy of row that aliases no scan buffer. The
+// copy is valid even with an error.
+func (r *Reservation) RetainRow(row []Value, extraBytes int) ([]Value, error) {
+	retained := make([]Value, len(row))
+	for index, value := range row {
+		retained[index] = CloneValue(value)
+	}
+	return retained, r.addBytes(getRowBytes(row) + extraBytes)
+}
+
+// ReleaseRow undoes RetainRow.
+func (r *Reservation) ReleaseRow(row []Value) { _ = r.addBytes(-getRowBytes(row)) }
+
+// Release returns all memory of the reservation, which stays usable.
+func (r *Reservation) Release() { _ = r.addBytes(-r.byteCount) }
+
+// GetByteCount returns the reserved size.
+func (r *Reservation) GetByteCount() int { return r.byteCount }
+
+func getRowBytes(row []Value) int {
+	byteCount := entryOverheadBytes + len(row)*int(unsafe.Sizeof(Value{}))
+	for _, value := range row {
+		byteCount += len(value.Text())
+	}
+	return byteCount
+}
+
+// CloneValue returns value without aliases of the buffer that it was decoded from.
+func CloneValue(value Value) Value {
+	switch value.Kind() {
+	case rowcodec.KindString:
+		return rowcodec.NewString(strings.Clone(value.Text()))
+	case rowcodec.KindBytes:
+		return rowcodec.NewBytes(bytes.Clone(value.Bytes()))
+	case rowcodec.KindDecimal:
+		if _, isSmall := value.GetSmallCoefficient(); !isSmall {
+			return rowcodec.NewBigDecimal(value.GetCoefficient(), value.Scale())
+		}
+	}
+	return value
+}

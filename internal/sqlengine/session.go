@@ -1,0 +1,185 @@
+package sqlengine
+
+import (
+	"context"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// SessionOptions describes an authenticated connection.
+type SessionOptions struct {
+	ConnectionID uint32
+	// Host is the client's IP address.
+	User, Host  string
+	CollationID uint16
+	// FoundRows is the CLIENT_FOUND_ROWS capability.
+	FoundRows bool
+	// OpenLocalFile requests a file from the client. Nil disables LOAD DATA LOCAL.
+	OpenLocalFile func(name string) (io.ReadCloser, error)
+	// CloseConnection serves KILL. Any goroutine may call it.
+	CloseConnection func()
+}
+
+// Session is the state of one connection. It is not safe for concurrent use.
+type Session struct {
+	engine  *Engine
+	options SessionOptions
+	account accounts.Name
+	// grants caches the account's privileges at grantsVersion.
+	grants        *accounts.Grants
+	grantsVersion uint64
+	database      string
+	activity      activity
+	sessionState
+}
+
+// sessionState is the part of a Session that Reset clears.
+type sessionState struct {
+	settings settings
+	// systemVariables holds the variables that differ from their defaults.
+	systemVariables, userVariables map[string]rowcodec.Value
+	// preparedTexts holds the statements of PREPARE by name.
+	preparedTexts map[string]string
+
+	transaction           *kvclient.Transaction
+	isTransactionReadOnly bool
+	// nextReadOnly is set by SET TRANSACTION for the next transaction.
+	nextReadOnly *bool
+	savepoints   []savepoint
+	// hasLockedTables makes UNLOCK TABLES commit.
+	hasLockedTables bool
+
+	lastInsertID        uint64
+	rowCount, foundRows int64
+	diagnostics         diagnostics
+}
+
+// NewSession starts a session. The caller must close it.
+func (e *Engine) NewSession(options SessionOptions) *Session {
+	s := &Session{engine: e, options: options, activity: activity{startTime: time.Now()}}
+	if name, _, found := e.getAccounts().FindLogin(options.User, options.Host); found {
+		s.account = name
+	}
+	s.Reset()
+	e.sessions.Store(options.ConnectionID, s)
+	return s
+}
+
+// Reset rolls back and restores every setting but the current database.
+func (s *Session) Reset() {
+	s.sessionState = sessionState{settings: newSettings(s.options.CollationID), rowCount: -1}
+}
+
+// Close rolls back and ends the session.
+func (s *Session) Close() {
+	s.Rollback()
+	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
+}
+
+// GetDatabase returns the current database, or "".
+func (s *Session) GetDatabase() string { return s.database }
+
+// UseDatabase changes the current database.
+func (s *Session) UseDatabase(ctx context.Context, name string) error {
+	database, err := s.resolveDatabase(s.engine.watcher.Get(), name)
+	if err != nil {
+		database, err = s.resolveDatabase(s.engine.tryRefresh(ctx), name)
+	}
+	if err == nil {
+		s.setDatabase(database.Name)
+	}
+	return err
+}
+
+func (s *Session) setDatabase(name string) {
+	s.activity.mu.Lock()
+	defer s.activity.mu.Unlock()
+	s.database, s.activity.database = name, name
+}
+
+// AllowsFastPath reports whether statements mean what they do in a new session.
+func (s *Session) AllowsFastPath() bool {
+	return s.settings.allowsFastPath && !s.isReadOnly()
+}
+
+// RecordFastStatement notes the success of a statement that bypassed Execute.
+// rowCount is -1 for a query; a lastInsertID of zero leaves that id unchanged.
+func (s *Session) RecordFastStatement(rowCount, foundRows int64, lastInsertID uint64) {
+	s.diagnostics.clear()
+	s.recordOutcome(rowCount, foundRows, lastInsertID)
+}
+
+func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) {
+	if s.rowCount = rowCount; rowCount < 0 {
+		s.foundRows = foundRows
+	}
+	if lastInsertID != 0 {
+		s.lastInsertID = lastInsertID
+	}
+}
+
+// FailStatement notes the failure of a statement and returns the error for the
+// client. As in MySQL, error 1213 rolls the whole transaction back.
+func (s *Session) FailStatement(err error) error {
+	sqlError := sqlerror.From(convertError(err))
+	if sqlError.Code == sqlerror.Retryable {
+		s.Rollback()
+	}
+	s.rowCount = -1
+	s.diagnostics.clear()
+	s.diagnostics.add("Error", 1, sqlError)
+	return sqlError
+}
+
+// CheckTablePrivilege requires privilege on a table. The answer holds while the
+// catalog's PrivilegesVersion is unchanged.
+func (s *Session) CheckTablePrivilege(database, table string, privilege Privilege) error {
+	return s.getGrants().Check(database, table, privilege)
+}
+
+func (s *Session) getGrants() *accounts.Grants {
+	if current := s.engine.getAccounts(); s.grants == nil || s.grantsVersion != current.version {
+		s.grants, s.grantsVersion = current.GetGrants(s.account), current.version
+	}
+	return s.grants
+}
+
+// expressionSession implements scalar.Session.
+type expressionSession struct{ *execution }
+
+func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
+	switch name {
+	case "database", "schema":
+		if s.database == "" {
+			return rowcodec.Value{}, true
+		}
+		return rowcodec.NewString(s.database), true
+	case "user", "session_user", "system_user":
+		return rowcodec.NewString(s.options.User + "@" + strings.Replace(s.options.Host, "127.0.0.1", "localhost", 1)), true
+	case "current_user":
+		return rowcodec.NewString(s.account.User + "@" + s.account.Host), true
+	case "version":
+		return rowcodec.NewString(ServerVersion), true
+	case "connection_id":
+		return rowcodec.NewUint(uint64(s.options.ConnectionID)), true
+	case "last_insert_id":
+		return rowcodec.NewUint(s.lastInsertID), true
+	case "row_count":
+		return rowcodec.NewInt(s.rowCount), true
+	case "found_rows":
+		return rowcodec.NewInt(s.foundRows), true
+	}
+	return rowcodec.Value{}, false
+}
+
+func (s expressionSession) SetLastInsertID(id uint64) { s.assignedID = &id }
+
+func (s expressionSession) AddWarnings(count int, warning *sqlerror.Error) {
+	s.diagnostics.add("Warning", count, warning)
+}

@@ -1,0 +1,143 @@
+package sqlengine
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	// Named time zones must not depend on the router's machine.
+	_ "time/tzdata"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+const defaultSQLMode = "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
+
+// acceptedSQLModes are implemented, or only choose between an error and a result.
+var acceptedSQLModes = strings.Fields(`ANSI ANSI_QUOTES PIPES_AS_CONCAT NO_AUTO_VALUE_ON_ZERO ALLOW_INVALID_DATES ERROR_FOR_DIVISION_BY_ZERO
+	IGNORE_SPACE NO_AUTO_CREATE_USER NO_DIR_IN_CREATE NO_ENGINE_SUBSTITUTION NO_ZERO_DATE NO_ZERO_IN_DATE ONLY_FULL_GROUP_BY
+	STRICT_ALL_TABLES STRICT_TRANS_TABLES TRADITIONAL`)
+
+var offsetPattern = regexp.MustCompile(`^([+-])(0?\d|1[0-4]):([0-5]\d)$`)
+
+// settings holds the system variables that statements consult, in parsed form.
+type settings struct {
+	isAutocommit, isReadOnly bool
+	isolation                string
+	mode                     syntax.Mode
+	keepsZeroID              bool
+	location                 *time.Location
+	collation                *rowcodec.Collation
+	// checksInserts makes an INSERT in a transaction report a duplicate key at
+	// once instead of at COMMIT. It is off by default because it adds a read to
+	// each INSERT; turn it on if the application handles error 1062 and continues
+	// the transaction. See journal/sql-engine.md.
+	checksInserts  bool
+	allowsFastPath bool
+}
+
+// newSettings takes the connection's collation from its handshake if that is UTF-8.
+func newSettings(collationID uint16) settings {
+	result := settings{isAutocommit: true, isolation: "SERIALIZABLE", location: time.UTC, allowsFastPath: true}
+	for _, collation := range rowcodec.ListCollations() {
+		if collation.Name == rowcodec.DefaultCollationName && result.collation == nil ||
+			collation.ID == collationID && strings.HasPrefix(collation.CharacterSet, "utf8") {
+			result.collation = collation
+		}
+	}
+	return result
+}
+
+// getVariable returns the variables that are held only here.
+func (s *settings) getVariable(name string) (any, bool) {
+	switch name {
+	case "autocommit":
+		return s.isAutocommit, true
+	case "transaction_read_only", "tx_read_only":
+		return s.isReadOnly, true
+	case "transaction_isolation", "tx_isolation":
+		return s.isolation, true
+	case "collation_connection":
+		return s.collation.Name, true
+	case "character_set_connection":
+		return s.collation.CharacterSet, true
+	}
+	return nil, false
+}
+
+// setVariable applies a value of the variable's type, and returns its canonical form.
+func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Value, err error) {
+	switch name {
+	case "autocommit":
+		s.isAutocommit = value.IsTrue()
+	case "transaction_read_only", "tx_read_only":
+		s.isReadOnly = value.IsTrue()
+	case "transaction_isolation", "tx_isolation":
+		s.isolation = strings.ToUpper(value.Text())
+	case "hotsplit_check_inserts":
+		s.checksInserts = value.IsTrue()
+	case "sql_mode":
+		return s.setSQLMode(value.String())
+	case "time_zone":
+		s.location, err = parseTimeZone(value.String())
+	case "collation_connection":
+		if s.collation, err = rowcodec.LookupCollation(value.String()); err == nil {
+			_, err = lookupConnectionCharacterSet(s.collation.CharacterSet)
+		}
+	case "character_set_connection":
+		s.collation, err = lookupConnectionCharacterSet(value.String())
+	case "character_set_client", "character_set_results":
+		if !value.IsNull() {
+			_, err = lookupConnectionCharacterSet(value.String())
+		}
+	}
+	return value, err
+}
+
+// lookupConnectionCharacterSet accepts the character sets that need no transcoding.
+func lookupConnectionCharacterSet(name string) (*rowcodec.Collation, error) {
+	collation, err := rowcodec.LookupCharacterSet(name)
+	if err == nil && collation.CharacterSet == "latin1" {
+		err = syntax.NewUnsupportedError("the connection character set latin1; use utf8mb4")
+	}
+	return collation, err
+}
+
+func (s *settings) setSQLMode(text string) (rowcodec.Value, error) {
+	var modes []string
+	for _, mode := range strings.FieldsFunc(strings.ToUpper(text), func(character rune) bool { return character == ',' || character == ' ' }) {
+		if !slices.Contains(acceptedSQLModes, mode) {
+			return rowcodec.Value{}, sqlerror.New(sqlerror.WrongVariableValue, "Variable 'sql_mode' can't be set to the value of '%.64s'", mode)
+		}
+		if !slices.Contains(modes, mode) {
+			modes = append(modes, mode)
+		}
+	}
+	isANSI := slices.Contains(modes, "ANSI")
+	s.mode = syntax.Mode{ANSIQuotes: isANSI || slices.Contains(modes, "ANSI_QUOTES"), PipesAsConcat: isANSI || slices.Contains(modes, "PIPES_AS_CONCAT")}
+	s.keepsZeroID = slices.Contains(modes, "NO_AUTO_VALUE_ON_ZERO")
+	return rowcodec.NewString(strings.Join(modes, ",")), nil
+}
+
+// parseTimeZone returns time.UTC for every spelling of a zero offset.
+func parseTimeZone(name string) (*time.Location, error) {
+	if parts := offsetPattern.FindStringSubmatch(name); parts != nil {
+		hours, _ := strconv.Atoi(parts[1] + parts[2])
+		minutes, _ := strconv.Atoi(parts[1] + parts[3])
+		if hours != 0 || minutes != 0 {
+			return time.FixedZone(name, hours*3600+minutes*60), nil
+		}
+		return time.UTC, nil
+	}
+	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") {
+		return time.UTC, nil
+	}
+	location, err := time.LoadLocation(name)
+	if err != nil || name == "" || location == time.Local {
+		return nil, sqlerror.New(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", name)
+	}
+	return location, nil
+}

@@ -1,0 +1,159 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+const maxSavepointCount = 1000
+
+type savepoint struct {
+	name     string
+	position kvclient.Savepoint
+}
+
+// IsAutocommit returns @@autocommit.
+func (s *Session) IsAutocommit() bool { return s.settings.isAutocommit }
+
+// InTransaction reports whether a transaction is open.
+func (s *Session) InTransaction() bool { return s.transaction != nil }
+
+// GetTransaction returns the open transaction, which it starts if autocommit is
+// off. It returns nil if the next statement commits by itself.
+func (s *Session) GetTransaction() *kvclient.Transaction {
+	if s.transaction == nil && !s.settings.isAutocommit {
+		s.startTransaction()
+	}
+	return s.transaction
+}
+
+func (s *Session) startTransaction() {
+	s.isTransactionReadOnly, s.nextReadOnly = s.isReadOnly(), nil
+	s.transaction = s.engine.kv.Begin()
+}
+
+// isReadOnly reports whether the open transaction, or else the next, refuses writes.
+func (s *Session) isReadOnly() bool {
+	switch {
+	case s.transaction != nil:
+		return s.isTransactionReadOnly
+	case s.nextReadOnly != nil:
+		return *s.nextReadOnly
+	}
+	return s.settings.isReadOnly
+}
+
+// Begin commits the open transaction, if any, and starts another.
+func (s *Session) Begin(ctx context.Context) error {
+	err := s.Commit(ctx)
+	if err == nil {
+		s.startTransaction()
+	}
+	return err
+}
+
+// Commit commits the open transaction, if any. The transaction ends in every case.
+func (s *Session) Commit(ctx context.Context) error {
+	transaction := s.transaction
+	if transaction == nil {
+		return nil
+	}
+	s.Rollback()
+	err := transaction.Commit(ctx)
+	if errors.Is(err, kvclient.ErrStaleSchema) {
+		s.engine.tryRefresh(ctx)
+	}
+	return convertError(err)
+}
+
+// Rollback discards the open transaction, if any.
+func (s *Session) Rollback() {
+	s.transaction, s.savepoints = nil, nil
+}
+
+func (x *execution) begin(statement *syntax.Begin) error {
+	if statement.ReadOnly || statement.ReadWrite {
+		x.nextReadOnly = &statement.ReadOnly
+	}
+	if statement.ConsistentSnapshot {
+		x.addWarning("WITH CONSISTENT SNAPSHOT takes no snapshot: reads are consistent only if COMMIT succeeds")
+	}
+	return x.Begin(x.ctx)
+}
+
+func (x *execution) endTransaction(statement *syntax.EndTransaction) error {
+	wasReadOnly := x.isReadOnly()
+	if !statement.IsCommit {
+		x.Rollback()
+	} else if err := x.Commit(x.ctx); err != nil {
+		return err
+	}
+	if x.nextReadOnly = nil; statement.Chain {
+		x.nextReadOnly = &wasReadOnly
+		x.startTransaction()
+	}
+	return nil
+}
+
+// setTransaction accepts every isolation level, because serializable satisfies them all.
+func (x *execution) setTransaction(statement *syntax.SetTransaction) error {
+	changesAccess := statement.ReadOnly || statement.ReadWrite
+	switch {
+	case !statement.IsSession && x.transaction != nil:
+		return sqlerror.New(sqlerror.TransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
+	case !statement.IsSession && changesAccess:
+		x.nextReadOnly = &statement.ReadOnly
+	case changesAccess:
+		x.settings.isReadOnly = statement.ReadOnly
+	}
+	if statement.IsSession && statement.Isolation != "" {
+		x.settings.isolation = statement.Isolation
+	}
+	return nil
+}
+
+func (s *Session) findSavepoint(name string) (int, error) {
+	index := slices.IndexFunc(s.savepoints, func(candidate savepoint) bool { return strings.EqualFold(candidate.name, name) })
+	if index < 0 {
+		return 0, sqlerror.New(sqlerror.DoesNotExist, "SAVEPOINT %.64s does not exist", name)
+	}
+	return index, nil
+}
+
+func (s *Session) createSavepoint(name string) error {
+	transaction := s.GetTransaction()
+	if transaction == nil {
+		return nil
+	}
+	if index, err := s.findSavepoint(name); err == nil {
+		s.savepoints = slices.Delete(s.savepoints, index, index+1)
+	}
+	if len(s.savepoints) == maxSavepointCount || len(name) > maxVariableNameLength {
+		return sqlerror.New(sqlerror.CapacityExceeded, "a transaction can have %d savepoints with names of %d bytes; release some", maxSavepointCount, maxVariableNameLength)
+	}
+	s.savepoints = append(s.savepoints, savepoint{name, transaction.GetSavepoint()})
+	return nil
+}
+
+func (s *Session) rollBackToSavepoint(name string) error {
+	index, err := s.findSavepoint(name)
+	if err == nil {
+		s.transaction.RollbackTo(s.savepoints[index].position)
+		s.savepoints = s.savepoints[:index+1]
+	}
+	return err
+}
+
+func (s *Session) releaseSavepoint(name string) error {
+	index, err := s.findSavepoint(name)
+	if err == nil {
+		s.savepoints = s.savepoints[:index]
+	}
+	return err
+}
