@@ -122,7 +122,7 @@ func (g *Group) getElectionRank() int {
 			voterCount++
 		}
 	}
-	return (position + int(g.id%math.MaxInt32)) % voterCount
+	return (position + int(g.id%math.MaxInt32)) % max(voterCount, 1)
 }
 
 // forgetLeader makes a follower of replicaID seek another leader.

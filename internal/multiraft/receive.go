@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -118,8 +119,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	case raftpb.MsgPreVote:
 		return !g.isLeaderStable(sender) && g.recovery.admitsVote(wire)
 	case raftpb.MsgVote:
-		// The candidate gets time to win before this replica campaigns.
-		g.electionDeadline = time.Now().Add(firstElectionDelay)
+		// The candidate gets time to win before this replica campaigns. Without the
+		// random part, two candidates that split the vote would do so again.
+		g.electionDeadline = time.Now().Add(electionStagger + rand.N(firstElectionDelay))
 		return g.recovery.admitsVote(wire) && (isTransferVote(wire) || !g.isBoundByLease())
 	case raftpb.MsgPreVoteResp:
 		return !g.isBoundByLease()

@@ -231,7 +231,7 @@ func (g *Group) evaluateReports(now time.Time) {
 	r.waiting, r.floorTerm, r.floorLogTerm, r.floorLogIndex = false, term, logTerm, logIndex
 	r.inheritIndex = max(maxIndex, g.lastQueued.index)
 	g.raiseTerm(term)
-	g.electionDeadline = now.Add(electionStagger * time.Duration(1+g.id%3))
+	g.electionDeadline = now.Add(time.Duration(1+g.getElectionRank()) * electionStagger)
 	g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, term)
 	g.wake()
 }
