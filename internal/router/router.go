@@ -40,6 +40,8 @@ type Config struct {
 	// RootPassword is the initial password of root. If it is empty, root can log
 	// in from loopback only.
 	RootPassword string
+	// AllowsRemoteRoot lets root without a password log in from any host.
+	AllowsRemoteRoot bool
 	// MaxConnections limits SQL clients; zero means mysqlserver.DefaultMaxConnections.
 	MaxConnections int
 
@@ -78,7 +80,9 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
 	}
 	r.closers = append(r.closers, watcher.Close)
-	engine, err := sqlengine.New(ctx, sqlengine.Config{KV: kv, Controller: controller, Watcher: watcher, RootPassword: config.RootPassword, Logger: logger})
+	engine, err := sqlengine.New(ctx, sqlengine.Config{
+		KV: kv, Controller: controller, Watcher: watcher, RootPassword: config.RootPassword, AllowsRemoteRoot: config.AllowsRemoteRoot, Logger: logger,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open router: %w", err)
 	}
