@@ -26,7 +26,7 @@ type Config struct {
 	// Shard defaults to the only shard.
 	Shard Shard
 	// ConnectionCount is divided between a pool for writes and one for reads. Zero
-	// selects one for every 100 requests per second, within 32 to 1,024.
+	// selects one for every 25 requests per second, within 64 to 2,048.
 	ConnectionCount int
 	// RequestTimeout limits a request with its retries. The default is 10 s.
 	RequestTimeout time.Duration
@@ -69,7 +69,7 @@ func NewRun(driver Driver, config Config) (*Run, error) {
 		return nil, err
 	}
 	if config.ConnectionCount == 0 {
-		config.ConnectionCount = min(max(config.Workload.Rate/config.Shard.Count/100, 32), 1024)
+		config.ConnectionCount = min(max(config.Workload.Rate/config.Shard.Count/25, 64), 2048)
 	}
 	if config.RequestTimeout == 0 {
 		config.RequestTimeout = defaultRequestTimeout
