@@ -3,10 +3,17 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -65,4 +72,58 @@ func TestConcurrentCallsReceiveOwnResponses(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// Single frames switch the connection to inline writes, and the blocked handler
+// then makes one of those writes partial.
+func TestPartialInlineWriteKeepsOrder(t *testing.T) {
+	const messageCount = 400
+	server, address := startServer(t, TCP{})
+	received := make(chan uint32)
+	server.Handle(methodCustom, func(call Call) { received <- binary.LittleEndian.Uint32(call.Payload) })
+	pool, message := newTestPool(t, TCP{}), make(Bytes, 50_000)
+	for i := range uint32(messageCount) {
+		binary.LittleEndian.PutUint32(message, i)
+		if !pool.Send(address, methodCustom, message) {
+			t.Errorf("message %d was dropped", i)
+		}
+		time.Sleep(100 * time.Microsecond)
+	}
+	for expected := range uint32(messageCount) {
+		if actual := <-received; actual != expected {
+			t.Errorf("received message %d, expected %d", actual, expected)
+		}
+	}
+}
+
+// newSelfSignedConfig returns a configuration that trusts only its own certificate.
+func newSelfSignedConfig(t *testing.T) *tls.Config {
+	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	encoded, err := x509.CreateCertificate(cryptorand.Reader, template, template, publicKey, privateKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	certificate, _ := x509.ParseCertificate(encoded)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}}
+}
+
+func TestMutualTLSAdmitsOnlyTrustedClients(t *testing.T) {
+	trusted, other := newSelfSignedConfig(t), newSelfSignedConfig(t)
+	_, address := startServer(t, TCP{TLS: trusted})
+	if err := callEcho(t.Context(), newTestPool(t, TCP{TLS: trusted}), address, []byte("request")); err != nil {
+		t.Fatal(err)
+	}
+	for name, config := range map[string]*tls.Config{
+		"plain TCP":             nil,
+		"no certificate":        {RootCAs: trusted.RootCAs},
+		"untrusted certificate": {RootCAs: trusted.RootCAs, Certificates: other.Certificates},
+		"untrusted server":      {RootCAs: other.RootCAs, Certificates: trusted.Certificates},
+	} {
+		if err := callEcho(t.Context(), newTestPool(t, TCP{TLS: config}), address, nil); !errors.Is(err, ErrNotSent) {
+			t.Errorf("%s: error %v, expected ErrNotSent", name, err)
+		}
+	}
 }

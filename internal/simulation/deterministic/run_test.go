@@ -1,0 +1,36 @@
+package deterministic
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestMain(m *testing.M) { Main(m) }
+
+func TestPauseAndKillStopGoroutines(t *testing.T) {
+	output, err := Run(t, 1, nil, func(uint64) {
+		var process Process
+		var mu sync.Mutex
+		stepCount := 0
+		process.Go(func() {
+			go func() {
+				for range time.Tick(10 * time.Millisecond) {
+					mu.Lock()
+					stepCount++
+					mu.Unlock()
+				}
+			}()
+		})
+		for _, action := range []func(){process.Resume, process.Pause, process.Resume, process.Kill} {
+			action()
+			previousCount := stepCount
+			time.Sleep(3 * time.Second)
+			fmt.Print(stepCount > previousCount, " ")
+		}
+	})
+	if expected := "true false true false "; err != nil || output != expected {
+		t.Fatalf("output %q and error %v, expected %q", output, err, expected)
+	}
+}
