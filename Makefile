@@ -2,13 +2,19 @@
 TAGS := gms_pure_go
 PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
 
-.PHONY: build demo test lint generate
+.PHONY: build compare demo test lint generate
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
 
 demo: build
 	bin/hotsplit demo
+
+# Needs 16 CPUs: eight for the servers and eight for the load generator.
+compare: build
+	scripts/install-peers.sh
+	go build -o bin/hotsplit-peers ./cmd/hotsplit-peers
+	PATH="$$PATH:/usr/sbin:$(CURDIR)/.cache/peers/bin" bin/hotsplit-peers $(ARGS)
 
 test:
 	scripts/install-test-dependencies.sh

@@ -1,0 +1,151 @@
+//go:build linux
+
+// Command hotsplit-peers compares the held rates of hotsplit and other databases
+// on the same CPUs. It is separate from hotsplit, which needs none of their drivers.
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/bench"
+	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/peers"
+)
+
+type comparison struct {
+	environment  peers.Environment
+	workloadName string
+	systems      []string
+	firstRates   map[string]int
+	roundCount   int
+	precision    float64
+	hold         time.Duration
+}
+
+const defaultFirstRate = 8000
+
+// cluster.PinProcess must run on the first thread.
+func init() { runtime.LockOSThread() }
+
+func main() {
+	c := &comparison{}
+	command := &cobra.Command{
+		Use:   "hotsplit-peers",
+		Short: "Search the held rate of hotsplit and its peers, alternately, on the same CPUs",
+		Example: `  hotsplit-peers --workload mix --systems hotsplit,mariadb-semisync,mariadb
+  hotsplit-peers --workload insert --systems hotsplit,etcd,mongodb`,
+		Args:         cobra.NoArgs,
+		SilenceUsage: true,
+		RunE:         func(command *cobra.Command, _ []string) error { return c.run(command.Context()) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&c.workloadName, "workload", "mix", "mix (30% orders, 20% updates, 50% point reads) or insert (single rows)")
+	flags.StringSliceVar(&c.systems, "systems", []string{"hotsplit", "mariadb-semisync", "mariadb"}, "any of "+strings.Join(peers.ListNames(), ", "))
+	flags.StringToIntVar(&c.firstRates, "first-rate", nil, fmt.Sprintf("requests/s at which each system's search starts, such as etcd=20000 (default %d)", defaultFirstRate))
+	flags.IntVar(&c.roundCount, "rounds", 3, "searches of each system")
+	flags.Float64Var(&c.precision, "precision", 0.07, "relative precision of a search")
+	flags.DurationVar(&c.hold, "hold", 15*time.Second, "measured length of a trial")
+	flags.StringVar(&c.environment.CPUs, "cpus", "0-7", "CPUs of the servers")
+	flags.StringVar(&c.environment.Directory, "dir", os.TempDir(), "directory, on the disk to measure, under which data is created and removed")
+	flags.IntVar(&c.environment.FirstPort, "first-port", 9000, "start of 100 free loopback ports")
+	flags.StringVar(&c.environment.HotsplitExecutable, "hotsplit", "bin/hotsplit", "path of the hotsplit binary")
+	flags.BoolVar(&c.environment.TextProtocol, "text", false, "send SQL as text instead of preparing it")
+	generatorCPUs := flags.String("generator-cpus", "8-15", "CPUs of the load generator")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		cpus, err := cluster.ParseCPUList(*generatorCPUs)
+		if err != nil {
+			return fmt.Errorf("invalid --generator-cpus: %w", err)
+		}
+		return cluster.PinProcess(cpus)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := command.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func (c *comparison) buildWorkload() (bench.Workload, error) {
+	workload := bench.NewSaleWorkload()
+	workload.HotWriteShare, workload.HotReadShare, workload.HotPreloadCount = 0, 0, 0
+	workload.Before, workload.Ramp, workload.Hold = 0, 0, c.hold
+	switch c.workloadName {
+	case "mix":
+		return workload, workload.Mix.Set("place=30,update=20,read=50")
+	case "insert":
+		workload.WithoutItems, workload.PreloadCount = true, 20_000
+		return workload, workload.Mix.Set("place=1")
+	}
+	return workload, fmt.Errorf("invalid --workload %q: expected mix or insert", c.workloadName)
+}
+
+func (c *comparison) run(ctx context.Context) error {
+	workload, err := c.buildWorkload()
+	if err != nil {
+		return err
+	}
+	heldRates := map[string][]string{}
+	for round := range c.roundCount {
+		workload.Seed = uint64(round + 1)
+		for _, name := range c.systems {
+			result, err := bench.SearchHeldRate(ctx, cmp.Or(c.firstRates[name], defaultFirstRate), c.precision, func(ctx context.Context, rate int) (*bench.Result, error) {
+				workload.Rate = rate
+				return c.runTrial(ctx, name, workload)
+			})
+			if err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			if !result.Summary.Held {
+				result.PrintSummary(os.Stdout)
+				return fmt.Errorf("%s gave a wrong answer", name)
+			}
+			heldRates[name] = append(heldRates[name], fmt.Sprintf("%.0f (%.0f µs)", result.Summary.RequestsPerSecond, result.Summary.CPUMicrosPerRequest))
+		}
+	}
+	fmt.Printf("\nheld requests/s (server CPU per request) in each round, workload %s, CPUs %s\n", c.workloadName, c.environment.CPUs)
+	for _, name := range c.systems {
+		fmt.Printf("%-17s %s\n", name, strings.Join(heldRates[name], "  "))
+	}
+	return nil
+}
+
+// runTrial runs workload on a new, empty system.
+func (c *comparison) runTrial(ctx context.Context, name string, workload bench.Workload) (result *bench.Result, err error) {
+	environment := c.environment
+	if environment.Directory, err = os.MkdirTemp(c.environment.Directory, "hotsplit-peers-"); err != nil {
+		return nil, err
+	}
+	system, err := peers.Start(ctx, name, environment)
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(environment.Directory)
+	defer system.Stop()
+	run, err := bench.NewRun(system.Driver, bench.Config{Workload: workload, Settle: 2 * time.Second, StopAtFailedGate: true, ServerPIDs: system.PIDs})
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	if result, err = run.Execute(ctx); err != nil {
+		return nil, err
+	}
+	fmt.Printf("%-17s %6d requests/s  held=%-5t  %4.0f µs CPU per request", name, workload.Rate, result.Summary.Held, result.Summary.CPUMicrosPerRequest)
+	if index := slices.IndexFunc(result.Summary.Gates, func(gate bench.Gate) bool { return !gate.Passed }); index >= 0 {
+		gate := result.Summary.Gates[index]
+		fmt.Printf("  %s %.1f %s", gate.Name, gate.Worst, gate.Unit)
+	}
+	fmt.Println()
+	return result, nil
+}
