@@ -37,7 +37,6 @@ func (r *round) balanceStores() {
 	for _, source := range r.listSources(o) {
 		r.indexReplicas()
 		isOverloaded := r.needsBalancing(o, source, averageLoadDimension, 1)
-		r.protectsRelievedStores = !isOverloaded
 		operatorCount := 0
 		for operatorCount < maxOperatorsPerStore && !r.isAtOperatorLimit() && (r.transferLeadership(o, source) || r.moveReplica(o, source)) {
 			operatorCount++
@@ -46,7 +45,7 @@ func (r *round) balanceStores() {
 			r.recordFailedSearch(source)
 		} else if operatorCount > 0 && isOverloaded {
 			source.history.overloadCount = 0
-			if slices.ContainsFunc(source.partitions, func(p *partition) bool { return p.isHot }) {
+			if r.now < r.saleEndTime {
 				source.history.delayRefill(r.now)
 			}
 		}
@@ -96,12 +95,27 @@ func (r *round) listSources(o *objective) []*store {
 	return sources[:min(len(sources), maxSourceCount)]
 }
 
-// refillsTooEarly reports whether target adds to a store that was overloaded
-// recently. Only the relief of another overloaded store justifies that.
-func (r *round) refillsTooEarly(p *partition, target placement) bool {
-	return r.protectsRelievedStores && slices.ContainsFunc(target.voters, func(s *store) bool {
-		return r.now < s.history.refillTime && (!slices.Contains(p.voters, s) || (s == target.leader && s != p.leader))
-	})
+// isJustified reports whether a move from source to target serves a store that is
+// out of balance and, unless source is badly overloaded, refills no store early.
+func (r *round) isJustified(o *objective, source *store, p *partition, target placement) bool {
+	if source.usage[averageLoadDimension] > r.meanUsage[averageLoadDimension]+3*o.margins[averageLoadDimension] {
+		return true
+	}
+	isOutOfBalance := func(s *store, sign float64) bool {
+		return slices.ContainsFunc(routineDimensions, func(dimension int) bool {
+			return o.weights[dimension] > 0 && r.needsBalancing(o, s, dimension, sign)
+		})
+	}
+	isNeeded := isOutOfBalance(source, 1)
+	for _, s := range target.voters {
+		if !slices.Contains(p.voters, s) || (s == target.leader && s != p.leader) {
+			if r.now < s.history.refillTime {
+				return false
+			}
+			isNeeded = isNeeded || isOutOfBalance(s, -1)
+		}
+	}
+	return isNeeded
 }
 
 func findLeastUsed(stores []*store, dimension int) *store {
@@ -124,7 +138,7 @@ func (r *round) transferLeadership(o *objective, source *store) bool {
 		}
 		leadership := getLeadershipUsage(r.getReplicaUsage(p))
 		for _, target := range p.voters {
-			if gain := o.getTransferGain(source, target, &leadership); gain > bestGain && !r.refillsTooEarly(p, placement{p.voters, target}) {
+			if gain := o.getTransferGain(source, target, &leadership); gain > bestGain && r.isJustified(o, source, p, placement{p.voters, target}) {
 				best, bestTarget, bestGain = p, target, gain
 			}
 		}
@@ -140,13 +154,23 @@ func (r *round) moveReplica(o *objective, source *store) bool {
 	var best *partition
 	var bestTarget placement
 	bestGain := 0.0
-	for _, p := range r.listMoveCandidates(o, source) {
+	for _, candidate := range r.listMoveCandidates(o, source) {
+		p := candidate.partition
 		s := r.newSelector(o, p)
 		s.excluded = source
-		// If no store is a peer of the other replicas, they move too.
-		for _, kept := range [][]*store{removeStore(p.voters, source), nil} {
-			target := s.selectPlacement(kept)
-			if !isSafeMove(p, target) || !canStartCopies(p, target) || s.exceedsPeerLimit(target) || r.refillsTooEarly(p, target) {
+		// If the receiver cannot become a peer of the other replicas, they move too,
+		// to stores that already share a partition with it.
+		targets := []placement{s.selectPlacement(removeStore(p.voters, source))}
+		if s.isEligible(candidate.receiver) {
+			targets = append(targets, s.selectPlacement([]*store{candidate.receiver}))
+		}
+		for _, voters := range candidate.receiver.listCopysets() {
+			if len(voters) == len(p.voters) && !slices.ContainsFunc(voters, func(voter *store) bool { return !s.isEligible(voter) || !voter.isActive() }) {
+				targets = append(targets, s.selectPlacement(voters))
+			}
+		}
+		for _, target := range targets {
+			if !isSafeMove(p, target) || !canStartCopies(p, target) || s.exceedsPeerLimit(target) || !r.isJustified(o, source, p, target) {
 				continue
 			}
 			if gain := r.getMoveGain(o, p, target) / float64(countNewVoters(p.placement, target)); gain > bestGain {
@@ -160,9 +184,15 @@ func (r *round) moveReplica(o *objective, source *store) bool {
 	return best != nil
 }
 
+type moveCandidate struct {
+	partition *partition
+	receiver  *store
+	gain      float64
+}
+
 // listMoveCandidates returns the few partitions of source that are worth a full
 // search: those that gain most from a move to one of the least used stores.
-func (r *round) listMoveCandidates(o *objective, source *store) []*partition {
+func (r *round) listMoveCandidates(o *objective, source *store) []moveCandidate {
 	receivers := slices.DeleteFunc(slices.Clone(r.activeStores), func(s *store) bool {
 		return s.copyCount >= maxCopiesPerStore || !s.canReceive(0)
 	})
@@ -176,8 +206,7 @@ func (r *round) listMoveCandidates(o *objective, source *store) []*partition {
 			}
 		}
 	}
-	candidates := make([]*partition, len(targets))
-	gains := make([]float64, len(targets))
+	candidates := make([]moveCandidate, len(targets))
 	for _, p := range source.partitions {
 		if !r.canBalance(p) || !canSendCopy(p) {
 			continue
@@ -187,13 +216,12 @@ func (r *round) listMoveCandidates(o *objective, source *store) []*partition {
 			moved = leaderUsage
 		}
 		for index, target := range targets {
-			gain := o.getTransferGain(source, target, &moved)
-			if gain > gains[index] && !slices.Contains(p.voters, target) && !slices.Contains(candidates, p) {
-				candidates[index], gains[index] = p, gain
+			if gain := o.getTransferGain(source, target, &moved); gain > candidates[index].gain && !slices.Contains(p.voters, target) {
+				candidates[index] = moveCandidate{p, target, gain}
 			}
 		}
 	}
-	return slices.DeleteFunc(candidates, func(p *partition) bool { return p == nil })
+	return slices.DeleteFunc(candidates, func(candidate moveCandidate) bool { return candidate.partition == nil })
 }
 
 func (r *round) addBalancingMove(o *objective, source *store, p *partition, target placement) {

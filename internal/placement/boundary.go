@@ -81,7 +81,8 @@ func divideRange(descriptor *protocol.Descriptor, prefix []byte, columnCount, pi
 // getEnclosingValue returns the first-column prefix inside which the partition
 // starts, or nil if it starts between two first-column values.
 func getEnclosingValue(descriptor *protocol.Descriptor) []byte {
-	if length := hashvector.GetPrefixLength(descriptor.Layout, 1); len(descriptor.Start) > length {
+	// Only a last hash is truncated, so a first hash that another follows is whole.
+	if length := hashvector.GroupPrefixLength + 8; len(descriptor.Start) > length {
 		return descriptor.Start[:length]
 	}
 	return nil

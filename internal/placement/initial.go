@@ -28,7 +28,7 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 		s.reservedBytes /= 4 // An empty replica fits on any store that is not full.
 	}
 	r.meanUsage[currentLoadDimension] = 0
-	o := r.newObjective(usage{1, 0, 1e-6, 1e-6}, usage{})
+	o := r.newObjective(usage{1, 0, 1e-6, 1e-6, 0}, usage{})
 
 	start, groupEnd := hashvector.GetGroupSpan(groupID)
 	var partitions []InitialPartition

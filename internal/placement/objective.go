@@ -11,6 +11,9 @@ const (
 	averageLoadDimension
 	sizeDimension
 	leaderCountDimension
+	// saleLoadDimension is the part of the load that is on pieces of hot values.
+	// If it is even too, stores stay balanced when a sale grows, pauses or ends.
+	saleLoadDimension
 	dimensionCount
 )
 
@@ -36,8 +39,12 @@ const (
 func (r *round) getReplicaUsage(p *partition) (follower, leader usage) {
 	size := float64(p.SizeBytes) + float64(r.config.MaxPartitionBytes)/replicaOverheadDivisor
 	average := p.history.averageLoad
-	return usage{p.plannedLoad.write, average.write, size, 0},
-		usage{p.plannedLoad.getLeaderCost(), average.getLeaderCost(), size, 1}
+	var sale load
+	if p.isSalePiece {
+		sale = p.plannedLoad.blend(average, min(1, float64(r.now-p.history.creationTime)/float64(averagingTime)))
+	}
+	return usage{p.plannedLoad.write, average.write, size, 0, sale.write},
+		usage{p.plannedLoad.getLeaderCost(), average.getLeaderCost(), size, 1, sale.getLeaderCost()}
 }
 
 // objective is the function that moves minimize: the weighted sum, over stores
@@ -55,7 +62,8 @@ type objective struct {
 
 // newObjective takes weights and margins that are relative to the mean usage.
 func (r *round) newObjective(weights, margins usage) *objective {
-	minScales := usage{minBalancedLoad, minBalancedLoad, float64(r.config.MaxPartitionBytes), minBalancedLeaderCount}
+	minScales := usage{minBalancedLoad, minBalancedLoad, float64(r.config.MaxPartitionBytes), minBalancedLeaderCount,
+		max(minBalancedLoad, r.meanUsage[currentLoadDimension])}
 	var o objective
 	for dimension := range weights {
 		scale := max(r.meanUsage[dimension], minScales[dimension])
@@ -68,7 +76,7 @@ func (r *round) newObjective(weights, margins usage) *objective {
 // newRoutineObjective balances average load first and then size. The leader count
 // stands in for the load of an idle cluster.
 func (r *round) newRoutineObjective() *objective {
-	o := r.newObjective(usage{0, 1, 0.25, 0.02}, usage{0, 0.06, 0.06, 0.1})
+	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1}, usage{0, 0.06, 0.06, 0.1, 0.06})
 	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
 	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
 		o.weights[leaderCountDimension] = 0
@@ -78,7 +86,7 @@ func (r *round) newRoutineObjective() *objective {
 
 // newUrgentObjective balances the current load; size only breaks ties.
 func (r *round) newUrgentObjective(margin float64) *objective {
-	return r.newObjective(usage{1, 0, 0.001, 0}, usage{margin, 0, 0.25, 0})
+	return r.newObjective(usage{1, 0, 0.001, 0, 1}, usage{margin, 0, 0.25, 0, margin})
 }
 
 // getCost returns half the growth of the objective if a store with storeUsage

@@ -12,7 +12,9 @@ type Planner struct {
 	startTime, lastRoundTime time.Time
 	roundNumber              uint64
 	// averageTotalLoad is the moving average of round.totalLoad.
-	averageTotalLoad   float64
+	averageTotalLoad float64
+	// saleEndTime is coldDuration after a split value was last hot.
+	saleEndTime        time.Duration
 	partitionHistories map[uint64]*partitionHistory
 	valueHistories     map[string]*valueHistory
 	storeHistories     map[uint64]*storeHistory

@@ -35,8 +35,6 @@ type round struct {
 
 	plan              Plan
 	hasUrgentOperator bool
-	// protectsRelievedStores is set while balancing a store that is not overloaded.
-	protectsRelievedStores bool
 }
 
 // partition is a Partition within one round.
@@ -56,6 +54,8 @@ type partition struct {
 	isStable bool
 	// isHot is set for a piece of a hot value, and isSurging if its load has just risen.
 	isHot, isSurging bool
+	// isSalePiece is set for a piece of a value that is or was recently hot.
+	isSalePiece bool
 }
 
 // placement is the set of a partition's voters. leader is one of them, or nil
@@ -109,6 +109,7 @@ func (r *round) addPartitions() {
 		})
 		p := &r.partitions[len(r.partitions)-1]
 		p.measuredLoad, p.plannedLoad = p.history.recordLoad(report.Load, r.now, r.interval)
+		p.isSalePiece = p.history.needsSpreading || r.now < p.history.holdEndTime
 		r.totalLoad += p.measuredLoad.getTotal()
 		firstVoterIndex := len(r.voterBuffer)
 		for _, replica := range descriptor.Replicas {

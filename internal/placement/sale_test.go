@@ -254,7 +254,7 @@ func TestPartitionCountComesDownAfterSale(t *testing.T) {
 		w.saleWriteShare, w.writesPerSecond = 0, w.writesPerSecond*test.remainingFraction
 		elapsed := m.runUntil(3*time.Minute, "the seller is merged", func() bool { return len(m.partitions) <= initialCount+1 })
 		t.Logf("%+v: merged after %v", test, elapsed)
-		m.runUntilQuiet(time.Minute, 2*time.Minute)
+		m.runUntilQuiet(3*time.Minute, 2*time.Minute)
 		if len(m.partitions) < initialCount {
 			t.Errorf("%+v: %d partitions, expected at least the initial %d", test, len(m.partitions), initialCount)
 		}

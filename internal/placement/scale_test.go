@@ -37,7 +37,7 @@ func newLargeModel(t testing.TB, storeCount, partitionCount int) *model {
 func checkConvergence(m *model) {
 	m.t.Helper()
 	initialLoad, initialSize := getMaxDeviation(m.getStoreLoads()), getMaxDeviation(m.getStoreSizes())
-	elapsed := m.runUntilQuiet(20*time.Minute, 20*time.Second)
+	elapsed := m.runUntilQuiet(20*time.Minute, imbalanceDuration+5*time.Second)
 	operators := m.takeOperators()
 	loadDeviation, sizeDeviation, peerCounts := getMaxDeviation(m.getStoreLoads()), getMaxDeviation(m.getStoreSizes()), m.getPeerCounts()
 	m.t.Logf("%d moves and %d transfers in %v; largest deviation of load %.3f to %.3f, of size %.3f to %.3f; peers mean %.1f, max %.0f",

@@ -53,6 +53,22 @@ func (r *round) getSharedCount(first, second *store) int32 {
 	return r.sharedCounts[first.index*len(r.stores)+second.index]
 }
 
+// listCopysets returns the distinct sets of voters that include the store.
+func (s *store) listCopysets() [][]*store {
+	if s.copysets != nil {
+		return s.copysets
+	}
+	for _, p := range s.partitions {
+		isListed := slices.ContainsFunc(s.copysets, func(voters []*store) bool {
+			return len(voters) == len(p.voters) && countNewVoters(placement{voters: voters}, p.placement) == 0
+		})
+		if !isListed && slices.Contains(p.voters, s) {
+			s.copysets = append(s.copysets, p.voters)
+		}
+	}
+	return s.copysets
+}
+
 // selector chooses the stores of one partition.
 type selector struct {
 	*round
@@ -134,8 +150,7 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 	var bestRank rank
 	for _, candidate := range s.stores {
 		isMember := slices.Contains(p.voters, candidate)
-		isEligible := candidate.canReceive(p.SizeBytes) || (isMember && candidate.canKeepReplicas())
-		if !isEligible || candidate == s.excluded || slices.Contains(voters, candidate) {
+		if !s.isEligible(candidate) || slices.Contains(voters, candidate) {
 			continue
 		}
 		candidateRank := rank{conflictCount: countConflictsWith(candidate, voters)}
@@ -158,6 +173,11 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		}
 	}
 	return best
+}
+
+func (s selector) isEligible(candidate *store) bool {
+	return candidate != s.excluded &&
+		(candidate.canReceive(s.partition.SizeBytes) || (candidate.canKeepReplicas() && slices.Contains(s.partition.voters, candidate)))
 }
 
 // countExcessPeers returns the number of voters with which candidate would form

@@ -31,6 +31,8 @@ type store struct {
 	// These are set by round.indexReplicas.
 	partitions []*partition
 	peerCount  int
+	// copysets caches listCopysets.
+	copysets [][]*store
 }
 
 // storeHistory is what the planner remembers about one store.

@@ -186,7 +186,8 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 			p.history.lastWarmTime = r.now
 		}
 		if history.isHot && len(v.partitions) > 1 {
-			p.isHot, p.history.holdEndTime = true, r.now+coldDuration
+			r.saleEndTime = r.now + coldDuration
+			p.isHot, p.history.holdEndTime = true, r.saleEndTime
 		}
 		p.isSurging = p.isSurging || (r.now < history.surgeEndTime && v.span.containsPartition(p.descriptor))
 	}
