@@ -35,8 +35,7 @@ type execution struct {
 	buffer    []byte
 	row       []rowcodec.Value
 	mutations []kvclient.Mutation
-	fieldText []byte
-	fields    [][]byte
+	fields    []rowcodec.Value
 	evaluator expression.Evaluator
 }
 
@@ -50,11 +49,11 @@ func (c *Cache) acquireExecution() *execution {
 	if e, isPooled := c.executions.Get().(*execution); isPooled {
 		return e
 	}
-	return &execution{Cache: c, fieldText: []byte{}}
+	return &execution{Cache: c}
 }
 
 func (e *execution) release() {
-	if cap(e.buffer)+cap(e.shape)+cap(e.fieldText)+cap(e.lexer.unescaped) > maxPooledBufferBytes || cap(e.values) > maxPooledValueCount {
+	if cap(e.buffer)+cap(e.shape)+cap(e.lexer.unescaped) > maxPooledBufferBytes || cap(e.values) > maxPooledValueCount {
 		return
 	}
 	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]

@@ -182,18 +182,10 @@ func (s *selectOperation) writeRow(e *execution, encodedRow []byte) (err error) 
 	if e.row, err = e.schema.DecodeRow(e.row[:0], encodedRow); err != nil {
 		return err
 	}
-	// fieldText is never nil, so an empty string stays distinct from NULL.
-	text, fields := e.fieldText[:0], e.fields[:0]
+	e.fields = e.fields[:0]
 	for _, columnIndex := range s.columnIndexes {
-		var field []byte
-		if value := e.row[columnIndex]; !value.IsNull() {
-			start := len(text)
-			text = value.AppendText(text)
-			field = text[start:]
-		}
-		fields = append(fields, field)
+		e.fields = append(e.fields, e.row[columnIndex])
 	}
-	e.fieldText, e.fields = text, fields
 	e.returnedRowCount++
-	return e.writer.WriteRow(fields)
+	return e.writer.WriteRow(e.fields)
 }

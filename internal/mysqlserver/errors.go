@@ -38,6 +38,10 @@ func newPacketTooLargeError(limit int) error {
 	return sqlerror.New(sqlerror.PacketTooLarge, "Got a packet bigger than 'max_allowed_packet' bytes (%d)", limit)
 }
 
+func newRowTooLargeError(limit int) error {
+	return sqlerror.New(sqlerror.PacketTooLarge, "A result row is bigger than 'max_allowed_packet' bytes (%d)", limit)
+}
+
 func newMalformedPacketError(command string) error {
 	return sqlerror.New(sqlerror.MalformedPacket, "Malformed communication packet: %s", command)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -71,7 +72,7 @@ var textColumn = Column{Name: "text", Type: TypeVarString, CollationID: greeting
 
 func writeText(writer *ResultWriter, text string) (Result, error) {
 	writer.WriteColumns(NewColumnSet([]Column{textColumn}))
-	return Result{}, writer.WriteRow([][]byte{[]byte(text)})
+	return Result{}, writer.WriteRow([]rowcodec.Value{rowcodec.NewString(text)})
 }
 
 var typedColumns = []Column{
@@ -97,18 +98,22 @@ func (s *testSession) Query(ctx context.Context, statement []byte, writer *Resul
 		return Result{}, nil
 	case "insert":
 		return Result{AffectedRowCount: 300, LastInsertID: 1 << 40, Info: "Records: 300"}, nil
+	case "float":
+		writer.WriteColumns(NewColumnSet([]Column{{Type: TypeFloat}}))
+		return Result{}, writer.WriteRow([]rowcodec.Value{rowcodec.NewFloat(1 << 24)})
 	case "types":
 		writer.WriteColumns(NewColumnSet(typedColumns))
-		values := make([][]byte, len(typedRow))
+		values := make([]rowcodec.Value, len(typedRow))
 		for index, text := range typedRow[:len(typedRow)-1] {
-			values[index] = []byte(text)
+			values[index] = rowcodec.NewString(text)
 		}
+		values[3], values[4], values[6] = rowcodec.NewInt(math.MinInt64), rowcodec.NewUint(math.MaxUint64), rowcodec.NewDouble(-2.25)
 		return Result{}, writer.WriteRow(values)
 	case "rows", "rows-then-fail":
 		rowCount, _ := strconv.Atoi(argument)
 		writer.WriteColumns(NewColumnSet([]Column{textColumn}))
 		for index := range min(rowCount, 100_000) {
-			if err := writer.WriteRow([][]byte{[]byte(strconv.Itoa(index))}); err != nil {
+			if err := writer.WriteRow([]rowcodec.Value{rowcodec.NewInt(int64(index))}); err != nil {
 				return Result{}, err
 			}
 		}

@@ -62,7 +62,7 @@ type fixedRowSession struct {
 	testHandler
 	testSession
 	columns *ColumnSet
-	row     [][]byte
+	row     []rowcodec.Value
 }
 
 func startOwnListener(b *testing.B, listener net.Listener) {
@@ -70,10 +70,12 @@ func startOwnListener(b *testing.B, listener net.Listener) {
 	var columns []Column
 	for index, text := range benchmarkRow {
 		column := Column{Database: "shop", Table: "orders", Name: fmt.Sprint("column_", index), Type: TypeVarString}
+		value := rowcodec.NewString(text)
 		if index < benchmarkIntegerCount {
 			column.Type = TypeLongLong
+			value, _ = rowcodec.ParseNumber(text)
 		}
-		columns, session.row = append(columns, column), append(session.row, []byte(text))
+		columns, session.row = append(columns, column), append(session.row, value)
 	}
 	session.columns = NewColumnSet(columns)
 	b.Cleanup(Start(listener, Config{Handler: session, ServerVersion: "8.0.36"}).Close)

@@ -1,6 +1,17 @@
 package mysqlserver
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+)
+
+const (
+	// reservedNullBitCount bits precede those of the columns in a binary row's NULL bitmap.
+	reservedNullBitCount = 2
+	// maxScalarTextLength is a buffer size that fits common numbers and times.
+	maxScalarTextLength = 32
+)
 
 // ResultWriter streams the rows of one statement in the text or binary
 // protocol, whichever the client used.
@@ -29,25 +40,39 @@ func (w *ResultWriter) WriteColumns(columns *ColumnSet) {
 	c.writeColumnDefinitions(columns)
 }
 
-// WriteRow writes one value for each column, in MySQL's text format; nil is
-// NULL. It blocks while the client is slow and does not retain values. After an
-// error the statement must stop and return it.
-func (w *ResultWriter) WriteRow(values [][]byte) error {
-	c := w.connection
-	if len(values) != len(w.columns.columns) {
-		return fmt.Errorf("write row: %d values for %d columns", len(values), len(w.columns.columns))
+// WriteRow writes one value for each column. It blocks while the client is slow
+// and does not retain values. After an error the statement must stop and return it.
+func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
+	c, columns := w.connection, w.columns.columns
+	if len(values) != len(columns) {
+		return fmt.Errorf("write row: %d values for %d columns", len(values), len(columns))
 	}
 	offset := c.beginPacket()
+	output := c.output
+	bitmapOffset := len(output) + 1
 	if w.isBinary {
-		output, err := appendBinaryRow(c.output, w.columns.columns, values)
+		output = append(append(output, markerOK), make([]byte, (len(values)+reservedNullBitCount+7)/8)...)
+	}
+	for index, value := range values {
+		switch bit := index + reservedNullBitCount; {
+		case value.IsNull() && w.isBinary:
+			output[bitmapOffset+bit/8] |= 1 << (bit % 8)
+		case value.IsNull():
+			output = append(output, markerNull)
+		case w.isBinary:
+			output, err = appendBinaryValue(output, &columns[index], value)
+		default:
+			output = appendTextValue(output, value)
+		}
+		if len(output)-offset > c.maxPacketBytes {
+			err = newRowTooLargeError(c.maxPacketBytes)
+		}
 		if err != nil {
 			c.output = c.output[:offset]
 			return err
 		}
-		c.output = output
-	} else {
-		c.output = appendTextRow(c.output, values)
 	}
+	c.output = output
 	c.endPacket(offset)
 	return c.flushIfFull()
 }
@@ -66,13 +91,11 @@ func (w *ResultWriter) Discard() bool {
 	return true
 }
 
-func appendTextRow(buffer []byte, values [][]byte) []byte {
-	for _, value := range values {
-		if value == nil {
-			buffer = append(buffer, markerNull)
-		} else {
-			buffer = appendString(buffer, value)
-		}
+// appendTextValue appends the text of value as a length-encoded string.
+func appendTextValue(buffer []byte, value rowcodec.Value) []byte {
+	if value.Kind().IsString() {
+		return appendString(buffer, value.Text())
 	}
-	return buffer
+	var text [maxScalarTextLength]byte
+	return appendString(buffer, value.AppendText(text[:0]))
 }

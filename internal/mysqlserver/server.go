@@ -43,7 +43,7 @@ type Config struct {
 	RequireTLS bool
 
 	MaxConnections int
-	// MaxPacketBytes limits one command. It also limits, per connection, the
+	// MaxPacketBytes limits one command or result row. It also limits, per connection, the
 	// pending long data and the total text of the prepared statements.
 	MaxPacketBytes int
 	// MaxPreparedStatements limits the open statements of one connection.

@@ -62,6 +62,14 @@ func TestTextAndBinaryRowsHoldTheSameValues(t *testing.T) {
 	}
 }
 
+func TestBinaryRowKeepsAllDigitsOfAFloat(t *testing.T) {
+	statement, err := startTestServer(t, Config{}).connectAsRoot("").PrepareContext(t.Context(), "float")
+	requireNoError(t, err)
+	var actual float32
+	requireNoError(t, statement.QueryRow().Scan(&actual))
+	requireEqual(t, actual, 1<<24)
+}
+
 func TestParametersAndLongData(t *testing.T) {
 	// The driver sends values above maxAllowedPacket / (parameter count + 1) as long data.
 	connection := startTestServer(t, Config{}).connectAsRoot("?maxAllowedPacket=4096")
@@ -163,9 +171,9 @@ func TestConnectionAndStatementLimits(t *testing.T) {
 	_, err = connection.PrepareContext(t.Context(), "?")
 	requireErrorCode(t, err, sqlerror.TooManyPreparedStatements)
 	requireNoError(t, statement.Close())
-	long := strings.Repeat("x", 8192)
+	long := strings.Repeat("x", 8000)
 	requireEqual(t, queryText(t, connection, "?", long), long)
-	_, err = connection.ExecContext(t.Context(), "?", long+"x")
+	_, err = connection.ExecContext(t.Context(), "?", long+long)
 	requireErrorCode(t, err, sqlerror.PacketTooLarge)
 }
 

@@ -26,9 +26,8 @@ const maxPlanAttempts = 10
 // RowSink receives a result set.
 type RowSink interface {
 	WriteColumns([]Column) error
-	// WriteRow receives MySQL's text form of each value, or nil for NULL. The
-	// values are valid only during the call.
-	WriteRow(values [][]byte) error
+	// WriteRow receives one value for each column, valid only during the call.
+	WriteRow(values []rowcodec.Value) error
 }
 
 // Result describes a successful statement.

@@ -72,24 +72,12 @@ func (x *execution) sendRelation(relation *scalar.Relation) error {
 		x.result.HasRows = true
 		return x.sink.WriteColumns(describeFields(relation.Fields))
 	}
-	texts, buffer := make([][]byte, len(relation.Fields)), make([]byte, 0, 256)
 	err := relation.Run(func(row []rowcodec.Value) error {
 		if err := sendColumns(); err != nil {
 			return err
 		}
-		buffer = buffer[:0]
-		for index, value := range row {
-			start := len(buffer)
-			if texts[index] = nil; !value.IsNull() {
-				buffer = value.AppendText(buffer)
-				texts[index] = buffer[start:]
-			}
-			if len(buffer) > MaxPacketBytes {
-				return sqlerror.New(sqlerror.PacketTooLarge, "a result row is larger than max_allowed_packet (%d)", MaxPacketBytes)
-			}
-		}
 		x.foundRowCount++
-		return x.sink.WriteRow(texts)
+		return x.sink.WriteRow(row[:len(relation.Fields)])
 	})
 	if err != nil {
 		return err

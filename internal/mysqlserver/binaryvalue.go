@@ -6,32 +6,32 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
-// nullBitmapOffset is the number of reserved bits in a binary row's NULL bitmap.
-const nullBitmapOffset = 2
-
-// appendBinaryRow converts values from the text format to a binary row.
-func appendBinaryRow(buffer []byte, columns []Column, values [][]byte) ([]byte, error) {
-	buffer = append(buffer, markerOK)
-	bitmapStart := len(buffer)
-	buffer = append(buffer, make([]byte, (len(values)+nullBitmapOffset+7)/8)...)
-	for index, value := range values {
-		if value == nil {
-			bit := index + nullBitmapOffset
-			buffer[bitmapStart+bit/8] |= 1 << (bit % 8)
-			continue
-		}
-		column := &columns[index]
-		var isValid bool
-		if buffer, isValid = appendBinaryValue(buffer, column, value); !isValid {
-			return nil, fmt.Errorf("encode column %q: value %q does not fit field type %d", column.Name, value, column.Type)
-		}
+// appendBinaryValue appends a value that is not NULL in the binary format of its
+// column. Numbers are converted directly, because the text of a FLOAT is rounded.
+func appendBinaryValue(buffer []byte, column *Column, value rowcodec.Value) ([]byte, error) {
+	switch kind := value.Kind(); {
+	case column.Type == TypeLongLong && kind.IsInteger() && (value.Int() >= 0 || (kind == rowcodec.KindUint) == (column.Flags&FlagUnsigned != 0)):
+		return binary.LittleEndian.AppendUint64(buffer, value.Uint()), nil
+	case column.Type == TypeFloat && kind == rowcodec.KindFloat:
+		return binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(value.Float()))), nil
+	case column.Type == TypeDouble && (kind == rowcodec.KindFloat || kind == rowcodec.KindDouble):
+		return binary.LittleEndian.AppendUint64(buffer, math.Float64bits(value.Float())), nil
+	case column.Type >= TypeVarChar: // All these types are length-encoded strings.
+		return appendTextValue(buffer, value), nil
+	}
+	var text [maxScalarTextLength]byte
+	buffer, isValid := appendBinaryFromText(buffer, column, value.AppendText(text[:0]))
+	if !isValid {
+		return nil, fmt.Errorf("encode column %q: value %.64q does not fit field type %d", column.Name, value.String(), column.Type)
 	}
 	return buffer, nil
 }
 
-func appendBinaryValue(buffer []byte, column *Column, text []byte) (result []byte, isValid bool) {
+func appendBinaryFromText(buffer []byte, column *Column, text []byte) (result []byte, isValid bool) {
 	if width := getIntegerWidth(column.Type); width > 0 {
 		value, err := parseInteger(text, 8*width, column.Flags&FlagUnsigned != 0)
 		return binary.LittleEndian.AppendUint64(buffer, value)[:len(buffer)+width], err == nil
