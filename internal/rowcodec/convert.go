@@ -106,12 +106,12 @@ func (t *Type) convertNumber(value Value) (Value, sqlerror.Code) {
 	case t.ValueKind == KindDecimal:
 		return t.convertDecimal(value)
 	}
-	number := value.ToDouble()
+	number := value.ToDouble() + 0 // Adding zero turns -0 into 0.
 	if t.Unsigned && number < 0 {
 		return Value{}, sqlerror.OutOfRange
 	}
 	if t.ValueKind == KindFloat {
-		return requireRange(NewFloat(float32(number)), math.Abs(number) <= math.MaxFloat32)
+		return requireRange(NewFloat(float32(number)+0), math.Abs(number) <= math.MaxFloat32)
 	}
 	return requireRange(NewDouble(number), math.Abs(number) <= math.MaxFloat64)
 }

@@ -81,7 +81,7 @@ func newScenario(t *testing.T, name, referenceAddress string, hotsplit *clustert
 		connect(t, "engine_"+name, hotsplit.FormatDSN(1, "")),
 	}}
 	s.reference.conditions = filteredConditions
-	s.subjects[1].execute("SET hotsplit_plan_cache = OFF")
+	s.subjects[1].execute("SET hotsplit_plan_cache = OFF, hotsplit_check_inserts = ON")
 	return s
 }
 
@@ -96,17 +96,19 @@ var (
 type server struct {
 	t          *testing.T
 	name       string
+	pool       *sql.DB
 	connection *sql.Conn
 	conditions *strings.Replacer
 }
 
 func connect(t *testing.T, name, dataSourceName string) *server {
-	connection, err := testmysql.Open(t, dataSourceName).Conn(t.Context())
+	pool := testmysql.Open(t, dataSourceName)
+	connection, err := pool.Conn(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = connection.Close() })
-	s := &server{t, name, connection, plainConditions}
+	s := &server{t, name, pool, connection, plainConditions}
 	s.execute("CREATE DATABASE " + name)
 	s.execute("USE " + name)
 	return s

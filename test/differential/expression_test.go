@@ -20,7 +20,9 @@ func (g *generator) bind(literal string) string {
 
 func (g *generator) generateValue(column column, invalidPercent int) string {
 	switch {
-	case g.hasChance(invalidPercent) && column.invalid != "":
+	case g.hasChance(invalidPercent) && column.invalid != "" && !g.hasInvalidValue:
+		// Which of two invalid values is reported is not defined.
+		g.hasInvalidValue = true
 		if column.sql == "TIMESTAMP(6)" {
 			// MariaDB stores the current time for NULL, unlike MySQL 8.
 			return g.bind(g.pickFrom(column.invalid))
@@ -44,6 +46,22 @@ func (g *generator) generateOperand(column column) string {
 	return g.generateValue(column, 0)
 }
 
+// generateListOperand avoids the lists that MariaDB compares as doubles, and
+// MySQL does not: wide numbers with a string or a double among them.
+func (g *generator) generateListOperand(column column) string {
+	if !strings.HasPrefix(column.sql, "BIGINT") && column.sql != "DECIMAL(30,10)" {
+		return g.generateOperand(column)
+	}
+	for {
+		literal := g.pickFrom(column.valid + "|" + column.operands)
+		if _, isText := parseArgument(literal).(string); !isText && !strings.Contains(literal, "e") {
+			return g.bind(literal)
+		} else if !strings.ContainsAny(literal, "'e") {
+			return literal
+		}
+	}
+}
+
 func joinGenerated(count int, separator string, generate func(index int) string) string {
 	texts := make([]string, count)
 	for index := range texts {
@@ -62,7 +80,7 @@ func (g *generator) generatePredicate(qualifier string, column column) string {
 	name := qualifier + column.name
 	switch choice := g.IntN(20); {
 	case choice < 4:
-		return name + g.pickFrom(" IN (| IN (| NOT IN (") + joinGenerated(1+g.IntN(4), ", ", func(int) string { return g.generateOperand(column) }) + ")"
+		return name + g.pickFrom(" IN (| IN (| NOT IN (") + joinGenerated(1+g.IntN(4), ", ", func(int) string { return g.generateListOperand(column) }) + ")"
 	case choice < 6:
 		return name + g.pickFrom(" BETWEEN | BETWEEN | NOT BETWEEN ") + g.generateOperand(column) + " AND " + g.generateOperand(column)
 	case choice < 7:
@@ -115,7 +133,7 @@ func (g *generator) generateRangeCondition(qualifier string, table *table, index
 		return g.generateCondition(qualifier, table, 2)
 	case choice < 5 && len(index) > 1:
 		generateTuple := func(int) string {
-			return "(" + joinGenerated(len(index), ", ", func(position int) string { return g.generateOperand(index[position]) }) + ")"
+			return "(" + joinGenerated(len(index), ", ", func(position int) string { return g.generateListOperand(index[position]) }) + ")"
 		}
 		tuple := "(" + joinNames(qualifier, index, "") + ")"
 		if g.hasChance(50) {

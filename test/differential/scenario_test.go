@@ -59,16 +59,16 @@ func (s *scenario) createTables() {
 func (s *scenario) check(statement statement) {
 	s.script = append(s.script, statement.String())
 	expected := s.reference.run(statement)
+	subjects := s.subjects
 	if s.isInTransaction && statement.isPlainInsert && expected.err != nil && expected.err.Number == 1062 {
-		// hotsplit may report the duplicate only at COMMIT; see docs/sql.md.
-		s.script[len(s.script)-1] = "-- skipped"
-		return
+		// Without hotsplit_check_inserts, the duplicate would fail the COMMIT.
+		subjects = subjects[1:]
 	}
 	if strings.HasPrefix(statement.text, "ALTER") && expected.err == nil {
 		// MariaDB counts the rows that it copies.
 		expected.lines = []string{"0 rows affected"}
 	}
-	for _, subject := range s.subjects {
+	for _, subject := range subjects {
 		if difference := describeDifference(statement, subject.run(statement), expected); difference != "" {
 			s.Errorf("statement %d on %s: %s\n%s", len(s.script), subject.name, statement, difference)
 		}
@@ -108,7 +108,7 @@ func (s *scenario) repartition() {
 	for _, subject := range s.subjects {
 		partitions := subject.listPartitions(table)
 		index := position % len(partitions)
-		text := "ALTER TABLE " + table.name
+		text := "ALTER TABLE " + subject.name + "." + table.name
 		switch {
 		case choice == 0 && table.partitionColumnCount > 1:
 			text += fmt.Sprintf(" SPLIT INTO PARTITIONS %d BY HOT VALUE (%s)", 2+position%7, value)
@@ -139,8 +139,9 @@ func (s *server) listPartitions(table *table) (names []string) {
 	return names
 }
 
+// repartition uses another connection, because ALTER commits an open transaction.
 func (s *server) repartition(text string) {
-	if err := s.run(statement{text: text}).err; err != nil {
+	if _, err := s.pool.Exec(text); err != nil {
 		s.t.Logf("%s: %s: %v", s.name, text, err)
 	}
 }

@@ -44,8 +44,9 @@ type generator struct {
 	tables    []*table
 	nameCount int
 	// Of the statement that is being generated.
-	isPrepared bool
-	arguments  []any
+	isPrepared      bool
+	arguments       []any
+	hasInvalidValue bool
 }
 
 func pick[Element any](g *generator, elements []Element) Element {

@@ -30,7 +30,7 @@ func (s statement) String() string {
 }
 
 func (g *generator) generateStatement() statement {
-	g.isPrepared, g.arguments = g.hasChance(50), nil
+	g.isPrepared, g.arguments, g.hasInvalidValue = g.hasChance(50), nil, false
 	generate := pick(g, []func(*table) statement{
 		g.generateInsert, g.generateInsert, g.generateInsert, g.generateUpsert, g.generateUpdate, g.generateUpdate, g.generateDelete,
 		g.generateSelect, g.generateSelect, g.generateSelect, g.generateSelect, g.generateProjection, g.generateGrouping, g.generateJoin, g.generateSubquery,
@@ -69,8 +69,9 @@ func (g *generator) generateInsert(table *table) statement {
 }
 
 func (g *generator) generateAssignments(table *table, isUpsert bool) string {
-	return joinGenerated(1+g.IntN(2), ", ", func(int) string {
-		target := pick(g, table.getNonKey())
+	targetIndexes := g.Perm(len(table.getNonKey()))
+	return joinGenerated(1+g.IntN(2), ", ", func(position int) string {
+		target := table.getNonKey()[targetIndexes[position]]
 		name := target.name
 		switch choice := g.IntN(10); {
 		case choice < 4 && isUpsert && target.isExact():
@@ -94,7 +95,7 @@ func (g *generator) generateAssignments(table *table, isUpsert bool) string {
 func (g *generator) generateUpsert(table *table) statement {
 	rowCount := 1 + g.IntN(2)*g.IntN(4)
 	text := "INSERT INTO " + g.generateValuesClause(table, rowCount, 0) + " ON DUPLICATE KEY UPDATE " + g.generateAssignments(table, true)
-	return statement{text: text, table: table}
+	return statement{text: text, table: table, hasAmbiguousError: true}
 }
 
 func (g *generator) generateUpdate(table *table) statement {

@@ -50,9 +50,9 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 	case "date":
 		return c.newTemporalCast(operand, Type{Kind: rowcodec.KindDate})
 	case "datetime":
-		return c.newTemporalCast(operand, Type{Kind: rowcodec.KindDateTime, Scale: c.checkTemporalScale(max(length, 0))})
+		return c.newRoundingCast(operand, Type{Kind: rowcodec.KindDateTime, Scale: c.checkTemporalScale(max(length, 0))})
 	case "time":
-		return c.newTemporalCast(operand, Type{Kind: rowcodec.KindTime, Scale: c.checkTemporalScale(max(length, 0))})
+		return c.newRoundingCast(operand, Type{Kind: rowcodec.KindTime, Scale: c.checkTemporalScale(max(length, 0))})
 	case "json":
 		return c.newJSONCast(operand)
 	}
@@ -140,6 +140,20 @@ func (c Compiler) newTemporalCast(operand *Expression, resultType Type) *Express
 			return newTruncatedDateTime(converted.Time(), resultType.Scale), nil
 		}
 		return Value{}, c.warn(sqlerror.IncorrectTemporalValue, "Incorrect datetime value: '%.60s'", value)
+	})
+}
+
+// newRoundingCast is newTemporalCast, but rounds the fraction instead of truncating it.
+func (c Compiler) newRoundingCast(operand *Expression, resultType Type) *Expression {
+	unit := getScaleUnit(resultType.Scale)
+	return newUnaryFunction(resultType, c.newTemporalCast(operand, Type{Kind: resultType.Kind, Scale: maxTemporalScale}), func(value Value) (Value, error) {
+		if resultType.Kind == rowcodec.KindTime {
+			return rowcodec.NewTime(value.Duration().Round(unit), resultType.Scale), nil
+		}
+		if instant := value.Time().Round(unit); instant.Year() <= maxYear {
+			return rowcodec.NewDateTime(instant, resultType.Scale), nil
+		}
+		return Value{}, c.warn(sqlerror.DateTimeOverflow, "Datetime function: datetime field overflow")
 	})
 }
 

@@ -136,7 +136,7 @@ func (c Compiler) compileSpecialFunction(node ast.Expr) *Expression {
 		if node.Name == "timestampadd" {
 			return c.newDateAdd(operands[1], operands[0], node.Unit, false)
 		}
-		return c.newLibraryCall("timestampdiff", slices.Insert(operands, 0, NewConstant(rowcodec.NewString(node.Unit))))
+		return c.newTimestampDifference(node.Unit, operands[0], operands[1])
 	case *ast.CharExpr:
 		characters := c.newLibraryCall("char", c.CompileArguments(&ast.FuncExpr{Name: ast.NewColIdent("char"), Exprs: node.Exprs}, 1, anyCount))
 		if node.Type == "" {

@@ -29,8 +29,8 @@ var libraryFunctionNames = strings.Fields(`
 	quote reverse rtrim sha sha1 sha2 soundex substring_index to_base64 ucase unhex upper
 	bin_to_uuid is_uuid random_bytes uuid uuid_to_bin
 	inet_aton inet_ntoa inet6_aton inet6_ntoa is_ipv4 is_ipv6
-	convert_tz date_format datediff day dayname dayofmonth dayofweek dayofyear extract from_days hour last_day
-	microsecond minute month monthname quarter second time_format time_to_sec timediff timestampdiff to_days
+	convert_tz date_format day dayname dayofmonth dayofweek dayofyear extract from_days last_day
+	month monthname quarter time_format timediff to_days
 	week weekday weekofyear year yearweek str_to_date
 	json_array json_array_append json_array_insert json_contains json_contains_path json_depth json_extract
 	json_insert json_keys json_length json_merge_patch json_merge_preserve json_object json_overlaps json_pretty
@@ -70,7 +70,7 @@ func (c Compiler) newLibraryCall(name string, arguments []*Expression) *Expressi
 	}
 	return newFunction(resultType, arguments, func(values []Value) (_ Value, err error) {
 		for index := range row {
-			if row[index], err = toLibraryValue(ctx, values[index], arguments[index].IsJSON); err != nil {
+			if row[index], err = toLibraryValue(values[index], arguments[index].IsJSON || isDocumentArgument(name, index)); err != nil {
 				return Value{}, err
 			}
 		}
@@ -104,7 +104,7 @@ func toLibraryType(t Type) sql.Type {
 	}[t.Kind]
 }
 
-func toLibraryValue(ctx *sql.Context, value Value, isJSON bool) (native any, err error) {
+func toLibraryValue(value Value, isJSON bool) (native any, err error) {
 	switch value.Kind() {
 	case rowcodec.KindInt:
 		native = value.Int()
@@ -116,7 +116,7 @@ func toLibraryValue(ctx *sql.Context, value Value, isJSON bool) (native any, err
 		native, _, err = apd.NewFromString(value.String())
 	case rowcodec.KindString, rowcodec.KindEnum:
 		if native = value.Text(); isJSON {
-			native, _, err = types.JSON.Convert(ctx, native)
+			native, err = parseDocument(value.Text())
 		}
 	case rowcodec.KindBytes, rowcodec.KindHex:
 		native = []byte(value.Text())

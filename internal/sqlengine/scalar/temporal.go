@@ -42,6 +42,18 @@ func lookupTemporalFunction(name string) (builtin, bool) {
 		return builtin{0, 1, newUnixTimestamp}, true
 	case "from_unixtime":
 		return builtin{1, 2, newFromUnixTime}, true
+	case "hour":
+		return builtin{1, 1, newClockPart(time.Hour, math.MaxInt64)}, true
+	case "minute":
+		return builtin{1, 1, newClockPart(time.Minute, time.Hour)}, true
+	case "second":
+		return builtin{1, 1, newClockPart(time.Second, time.Minute)}, true
+	case "microsecond":
+		return builtin{1, 1, newClockPart(time.Microsecond, time.Second)}, true
+	case "time_to_sec":
+		return builtin{1, 1, newTimeToSeconds}, true
+	case "datediff":
+		return builtin{2, 2, newDateDifference}, true
 	}
 	return builtin{}, false
 }

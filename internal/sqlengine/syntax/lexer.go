@@ -28,6 +28,8 @@ const (
 // forSharePattern matches the spelling of LOCK IN SHARE MODE that the library lacks.
 var forSharePattern = regexp.MustCompile(`^(?i)FOR\s+SHARE\b`)
 
+var temporalLiteralPattern = regexp.MustCompile(`^(?i)(DATE|TIME|TIMESTAMP)\s*('[-+0-9:./ T]+')`)
+
 type tokenKind uint8
 
 const (
@@ -121,6 +123,8 @@ func (l *lexer) scanNext() error {
 		l.output = append(l.output, "LOCK IN SHARE MODE"...)
 		l.position += len(forSharePattern.FindString(rest))
 		return nil
+	case (character|0x20 == 'd' || character|0x20 == 't') && l.scanTemporalLiteral(rest):
+		return nil
 	case isWordByte(character):
 		kind = tokenWord
 		length := 1
@@ -136,6 +140,20 @@ func (l *lexer) scanNext() error {
 		l.output = append(l.output, ' ')
 	}
 	return l.recordToken(scanned)
+}
+
+// scanTemporalLiteral rewrites DATE 'text' as DATE('text'), and likewise TIME and
+// TIMESTAMP, because the library drops the keyword. It reports whether it did.
+func (l *lexer) scanTemporalLiteral(rest string) bool {
+	match := temporalLiteralPattern.FindStringSubmatch(rest)
+	if match == nil || l.position > 0 && strings.ContainsRune(".@", rune(l.input[l.position-1])) {
+		return false
+	}
+	l.output = append(l.output, match[1]+"("+match[2]+")"...)
+	l.position += len(match[0])
+	l.tokenCount++
+	l.expressionTokens++
+	return true
 }
 
 func (l *lexer) copyBytes(length int) {

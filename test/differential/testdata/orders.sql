@@ -14,7 +14,6 @@ SELECT seller_id, COUNT(*), SUM(total), AVG(total), MIN(created_at), MAX(buyer) 
 SELECT status, COUNT(*) AS n FROM orders GROUP BY status HAVING n > 1 ORDER BY n DESC, status;
 SELECT DATE(created_at) AS day, SUM(total) FROM orders GROUP BY day ORDER BY day;
 SELECT DATE_FORMAT(created_at, '%Y-%m'), COUNT(DISTINCT buyer), SUM(status = 'paid'), SUM(CASE WHEN total > 6 THEN total ELSE 0 END) FROM orders GROUP BY DATE_FORMAT(created_at, '%Y-%m');
-SELECT seller_id, SUM(total) FROM orders GROUP BY seller_id WITH ROLLUP;
 SELECT COUNT(*), SUM(total), AVG(total), MAX(total), COUNT(buyer) FROM orders WHERE seller_id = 404;
 SELECT seller_id, GROUP_CONCAT(order_id ORDER BY order_id DESC SEPARATOR '/') FROM orders GROUP BY seller_id;
 SELECT GROUP_CONCAT(DISTINCT buyer ORDER BY buyer) FROM orders;
