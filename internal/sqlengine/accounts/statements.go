@@ -60,7 +60,12 @@ func Run(ctx context.Context, encoded []byte, caller Name, currentDatabase strin
 	if err := checkStatement(statement, (&Accounts{database}).GetGrants(caller)); err != nil {
 		return Outcome{}, err
 	}
-	node, _, err := planbuilder.New(libraryContext, library.Catalog, nil).BindOnly(statement, "", nil)
+	builder := planbuilder.New(libraryContext, library.Catalog, nil)
+	if show, ok := statement.(*ast.ShowGrants); ok && show.For == nil {
+		// Every account may see its own grants.
+		builder.DisableAuth()
+	}
+	node, _, err := builder.BindOnly(statement, "", nil)
 	var rows []sql.Row
 	if err == nil {
 		var iterator sql.RowIter

@@ -1,0 +1,133 @@
+package sqlengine
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+// testStatementMemoryBytes is small, so that tests reach the limit quickly.
+const testStatementMemoryBytes = 4 << 20
+
+// fixture is a cluster of real processes and two engines in the test's process.
+type fixture struct {
+	engines      [2]*Engine
+	connectionID atomic.Uint32
+}
+
+func startFixture(t *testing.T) *fixture {
+	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
+	f := &fixture{}
+	for index := range f.engines {
+		pool := transport.NewPool(transport.TCP{})
+		t.Cleanup(pool.Close)
+		controller := controlclient.New(pool, []string{processes.Controllers[0].Address})
+		kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller})
+		t.Cleanup(kv.Close)
+		watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(watcher.Close)
+		config := Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes}
+		if f.engines[index], err = New(t.Context(), config); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return f
+}
+
+// client is a session that reports outcomes as text.
+type client struct {
+	*Session
+	t *testing.T
+	// fileContent answers LOAD DATA LOCAL.
+	fileContent string
+}
+
+func (f *fixture) connect(t *testing.T, engineIndex int, user string) *client {
+	c := &client{t: t}
+	if _, found := f.engines[engineIndex].GetCredential(user, "127.0.0.1"); !found {
+		t.Fatalf("user %q has no account", user)
+	}
+	c.Session = f.engines[engineIndex].NewSession(SessionOptions{
+		ConnectionID: f.connectionID.Add(1), User: user, Host: "127.0.0.1",
+		OpenLocalFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.fileContent)), nil },
+	})
+	t.Cleanup(c.Close)
+	return c
+}
+
+// connectToNewDatabase returns a root session whose current database is new.
+func (f *fixture) connectToNewDatabase(t *testing.T, database string) *client {
+	c := f.connect(t, 0, "root")
+	c.mustRun("CREATE DATABASE " + database)
+	c.mustRun("USE " + database)
+	return c
+}
+
+type textSink struct {
+	columns []Column
+	lines   []string
+}
+
+func (s *textSink) WriteColumns(columns []Column) error {
+	s.columns = columns
+	return nil
+}
+
+func (s *textSink) WriteRow(values [][]byte) error {
+	texts := make([]string, len(values))
+	for index, value := range values {
+		if texts[index] = string(value); value == nil {
+			texts[index] = "NULL"
+		} else if len(value) == 0 {
+			texts[index] = "''"
+		}
+	}
+	s.lines = append(s.lines, strings.Join(texts, " | "))
+	return nil
+}
+
+// run returns the rows, the affected-row count or the error code.
+func (c *client) run(statement string, parameters ...rowcodec.Value) (string, error) {
+	var sink textSink
+	result, err := c.Execute(c.t.Context(), statement, parameters, &sink)
+	switch {
+	case err != nil:
+		return fmt.Sprint("error ", sqlerror.From(err).Code), err
+	case result.HasRows && len(sink.lines) == 0:
+		return "no rows", nil
+	case result.HasRows:
+		return strings.Join(sink.lines, "\n"), nil
+	case result.LastInsertID != 0:
+		return fmt.Sprintf("affected %d, id %d", result.AffectedRows, result.LastInsertID), nil
+	}
+	return fmt.Sprint("affected ", result.AffectedRows), nil
+}
+
+func (c *client) mustRun(statement string, parameters ...rowcodec.Value) string {
+	c.t.Helper()
+	output, err := c.run(statement, parameters...)
+	if err != nil {
+		c.t.Fatalf("%.200s: %s: %v", statement, output, err)
+	}
+	return output
+}
+
+func (c *client) expect(statement, expected string, parameters ...rowcodec.Value) {
+	c.t.Helper()
+	if actual, err := c.run(statement, parameters...); actual != expected {
+		c.t.Errorf("%.200s\nactual (error %v):\n%s\nexpected:\n%s", statement, err, actual, expected)
+	}
+}
