@@ -547,7 +547,8 @@ type StoreHeartbeatRequest struct {
 	Machine    string           `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
 	Statistics *StoreStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// Partitions that the store leads. Unless full is set, only those whose route
-	// or size changed or that have load, and once more when they become idle.
+	// or size changed or that have load, and once more when they become idle. A
+	// lightly loaded partition is included only every two seconds.
 	Partitions []*PartitionReport `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Full       bool               `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
 	// In a full report, the descriptors of the replicas that do not lead.

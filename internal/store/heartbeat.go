@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
@@ -14,6 +15,10 @@ const (
 	idleHeartbeatInterval = time.Second
 	fullReportInterval    = 30 * time.Second
 	heartbeatTimeout      = 3 * time.Second
+	// A partition with less than lightLoad is reported in one of lightReportPeriod
+	// heartbeats, which keeps the controller under a core. See journal/controller.md.
+	lightLoad         = 50
+	lightReportPeriod = 8
 )
 
 // reportSummary is what the controller was last told about a partition.
@@ -21,7 +26,7 @@ type reportSummary struct {
 	generation uint64
 	term       uint64
 	sizeBytes  uint64
-	hasLoad    bool
+	load       float64
 }
 
 // heartbeater is the state of the heartbeat goroutine.
@@ -30,6 +35,7 @@ type heartbeater struct {
 	lastSent       time.Time
 	lastCPUTime    time.Duration
 	nextFullReport time.Time
+	requestCount   uint64
 }
 
 func (s *Store) runHeartbeats() {
@@ -50,6 +56,7 @@ func (s *Store) runHeartbeats() {
 
 func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 	now := time.Now()
+	h.requestCount++
 	statistics := &protocol.StoreStatistics{}
 	request := &protocol.StoreHeartbeatRequest{
 		Identity: h.config.Identity, BootId: h.node.GetBootID(), Zone: h.config.Zone, Machine: h.config.Machine,
@@ -74,8 +81,10 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		if tracker := r.tracker.Load(); tracker != nil {
 			load = tracker.Report(now)
 		}
-		summary := reportSummary{partition.Generation, status.Term, uint64(max(r.sizeBytes.Load(), 0)), load != nil}
-		if request.Full || summary.hasLoad || summary != r.lastReport {
+		summary := reportSummary{partition.Generation, status.Term, uint64(max(r.sizeBytes.Load(), 0)), hotspot.GetLoad(load)}
+		isUrgent := summary.generation != r.lastReport.generation || summary.term != r.lastReport.term || max(summary.load, r.lastReport.load) >= lightLoad
+		isDue := (h.requestCount+r.id)%lightReportPeriod == 0
+		if request.Full || isUrgent || isDue && (load != nil || summary != r.lastReport) {
 			r.lastReport = summary
 			route := &protocol.Route{Partition: partition, LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
 			request.Partitions = append(request.Partitions, &protocol.PartitionReport{Route: route, SizeBytes: summary.sizeBytes, Load: load})
