@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -17,7 +18,11 @@ const (
 	// store with more replicas than the directory gives it.
 	staleReplicaCheckInterval = 2 * time.Second
 	// loadLifetime is how long a load counts without being reported again.
-	loadLifetime = 2 * time.Second
+	// Stores report a light load every two seconds.
+	loadLifetime = 5 * time.Second
+	// A load of at least minSurgeLoad that has grown by surgeFactor is planned for at once.
+	minSurgeLoad = 100
+	surgeFactor  = 1.25
 	// leaderWarmupDuration is how long a new leader may report no load before
 	// its predecessor's is discarded.
 	leaderWarmupDuration = 600 * time.Millisecond
@@ -147,6 +152,9 @@ func (s *service) mergeReport(report *protocol.PartitionReport, now time.Time) {
 	entry.sizeBytes, entry.isSizeEstimated = report.SizeBytes, false
 	if report.Load == nil && now.Sub(entry.leaderChangeTime) < leaderWarmupDuration {
 		return
+	}
+	if load := hotspot.GetLoad(report.Load); load >= minSurgeLoad && load > surgeFactor*hotspot.GetLoad(entry.load) {
+		s.planRequests.notify()
 	}
 	entry.load, entry.loadTime = report.Load, now
 }

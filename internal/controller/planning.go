@@ -11,8 +11,11 @@ import (
 
 const (
 	planInterval = 100 * time.Millisecond
-	// planPauseFactor keeps planning under a quarter of a core on a large map.
-	planPauseFactor = 3
+	// After a round, the planner rests for a multiple of its duration. That limits
+	// it to a tenth of a core on a large map, and to a third while load surges.
+	routinePauseFactor = 9
+	urgentPauseFactor  = 2
+	maxPlanInterval    = time.Second
 	// reportGracePeriod is how long a new leader waits for every store's report.
 	reportGracePeriod = 3 * time.Second
 )
@@ -23,10 +26,11 @@ func (s *service) runPlanner() {
 	var config placement.Config
 	view := &placement.Cluster{}
 	lastRoundTime := time.Now()
-	for s.planRequests.wait(s.ctx, planInterval) {
+	var duration time.Duration
+	for s.planRequests.wait(s.ctx, min(max(planInterval, (routinePauseFactor-urgentPauseFactor)*duration), maxPlanInterval)) {
 		startTime := time.Now()
 		s.mu.Lock()
-		s.updateLiveness(startTime.Sub(lastRoundTime))
+		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
 		if s.isAwaitingReports() {
 			s.mu.Unlock()
@@ -44,12 +48,12 @@ func (s *service) runPlanner() {
 		s.mu.Unlock()
 
 		plan := planner.PlanRound(view)
-		duration := time.Since(startTime)
+		duration = time.Since(startTime)
 		s.controller.metrics.planSeconds.Observe(duration.Seconds())
 		if err := s.applyPlan(&plan); err != nil && s.ctx.Err() == nil {
 			s.logger.Error("cannot start the planned operators", "error", err)
 		}
-		sleep(s.ctx, planPauseFactor*duration)
+		sleep(s.ctx, urgentPauseFactor*duration)
 	}
 }
 

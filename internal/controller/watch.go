@@ -22,7 +22,7 @@ const (
 	// Changes are batched for longer the more routers there are, which bounds
 	// the reply rate at 1/watchIntervalPerRouter whatever their number.
 	minWatchInterval       = 10 * time.Millisecond
-	watchIntervalPerRouter = 200 * time.Microsecond
+	watchIntervalPerRouter = 300 * time.Microsecond
 	// maxRouteDeliveries bounds routes times routers in one batch.
 	maxRouteDeliveries = 300000
 	maxBatchRoutes     = 2000

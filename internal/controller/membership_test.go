@@ -1,0 +1,233 @@
+package controller_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+func (c *testCluster) waitForVoters(nodes ...*testNode) {
+	c.t.Helper()
+	c.waitForStatus("the controllers are voters", func(status *protocol.ClusterStatus) bool {
+		return len(status.Controllers) == len(nodes) && !slices.ContainsFunc(nodes, func(node *testNode) bool { return !node.controller.IsReady() })
+	})
+}
+
+func TestNothingIsServedUntilAllInitialControllersRun(t *testing.T) {
+	runEmptyCluster(t, func(c *testCluster) {
+		c.startController(c.controllers[0])
+		c.startController(c.controllers[1])
+		c.assertUnavailable()
+		c.startController(c.controllers[2])
+		c.waitForVoters(c.controllers...)
+	})
+}
+
+func TestEmptyControllerRejoins(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprintf("controller%d", index), func(t *testing.T) {
+			runCluster(t, 0, func(c *testCluster) {
+				require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+				clusterID := c.getStatus().ClusterId
+				for _, node := range c.controllers {
+					node.kill()
+				}
+				// Alone, even the first address must not start a second cluster.
+				c.controllers[index].disk = simdisk.New()
+				c.startController(c.controllers[index])
+				c.assertUnavailable()
+
+				for _, node := range c.controllers {
+					if node.close == nil {
+						c.startController(node)
+					}
+				}
+				c.waitForVoters(c.controllers...)
+				c.controllers[2].kill()
+				require.Equal(c.t, clusterID, c.getStatus().ClusterId)
+				require.True(c.t, sqlerror.HasCode(c.changeSchema(newCreateDatabase("shop")), sqlerror.DatabaseExists))
+			})
+		})
+	}
+}
+
+func TestEveryControllerIsReplacedOnline(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.createTable("orders", "", 0)
+		for range 3 {
+			c.startController(c.defineController())
+		}
+		c.waitForVoters(c.controllers...)
+		for _, node := range c.controllers[:3] {
+			require.NoError(c.t, c.client.RemoveController(c.ctx, node.address))
+			time.Sleep(6 * time.Second) // Stores and routers learn the new addresses.
+			node.kill()
+		}
+		c.waitForVoters(c.controllers[3:]...)
+		c.fillTable(c.createTable("items", "", 0))
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+
+		removed := c.controllers[0]
+		c.addresses = []string{c.controllers[3].address}
+		c.startController(removed)
+		require.ErrorContains(c.t, <-removed.controller.Failed(), "was removed from the cluster")
+	})
+}
+
+func TestControllerRemovalKeepsAQuorum(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.controllers[2].kill()
+		require.ErrorContains(c.t, c.client.RemoveController(c.ctx, c.controllers[1].address), "no majority")
+		require.NoError(c.t, c.client.RemoveController(c.ctx, c.controllers[2].address))
+		c.waitForVoters(c.controllers[:2]...)
+	})
+}
+
+func TestForgottenControllerUnblocksARestart(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.controllers[2].kill()
+		c.controllers[0].kill()
+		c.startController(c.controllers[0])
+		c.assertUnavailable()
+		for _, node := range c.controllers[:2] {
+			_, err := c.client.ProbeController(c.ctx, node.address, &protocol.ProbeControllerRequest{ForgetAddresses: c.addresses[2:]})
+			require.NoError(c.t, err)
+		}
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+	})
+}
+
+func TestDeposedLeaderServesNoStaleCatalog(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		leader := c.findLeader()
+		var otherNames, otherAddresses []string
+		for _, node := range c.controllers {
+			if node != leader {
+				otherNames, otherAddresses = append(otherNames, node.name), append(otherAddresses, node.address)
+			}
+		}
+		defer c.network.Cut([]string{leader.name}, otherNames)()
+		defer c.network.Cut(otherNames, []string{leader.name})()
+		require.NoError(c.t, controlclient.New(c.pool, otherAddresses).ChangeSchema(c.ctx, newCreateDatabase("shop")))
+		definition, err := controlclient.New(c.pool, []string{leader.address}).GetCatalog(c.ctx)
+		require.NoError(c.t, err)
+		require.Len(c.t, definition.Databases, 1)
+	})
+}
+
+func TestStoreOfAnotherClusterIsRefused(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		identity := c.stores[0].identity.CloneVT()
+		identity.ClusterId++
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		_, err := controlclient.New(c.pool, []string{c.findLeader().address}).SendHeartbeat(ctx, &protocol.StoreHeartbeatRequest{Identity: identity})
+		require.ErrorContains(c.t, err, "belongs to cluster")
+	})
+}
+
+func (c *testCluster) changeStore(node *testNode, action protocol.StoreAction) error {
+	return c.client.ChangeStore(c.ctx, fmt.Sprint(node.identity.StoreId), action)
+}
+
+func (c *testCluster) waitForStore(storeID uint64, description string, isReached func(*protocol.StoreStatus) bool) {
+	c.t.Helper()
+	c.waitForStatus(fmt.Sprintf("store %d %s", storeID, description), func(status *protocol.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Stores, func(store *protocol.StoreStatus) bool { return store.StoreId == storeID && isReached(store) })
+	})
+}
+
+func hasNoReplicas(store *protocol.StoreStatus) bool { return store.ReplicaCount == 0 }
+
+func TestStoreIsDrainedAndRemoved(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 6))
+		drained := c.stores[0]
+		require.ErrorContains(c.t, c.changeStore(drained, protocol.StoreAction_STORE_ACTION_DRAIN), "add a store first")
+		c.addStore()
+		require.ErrorContains(c.t, c.changeStore(drained, protocol.StoreAction_STORE_ACTION_REMOVE), "still has")
+		require.ErrorContains(c.t, c.changeStore(drained, protocol.StoreAction_STORE_ACTION_FORGET), "stop it first")
+		require.NoError(c.t, c.changeStore(drained, protocol.StoreAction_STORE_ACTION_DRAIN))
+		c.waitForStore(drained.identity.StoreId, "is empty", hasNoReplicas)
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+
+		require.NoError(c.t, c.changeStore(drained, protocol.StoreAction_STORE_ACTION_REMOVE))
+		_, err := c.client.SendHeartbeat(c.ctx, &protocol.StoreHeartbeatRequest{Identity: drained.identity})
+		require.ErrorContains(c.t, err, "was removed")
+		require.Len(c.t, c.getStatus().Stores, 3)
+	})
+}
+
+func TestDeadStoreIsDemotedWithoutASpareAndPromotedOnReturn(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 3)
+		dead := c.stores[0]
+		dead.kill()
+		c.waitUntil("the dead store is a learner", func() bool {
+			return !slices.ContainsFunc(c.listPartitions(orders), func(status *protocol.PartitionStatus) bool {
+				return status.Route.Partition.FindReplicaOnStore(dead.identity.StoreId).GetRole() != protocol.ReplicaRole_ROLE_LEARNER
+			})
+		})
+		// A restart no longer waits for the dead store, and tables can be created.
+		c.stores[1].kill()
+		c.startStore(c.stores[1])
+		c.fillTable(orders)
+		c.fillTable(c.createTable("items", "", 3))
+		c.startStore(dead)
+		c.assertKeyCount(2 * sellerCount * ordersPerSeller)
+	})
+}
+
+func TestForgottenStoreUnblocksARestart(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 3)
+		c.fillTable(orders)
+		c.stores[0].kill()
+		c.stores[1].kill()
+		c.startStore(c.stores[1])
+		require.Error(c.t, c.insertRows(orders, 100, 0, 1))
+		require.NoError(c.t, c.changeStore(c.stores[0], protocol.StoreAction_STORE_ACTION_FORGET))
+		c.addStore()
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
+
+func TestEmptyDiskSupersedesAStoreUntilTheOriginalReturns(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 3))
+		node := c.stores[0]
+		node.kill()
+		originalDisk, originalID := node.disk, node.identity.StoreId
+		node.disk = simdisk.New()
+		c.startStore(node)
+		c.waitForStore(originalID, "is empty", hasNoReplicas)
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+
+		node.kill()
+		node.disk = originalDisk
+		c.startStore(node)
+		c.waitForStore(originalID, "has replicas again", func(store *protocol.StoreStatus) bool { return store.ReplicaCount == 3 })
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
+
+func TestReplicationFactorChangesOnline(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 4))
+		require.ErrorContains(c.t, c.client.SetSettings(c.ctx, &protocol.ClusterSettings{ReplicationFactor: 2}), "expected 3 or 5")
+		for _, factor := range []uint32{5, 3} {
+			require.NoError(c.t, c.client.SetSettings(c.ctx, &protocol.ClusterSettings{ReplicationFactor: factor}))
+			c.waitUntil("the partitions have the new factor", func() bool { return c.checkCluster().ReplicaCount == 4*int(factor) })
+			c.assertKeyCount(sellerCount * ordersPerSeller)
+		}
+	})
+}
