@@ -1,11 +1,24 @@
 # gms_pure_go selects go-mysql-server's regular expressions that do not need libicu.
 TAGS := gms_pure_go
 PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
+PREFIX ?= /usr/local
+RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build compare demo test lint generate
+.PHONY: build install dist compare demo test lint generate
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
+
+install: build
+	install -d $(DESTDIR)$(PREFIX)/bin
+	install bin/hotsplit $(DESTDIR)$(PREFIX)/bin/hotsplit
+
+dist: build
+	rm -rf dist
+	mkdir -p dist/$(RELEASE)/bin
+	cp bin/hotsplit dist/$(RELEASE)/bin
+	cp -r $(wildcard *.md) LICENSE docs deploy dist/$(RELEASE)
+	cd dist && tar -czf $(RELEASE).tar.gz $(RELEASE) && rm -r $(RELEASE) && sha256sum *.tar.gz > SHA256SUMS
 
 demo: build
 	bin/hotsplit demo

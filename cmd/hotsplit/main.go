@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 func main() {
@@ -28,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		Short: "A distributed MySQL-protocol table store that splits hot partitions",
 		Example: `  hotsplit cluster start --dir data
   hotsplit bench flash-sale --dir data`,
+		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -51,6 +55,15 @@ func newRootCommand() *cobra.Command {
 		newChaosCommand(),
 	)
 	return root
+}
+
+// getVersion returns the tag or commit that the Go tool stamped on the binary.
+func getVersion() string {
+	version := "(unknown)"
+	if information, ok := debug.ReadBuildInfo(); ok {
+		version = information.Main.Version
+	}
+	return fmt.Sprintf("%s, format %d", version, protocol.FormatVersion)
 }
 
 // newGroupCommand returns a command that only holds subcommands and refuses an
