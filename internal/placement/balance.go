@@ -17,8 +17,9 @@ const (
 	// balanceSearchInterval separates the searches on a store that had no move.
 	balanceSearchInterval = 3 * time.Second
 	// These bound the time that one round spends on balancing.
-	maxSourceCount       = 128
-	maxOperatorsPerStore = 4
+	maxSourceCount        = 128
+	maxOperatorsPerStore  = 4
+	rotatingReceiverCount = 4
 	// A store is overloaded from overloadFactor times the mean average load.
 	overloadFactor   = 1.15
 	maxOverloadCount = 4
@@ -204,6 +205,13 @@ func (r *round) listMoveCandidates(o *objective, source *store) []moveCandidate 
 			if len(stores) > 0 && !slices.Contains(targets, findLeastUsed(stores, dimension)) {
 				targets = append(targets, findLeastUsed(stores, dimension))
 			}
+		}
+	}
+	// The peer limit can rule those out for good, so others are tried in rotation.
+	for index := range min(rotatingReceiverCount, len(receivers)) {
+		offset := int(r.roundNumber)*7919 + source.index + index*len(receivers)/rotatingReceiverCount
+		if receiver := receivers[offset%len(receivers)]; !slices.Contains(targets, receiver) {
+			targets = append(targets, receiver)
 		}
 	}
 	candidates := make([]moveCandidate, len(targets))

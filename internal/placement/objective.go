@@ -76,7 +76,7 @@ func (r *round) newObjective(weights, margins usage) *objective {
 // newRoutineObjective balances average load first and then size. The leader count
 // stands in for the load of an idle cluster.
 func (r *round) newRoutineObjective() *objective {
-	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1}, usage{0, 0.06, 0.06, 0.1, 0.06})
+	o := r.newObjective(usage{0, 1, 0.6, 0.02, 1}, usage{0, 0.06, 0.06, 0.1, 0.06})
 	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
 	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
 		o.weights[leaderCountDimension] = 0
