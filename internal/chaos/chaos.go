@@ -3,7 +3,8 @@
 //
 // The load is a flash sale, bank transfers, two forms of write skew and constant
 // manual splits, merges and moves. Faults come one at a time, in a seeded order.
-// The seed fixes that order, the targets and the load, but not the timing.
+// The seed fixes that order and the load. Timing varies, and so do the targets,
+// since faults prefer busy leaders.
 package chaos
 
 import (

@@ -98,8 +98,10 @@ func corruptDisk(selectNodes selector) func(*injector, context.Context) error {
 	return func(i *injector, ctx context.Context) error {
 		node := selectNodes(i, ctx)[0]
 		node.Kill()
-		if err := i.corruptFile(node); err != nil {
-			return err
+		for range 1 + i.random.IntN(4) {
+			if err := i.corruptFile(node); err != nil {
+				return err
+			}
 		}
 		i.expendable.Store(node)
 		defer i.expendable.Store(nil)

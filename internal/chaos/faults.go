@@ -25,6 +25,7 @@ type selector func(*injector, context.Context) []*cluster.Node
 
 var allFaults = []fault{
 	{name: "kill-store", inject: killNodes((*injector).selectStore)},
+	{name: "lose-store", inject: (*injector).loseStore},
 	{name: "kill-zone", inject: killNodes((*injector).selectZone)},
 	{name: "kill-controller", inject: killNodes((*injector).selectControllerLeader)},
 	{name: "kill-all-controllers", inject: killNodes((*injector).selectAllControllers)},
@@ -47,6 +48,9 @@ var allFaults = []fault{
 	{name: "cut-one-way", inject: (*injector).cutOneWay, needsProxy: true, isDelayAllowed: true},
 	{name: "cut-random", inject: (*injector).cutRandomly, needsProxy: true, isDelayAllowed: true},
 	{name: "drop-replies", inject: (*injector).dropReplies, needsProxy: true, isDelayAllowed: true},
+	{name: "rollback-in-cut", inject: forgetAcknowledgedWrites(false), needsProxy: true, isDelayAllowed: true},
+	{name: "empty-in-cut", inject: forgetAcknowledgedWrites(true), needsProxy: true, isDelayAllowed: true},
+	{name: "overlap", inject: (*injector).overlapFaults, needsProxy: true, isDelayAllowed: true},
 }
 
 // ListFaultNames returns the names that RunLocal accepts.
@@ -79,7 +83,32 @@ func (i *injector) selectOne(nodes []*cluster.Node) []*cluster.Node {
 	return []*cluster.Node{nodes[i.random.IntN(len(nodes))]}
 }
 
-func (i *injector) selectStore(context.Context) []*cluster.Node { return i.selectOne(i.cluster.Stores) }
+// selectStore returns the leader of a random partition with writes, weighted by
+// their rate, or a random store if the controllers do not say.
+func (i *injector) selectStore(ctx context.Context) []*cluster.Node {
+	selected, fraction := i.selectOne(i.cluster.Stores), i.random.Float64()
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	partitions, _ := i.cluster.Control.ListPartitions(ctx, 0)
+	remaining := 0.0
+	for _, partition := range partitions {
+		remaining += fraction * partition.Load.GetWritesPerSecond()
+	}
+	for _, partition := range partitions {
+		if remaining -= partition.Load.GetWritesPerSecond(); remaining >= 0 {
+			continue
+		}
+		for _, replica := range partition.Route.Partition.Replicas {
+			index := slices.IndexFunc(i.cluster.Stores, func(store *cluster.Node) bool { return store.Address == replica.Address })
+			if index >= 0 && replica.StoreId == partition.Route.LeaderStoreId {
+				selected[0] = i.cluster.Stores[index]
+			}
+		}
+		break
+	}
+	return selected
+}
+
 func (i *injector) selectRouter(context.Context) []*cluster.Node {
 	return i.selectOne(i.cluster.Routers)
 }

@@ -23,6 +23,8 @@ const (
 	// Each fault lasts from one to three times minFaultDuration.
 	minFaultDuration = 1500 * time.Millisecond
 	faultGap         = 2 * time.Second
+	// storeDeadTimeout is so short that repairs overlap the longer faults.
+	storeDeadTimeout = 5 * time.Second
 )
 
 // injector applies faults to a local cluster, one at a time.
@@ -53,6 +55,7 @@ func RunLocal(ctx context.Context, options cluster.Options, faultNames []string,
 	i.network = newNetwork(i.identifyNode)
 	defer i.network.close()
 	options.OnExit = i.handleExit
+	options.ExtraArguments = map[cluster.Role][]string{cluster.RoleController: {"--store-dead-timeout", storeDeadTimeout.String()}}
 	// Without a proxy, a dead node refuses connections as it does in production.
 	if slices.ContainsFunc(faults, func(f fault) bool { return f.needsProxy }) {
 		options.Advertise = i.network.addProxy
@@ -136,12 +139,18 @@ func (i *injector) waitForRecovery(ctx context.Context) error {
 		return err
 	}
 	return retryUntilTimeout(ctx, func() error {
-		status, err := i.cluster.Control.GetStatus(ctx)
+		status, err := i.readStatus(ctx)
 		if err != nil {
 			return err
 		}
 		return i.checkRecovered(status, time.Since(healedAt))
 	})
+}
+
+func (i *injector) readStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	return i.cluster.Control.GetStatus(ctx)
 }
 
 func (i *injector) checkRecovered(status *protocol.ClusterStatus, sinceHealed time.Duration) error {

@@ -23,9 +23,18 @@ func (i *injector) holdCut(ctx context.Context, isBlocked func(from, to string) 
 }
 
 func (i *injector) isolateStore(ctx context.Context) error {
-	name := i.selectStore(ctx)[0].Name
-	i.describef("%s from all nodes", name)
-	return i.holdCut(ctx, func(from, to string) bool { return from == name || to == name })
+	store := i.selectStore(ctx)
+	i.describef("%s from all nodes", formatNames(store))
+	return i.holdCut(ctx, isolateNodes(store))
+}
+
+// isolateNodes blocks all traffic between nodes and the rest.
+func isolateNodes(nodes []*cluster.Node) func(from, to string) bool {
+	isIsolated := make(map[string]bool)
+	for _, node := range nodes {
+		isIsolated[node.Name] = true
+	}
+	return func(from, to string) bool { return isIsolated[from] != isIsolated[to] }
 }
 
 // isolateStoreFromPeers leaves deposed leaders within the routers' reach.

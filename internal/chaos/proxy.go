@@ -74,7 +74,7 @@ func (n *network) forwardBytes(source, destination net.Conn, isBlocked func(*net
 	buffer := make([]byte, proxyBufferBytes)
 	for {
 		byteCount, readErr := source.Read(buffer)
-		if cut := n.cut.Load(); cut != nil && isBlocked(cut) {
+		for cut := n.cut.Load(); cut != nil && isBlocked(cut); cut = n.cut.Load() {
 			<-cut.healed
 		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
@@ -100,13 +100,20 @@ func (n *network) trackSockets(isOpen bool, sockets ...net.Conn) bool {
 // startCut blocks the directions for which isBlocked is true. Clients that are
 // not nodes have the name "".
 func (n *network) startCut(isBlocked func(from, to string) bool) {
-	n.healCut()
-	n.cut.Store(&networkCut{isBlocked, make(chan struct{})})
+	n.swapCut(&networkCut{isBlocked, make(chan struct{})})
 }
 
-func (n *network) healCut() {
-	if cut := n.cut.Swap(nil); cut != nil {
-		close(cut.healed)
+// replaceCut is startCut, but the bytes that the previous cut holds are lost.
+func (n *network) replaceCut(isBlocked func(from, to string) bool) {
+	n.resetConnections()
+	n.startCut(isBlocked)
+}
+
+func (n *network) healCut() { n.swapCut(nil) }
+
+func (n *network) swapCut(next *networkCut) {
+	if previous := n.cut.Swap(next); previous != nil {
+		close(previous.healed)
 	}
 }
 

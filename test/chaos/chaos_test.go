@@ -45,7 +45,7 @@ func runChaos(t *testing.T, arguments ...string) *chaos.Report {
 }
 
 func TestLocalFaults(t *testing.T) {
-	report := runChaos(t, "--stores=4", "--zones=1", "--duration=40s", "--faults=kill-routers,kill-all,rollback-store,cut-store-peers,drop-replies")
+	report := runChaos(t, "--stores=4", "--zones=1", "--duration=40s", "--faults=kill-routers,kill-all,rollback-in-cut,cut-store-peers,drop-replies")
 	if len(report.Faults) < 2 {
 		t.Errorf("injected %d faults, expected at least 2", len(report.Faults))
 	}
