@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
@@ -69,6 +70,12 @@ type diagnostics struct {
 
 func (d *diagnostics) clear() {
 	d.conditions, d.count = d.conditions[:0], 0
+}
+
+func (d *diagnostics) getCount() uint16 { return uint16(min(d.count, math.MaxUint16)) }
+
+func (d *diagnostics) addWarnings(count int, warning *sqlerror.Error) {
+	d.add("Warning", count, warning)
 }
 
 func (d *diagnostics) add(level string, count int, err *sqlerror.Error) {

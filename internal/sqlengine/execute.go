@@ -3,8 +3,6 @@ package sqlengine
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"runtime/debug"
 	"time"
 
@@ -79,7 +77,7 @@ func (s *Session) Execute(ctx context.Context, text string, parameters []rowcode
 		s.lastInsertID, x.result.LastInsertID = *x.assignedID, *x.assignedID
 	}
 	s.recordOutcome(rowCount, x.foundRowCount, x.generatedID)
-	x.result.WarningCount = uint16(min(s.diagnostics.count, math.MaxUint16))
+	x.result.WarningCount = s.diagnostics.getCount()
 	return x.result, nil
 }
 
@@ -256,6 +254,6 @@ func (x *execution) evaluateAll(nodes []ast.Expr) (values []rowcodec.Value, err 
 	return values, nil
 }
 
-func (x *execution) addWarning(format string, arguments ...any) {
-	x.diagnostics.add("Warning", 1, &sqlerror.Error{Code: sqlerror.NotSupported, Message: fmt.Sprintf(format, arguments...)})
+func (x *execution) addWarning(message string) {
+	x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.NotSupported, "%s", message))
 }

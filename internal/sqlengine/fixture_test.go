@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -86,14 +87,10 @@ func (s *textSink) WriteColumns(columns []Column) error {
 	return nil
 }
 
-func (s *textSink) WriteRow(values [][]byte) error {
+func (s *textSink) WriteRow(values []rowcodec.Value) error {
 	texts := make([]string, len(values))
 	for index, value := range values {
-		if texts[index] = string(value); value == nil {
-			texts[index] = "NULL"
-		} else if len(value) == 0 {
-			texts[index] = "''"
-		}
+		texts[index] = cmp.Or(value.String(), "''")
 	}
 	s.lines = append(s.lines, strings.Join(texts, " | "))
 	return nil

@@ -18,34 +18,63 @@ import (
 
 var errServerFile = sqlerror.New(sqlerror.OptionPreventsStatement, "SQL has no access to the router's files; use LOAD DATA LOCAL INFILE, or write the result on the client")
 
-func (x *execution) runSelect(node ast.SelectStatement) error {
+func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 	into := node.GetInto()
 	if into != nil && len(into.Variables) == 0 {
 		return errServerFile
 	}
 	x.applySelectLimit(node)
-	statement := x.newStatement()
 	if milliseconds := x.getNumericVariable("max_execution_time"); milliseconds > 0 {
-		ctx, cancel := context.WithTimeout(x.ctx, time.Duration(milliseconds)*time.Millisecond)
-		defer cancel()
-		statement.Context = ctx
+		unlimited := x.ctx
+		var cancel context.CancelFunc
+		x.ctx, cancel = context.WithTimeout(unlimited, time.Duration(milliseconds)*time.Millisecond)
+		defer func() {
+			if err != nil && x.ctx.Err() != nil {
+				err = x.ctx.Err()
+			}
+			cancel()
+			x.ctx = unlimited
+		}()
 	}
+	statement := x.newStatement()
 	relation, err := statement.CompileSelect(node)
+	if err == nil && statement.ReadsStoredTables() {
+		if statement.Transaction = x.GetTransaction(); statement.Transaction == nil && statement.IsLocking {
+			statement, relation, err = x.readSerializably(node)
+		}
+	}
 	if err != nil {
 		return err
-	}
-	if statement.ReadsStoredTables() {
-		statement.Transaction = x.GetTransaction()
 	}
 	if into != nil {
 		return x.selectInto(relation, into.Variables)
 	}
 	err = x.sendRelation(relation)
 	x.foundRowCount = max(x.foundRowCount, statement.FoundRowCount)
-	if err != nil && statement.Context.Err() != nil {
-		return statement.Context.Err()
-	}
 	return err
+}
+
+// readSerializably runs a locking read outside a transaction. It holds the rows
+// until they are validated, and reads them again after a conflict.
+func (x *execution) readSerializably(node ast.SelectStatement) (statement *query.Statement, result *scalar.Relation, err error) {
+	err = x.engine.kv.RunTransaction(x.ctx, func(transaction *kvclient.Transaction) error {
+		x.releaseMemory()
+		statement = x.newStatement()
+		statement.Transaction = transaction
+		relation, err := statement.CompileSelect(node)
+		if err != nil {
+			return err
+		}
+		var rows [][]rowcodec.Value
+		result = &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error { return scalar.EmitRows(rows, emit) }}
+		reservation := statement.NewReservation("a locking read outside a transaction")
+		return relation.Run(func(row []rowcodec.Value) error {
+			retained, err := reservation.RetainRow(row, 0)
+			rows = append(rows, retained)
+			return err
+		})
+	})
+	return statement, result, err
 }
 
 // applySelectLimit gives @@sql_select_limit to a query without a LIMIT.

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -115,6 +117,15 @@ func (s *Session) RecordFastStatement(rowCount, foundRows int64, lastInsertID ui
 	s.recordOutcome(rowCount, foundRows, lastInsertID)
 }
 
+// SummarizeFastInsert follows RecordFastStatement for an insert. It records the
+// warnings about skipped rows and returns the info text, which is "" for one row.
+func (s *Session) SummarizeFastInsert(kind protocol.MutationKind, table *protocol.Table, rowCount int, counts kvclient.Result) (info string, warningCount uint16) {
+	if info = query.SummarizeInsert(s.diagnostics.addWarnings, kind, table, rowCount, counts); rowCount == 1 {
+		info = ""
+	}
+	return info, s.diagnostics.getCount()
+}
+
 func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) {
 	if s.rowCount = rowCount; rowCount < 0 {
 		s.foundRows = foundRows
@@ -181,5 +192,5 @@ func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
 func (s expressionSession) SetLastInsertID(id uint64) { s.assignedID = &id }
 
 func (s expressionSession) AddWarnings(count int, warning *sqlerror.Error) {
-	s.diagnostics.add("Warning", count, warning)
+	s.diagnostics.addWarnings(count, warning)
 }

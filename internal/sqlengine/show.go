@@ -7,6 +7,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
@@ -88,5 +89,8 @@ func (x *execution) showWarnings(node *syntax.ShowWarnings) error {
 	case node.CountOnly:
 		return x.sendRelation(scalar.NewTable([]string{"@@session.warning_count"}, [][]any{{x.diagnostics.count}}))
 	}
-	return x.sendRelation(scalar.NewTable([]string{"Level", "Code", "Message"}, rows))
+	relation := scalar.NewTable([]string{"Level", "Code", "Message"}, rows)
+	// There may be no row to infer the type from.
+	relation.Fields[1].Type = scalar.Type{Kind: rowcodec.KindInt}
+	return x.sendRelation(relation)
 }

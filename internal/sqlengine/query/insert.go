@@ -141,23 +141,24 @@ func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) 
 }
 
 func (b *rowBuilder) finishResult(kind protocol.MutationKind, counts kvclient.Result) WriteResult {
-	result, rowCount := b.result, uint64(b.rowCount)
-	result.Result = counts
-	duplicateCount, warningCount := uint64(0), uint64(0)
-	switch {
-	case kind == kvclient.InsertIgnore:
-		duplicateCount = rowCount - counts.AffectedRows
-		warningCount = duplicateCount
-		b.Session.AddWarnings(int(warningCount), sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", b.schema.Table.Name))
-	case counts.FoundRows > rowCount:
-		duplicateCount = counts.FoundRows - rowCount
-	}
-	// A statement that inserted no row reports no id.
-	if counts.AffectedRows == 0 || kind == kvclient.Upsert && counts.AffectedRows == 2*rowCount {
+	result := b.result
+	result.Result, result.Info = counts, SummarizeInsert(b.Session.AddWarnings, kind, b.schema.Table, b.rowCount, counts)
+	// A statement that inserted no row reports no generated id.
+	if counts.AffectedRows == 0 || kind == kvclient.Upsert && counts.AffectedRows == 2*uint64(b.rowCount) && result.GeneratedID != 0 {
 		result.GeneratedID, result.InsertID = 0, 0
 	}
-	result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", rowCount, duplicateCount, warningCount)
 	return result
+}
+
+// SummarizeInsert reports the rows that an insert skipped, and returns its info text.
+func SummarizeInsert(addWarnings func(int, *sqlerror.Error), kind protocol.MutationKind, table *protocol.Table, rowCount int, counts kvclient.Result) string {
+	duplicateCount, warningCount := max(int(counts.FoundRows)-rowCount, 0), 0
+	if kind == kvclient.InsertIgnore {
+		duplicateCount = rowCount - int(counts.AffectedRows)
+		warningCount = duplicateCount
+		addWarnings(warningCount, sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", table.Name))
+	}
+	return fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", rowCount, duplicateCount, warningCount)
 }
 
 // upsert is a compiled ON DUPLICATE KEY UPDATE clause.

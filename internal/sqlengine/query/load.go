@@ -185,7 +185,7 @@ func (l *Load) explainError(err error) error {
 func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {
 	hasText := func(field loaddata.Field) bool { return field.Text != "" }
 	switch {
-	case isIgnored && len(fields) > 2*len(l.names) && containsText(fields, "\r"):
+	case isIgnored && len(fields) > len(l.names) && containsText(fields, "\r"):
 		return l.newFieldCountError(fields)
 	case isIgnored || len(l.names) > 1 && !slices.ContainsFunc(fields, hasText):
 		return nil

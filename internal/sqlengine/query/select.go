@@ -33,9 +33,7 @@ func (s *scope) compileQuery(node ast.SelectStatement) *scalar.Relation {
 }
 
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
-	if node.Lock != nil && strings.HasSuffix(node.Lock.Type, " skip locked") {
-		s.Fail(syntax.NewUnsupportedError("SKIP LOCKED: transactions are optimistic and hold no row locks"))
-	}
+	s.recordLock(node.Lock)
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)
 	s.compileWhere(node.Where)
@@ -65,6 +63,17 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		result.runInput = func(emit func() error) error { return s.windows.run(runFiltered, emit) }
 	}
 	return &scalar.Relation{Fields: s.selectList, OuterSources: s.outerSources, Run: result.run}
+}
+
+// recordLock notes a locking clause. A transaction validates all of its reads, so
+// the clause matters only outside one.
+func (s *scope) recordLock(lock *ast.Lock) {
+	if lock == nil || lock.Type == "" {
+		return
+	}
+	if s.IsLocking = true; strings.HasSuffix(lock.Type, " skip locked") {
+		s.Fail(syntax.NewUnsupportedError("SKIP LOCKED: transactions are optimistic and hold no row locks"))
+	}
 }
 
 func (s *scope) compileSelectList(items ast.SelectExprs) {

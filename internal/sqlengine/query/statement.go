@@ -55,6 +55,8 @@ type Statement struct {
 	// IsPreparing means that the parameters are placeholders and nothing will run.
 	IsPreparing bool
 
+	// IsLocking is set by compilation for FOR UPDATE or FOR SHARE.
+	IsLocking bool
 	// FoundRowCount is the result of SQL_CALC_FOUND_ROWS.
 	FoundRowCount int64
 

@@ -21,6 +21,9 @@ type MemoryBudget struct {
 	usedBytes                  atomic.Int64
 }
 
+// GetUsedBytes returns the memory that running statements hold.
+func (b *MemoryBudget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+
 // Reservation is the memory of one operator.
 type Reservation struct {
 	environment *Environment

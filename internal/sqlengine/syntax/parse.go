@@ -7,8 +7,6 @@
 package syntax
 
 import (
-	"context"
-	"errors"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -81,24 +79,4 @@ var stringEscaper = strings.NewReplacer(`\`, `\\`, `'`, `''`, "\x00", `\0`, "\n"
 // QuoteString returns text as a string literal.
 func QuoteString(text string) string {
 	return "'" + stringEscaper.Replace(text) + "'"
-}
-
-// parseStandard parses text with the library's grammar.
-func (p *parser) parseStandard(text string) (statement ast.Statement) {
-	defer func() {
-		// The library slices the text by token offsets after parsing, outside
-		// its own recovery.
-		if recovered := recover(); recovered != nil {
-			p.fail(sqlerror.New(sqlerror.Syntax, "syntax error: %v", recovered))
-		}
-	}()
-	options := ast.ParserOptions{AnsiQuotes: p.mode.ANSIQuotes, PipesAsConcat: p.mode.PipesAsConcat}
-	statement, err := ast.ParseWithOptions(context.Background(), text, options)
-	if errors.Is(err, ast.ErrEmpty) {
-		p.fail(sqlerror.New(sqlerror.EmptyQuery, "Query was empty"))
-	} else if err != nil {
-		message, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "Code: INVALID_ARGUMENT\n"), "\n")
-		p.fail(sqlerror.New(sqlerror.Syntax, "%.300s", message))
-	}
-	return statement
 }

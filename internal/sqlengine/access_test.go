@@ -1,0 +1,72 @@
+package sqlengine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// testAccessPaths checks that key ranges, store filters, index order and limits
+// never change a result. The reference is the same query on a derived table,
+// which the router filters and sorts by itself.
+func testAccessPaths(t *testing.T, _ *fixture, c *client) {
+	const seed, queryCount = 1, 600
+	generator := conditionGenerator{rand.New(rand.NewPCG(seed, 0))}
+	for index, partitioning := range []string{"(a, b) PARTITIONS 3", "(b) PARTITIONS 3", "(b, a) PARTITIONS 2 LAST_HASH_BITS = 64"} {
+		c.mustRun(fmt.Sprintf("CREATE TABLE t%d (a INT, b INT UNSIGNED, s VARCHAR(3), d DECIMAL(3,1), PRIMARY KEY (a, b), KEY (a, s, d), KEY (d), KEY (s, b)) PARTITION BY KEY %s", index, partitioning))
+		c.mustRun(fmt.Sprintf("INSERT INTO t%d %s SELECT i %% 7 - 2, i DIV 7, ELT(i %% 5, 'a', 'A ', 'b', '2'), NULLIF(i %% 9, 8) / 2 FROM n", index, formatSequence(60)))
+	}
+	c.mustRun("ALTER TABLE t0 SPLIT INTO PARTITIONS 4 BY HOT VALUE (1)")
+	orders := []string{"a, b", "a DESC, b DESC", "b, a", "s, d, b, a", "d DESC, a DESC, b DESC", "s, b, a", "a, b DESC"}
+	nonEmptyCount := 0
+	for queryIndex := range queryCount {
+		// The second half reads through a transaction's write buffer.
+		if queryIndex == queryCount/2 {
+			c.mustRun("BEGIN")
+			for index := range 3 {
+				c.mustRun(fmt.Sprintf("UPDATE t%d SET s = 'b', b = b + 20 * (a = 0) WHERE b %% 3 = 0", index))
+			}
+		}
+		tableName := fmt.Sprint("t", generator.IntN(3))
+		tail := " WHERE " + generator.newCondition(3) + " ORDER BY " + generator.choose(orders...) + generator.choose("", " LIMIT 3", " LIMIT 2, 4")
+		expected := c.mustRun("SELECT * FROM (SELECT * FROM " + tableName + ") derived" + tail)
+		c.expect("SELECT * FROM "+tableName+tail, expected)
+		if expected != "no rows" {
+			nonEmptyCount++
+		}
+	}
+	if nonEmptyCount < queryCount/3 {
+		t.Errorf("seed %d: only %d of %d queries returned rows", seed, nonEmptyCount, queryCount)
+	}
+}
+
+type conditionGenerator struct{ *rand.Rand }
+
+func (g conditionGenerator) choose(options ...string) string { return options[g.IntN(len(options))] }
+
+func (g conditionGenerator) newValue(column string) string {
+	if column == "s" {
+		return g.choose("'a'", "'A'", "'b '", "''", "'2'", "2", "NULL", "'a' COLLATE utf8mb4_bin")
+	}
+	return g.choose("-2", "-1", "0", "1", "1", "2", "3", "5", "'1'", "1.5", "2e0", "NULL", "4294967296")
+}
+
+func (g conditionGenerator) newCondition(depth int) string {
+	column, other := g.choose("a", "a", "b", "s", "d"), g.choose("b", "s", "d")
+	operator := g.choose("=", "=", "<", "<=", ">", ">=", "<>")
+	switch choice := g.IntN(5 + 2*depth); choice {
+	case 0:
+		return fmt.Sprintf("%s %sIN (%s, %s, %s)", column, g.choose("", "", "NOT "), g.newValue(column), g.newValue(column), g.newValue(column))
+	case 1:
+		return fmt.Sprintf("%s BETWEEN %s AND %s", column, g.newValue(column), g.newValue(column))
+	case 2:
+		return fmt.Sprintf("(%s, %s) %s (%s, %s)", column, other, operator, g.newValue(column), g.newValue(other))
+	case 3:
+		return strings.Join([]string{g.newValue(column), operator, column}, " ")
+	case 4:
+		return g.choose("s IS NULL", "b % 2 = 0", "a = 1", "a IN (SELECT 1 UNION SELECT 3)")
+	default:
+		return "(" + g.newCondition(depth-1) + g.choose(" AND ", " OR ") + g.newCondition(depth-1) + ")"
+	}
+}

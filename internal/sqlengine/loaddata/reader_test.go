@@ -1,0 +1,76 @@
+package loaddata
+
+import (
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+var (
+	csvFormat     = Format{FieldTerminator: ",", LineTerminator: "\n", Enclosure: `"`, Escape: `"`, CharacterSet: "binary"}
+	defaultFormat = Format{FieldTerminator: "\t", LineTerminator: "\n", Escape: `\`}
+)
+
+func readAll(content string, format Format) (records [][]string, err error) {
+	reader, err := NewReader(strings.NewReader(content), format)
+	for err == nil {
+		var fields []Field
+		if fields, err = reader.ReadRecord(nil); errors.Is(err, io.EOF) {
+			return records, nil
+		}
+		var record []string
+		for _, field := range fields {
+			if field.IsNull {
+				field.Text = "<null>"
+			}
+			record = append(record, field.Text)
+		}
+		records = append(records, record)
+	}
+	return nil, err
+}
+
+func TestReadRecord(t *testing.T) {
+	for _, test := range []struct {
+		name, content string
+		format        Format
+		expected      [][]string
+	}{
+		{"quotes", "\"a,\"\"b\"\"\r\nc\",5\" disk,\"x\"y\"\r\nNULL,\"NULL\",", csvFormat, [][]string{{"a,\"b\"\r\nc", `5" disk`, `x"y`}, {"<null>", "NULL", ""}}},
+		{"escapes", "\\N\ta\\tb\\\\\\\n\\0\tNULL\n", defaultFormat, [][]string{{"<null>", "a\tb\\\n\x00", "NULL"}}},
+		{"UTF-8 mark", "\xef\xbb\xbfé\r\n", defaultFormat, [][]string{{"é"}}},
+		{"UTF-16 mark", "\xff\xfe\xe9\x00\t\x001\x00", defaultFormat, [][]string{{"é", "1"}}},
+		{"latin1", "\xe9\x80", Format{FieldTerminator: ",", LineTerminator: "\n", CharacterSet: "latin1"}, [][]string{{"é€"}}},
+		{"prefix", "x>>a||b;;none;;>>c", Format{FieldTerminator: "||", LineTerminator: ";;", LinePrefix: ">>"}, [][]string{{"a", "b"}, {"c"}}},
+	} {
+		if actual, err := readAll(test.content, test.format); err != nil || !reflect.DeepEqual(actual, test.expected) {
+			t.Errorf("%s: records %q, error %v; expected %q", test.name, actual, err, test.expected)
+		}
+	}
+}
+
+func TestReadRecordRefusals(t *testing.T) {
+	for content, expected := range map[string]string{
+		"a,\"b\nc,d\n":                        "never closed",
+		strings.Repeat(",", MaxRecordBytes+1): "longer than",
+	} {
+		if _, err := readAll(content, csvFormat); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%.20q: error %v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func FuzzReadRecord(f *testing.F) {
+	f.Add("a\"", ",\r\n\\")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		// Any text must be read to its end or refused.
+		_, _ = readAll(first+second, defaultFormat)
+		quote := func(text string) string { return `"` + strings.ReplaceAll(text, `"`, `""`) + `"` }
+		actual, err := readAll(quote(first)+","+quote(second)+"\r\n", csvFormat)
+		if expected := [][]string{{first, second}}; err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("records %q, error %v; expected %q", actual, err, expected)
+		}
+	})
+}
