@@ -28,24 +28,24 @@ func (e *Evaluator) WriteRow(storage Storage, schema *rowcodec.Schema, key, oldR
 		if e.UniqueIndexesOnly && !index.Unique {
 			continue
 		}
-		var isOldUnique, isNewUnique bool
+		var isUnique bool
 		e.oldKey, e.newKey = e.oldKey[:0], e.newKey[:0]
 		if oldRow != nil {
-			e.oldKey, isOldUnique = schema.AppendIndexKey(e.oldKey, index, e.oldValues)
+			e.oldKey, _ = schema.AppendIndexKey(e.oldKey, index, e.oldValues)
 		}
 		if newRow != nil {
-			e.newKey, isNewUnique = schema.AppendIndexKey(e.newKey, index, e.newValues)
+			e.newKey, isUnique = schema.AppendIndexKey(e.newKey, index, e.newValues)
 		}
 		if bytes.Equal(e.oldKey, e.newKey) {
 			continue
 		}
 		if oldRow != nil {
-			if err := deleteIndexEntry(storage, schema, index, bytes.Clone(e.oldKey), indexValue, isOldUnique); err != nil {
+			if err := deleteIndexEntry(storage, schema, index, bytes.Clone(e.oldKey), indexValue); err != nil {
 				return err
 			}
 		}
 		if newRow != nil {
-			if err := e.addIndexEntry(storage, schema, index, indexValue, isNewUnique); err != nil {
+			if err := e.addIndexEntry(storage, schema, index, indexValue, isUnique); err != nil {
 				return err
 			}
 		}
@@ -80,9 +80,9 @@ func (e *Evaluator) addIndexEntry(storage Storage, schema *rowcodec.Schema, inde
 	return storage.Set(schema, indexKey, nil, indexValue)
 }
 
-func deleteIndexEntry(storage Storage, schema *rowcodec.Schema, index *rowcodec.Index, indexKey, indexValue []byte, isUnique bool) error {
-	// Until the backfill has proved uniqueness, the entry may belong to another row.
-	if isUnique && !index.Public {
+func deleteIndexEntry(storage Storage, schema *rowcodec.Schema, index *rowcodec.Index, indexKey, indexValue []byte) error {
+	// Until the backfill ends, the entry may be missing or, in a unique index, belong to another row.
+	if !index.Public {
 		if existing, err := storage.Get(schema, indexKey); err != nil || !bytes.Equal(existing, indexValue) {
 			return err
 		}

@@ -1,0 +1,132 @@
+package kvclient
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// Scans of many pages return each row once while the boundaries change.
+func TestLargeScansSurviveRepartitioning(t *testing.T) {
+	t.Parallel()
+	const rowCount = 40000
+	store, table := newFakeStore(t, 1), newTestTable(20, 1, newAmountIndex(21))
+	client := store.newClient(Config{})
+	// Seller 0 has many rows under each hash vector; the other sellers have one row each.
+	table.insertOrders(t, client, rowCount, func(index int64) order { return order{index % 2 * index, index, 0, index % 1000, -index} })
+	store.repartitionUntilCleanup()
+	for _, index := range append(table.Indexes, table.Primary) {
+		for scanOrder := range protocol.ScanOrder(3) {
+			for minimumCode, expectedCount := range map[int64]int{0: rowCount, 998: rowCount / 500} {
+				scan := table.newScan(index)
+				scan.Order, scan.Filter = scanOrder, table.newFilter(columnCode, minimumCode)
+				orders := must(table.collectOrders(client.Scan(t.Context(), scan)))
+				compare := func(left, right order) int {
+					return (&modelRun{table: table}).compareOrders(index, scanOrder, left, right)
+				}
+				if !slices.IsSortedFunc(orders, compare) || len(orders) != expectedCount || len(slices.Compact(orders)) != expectedCount {
+					t.Fatalf("%v scan of %s returned %d rows, expected %d distinct rows in order", scanOrder, index.Name, len(orders), expectedCount)
+				}
+			}
+		}
+	}
+}
+
+func TestTopRowsCostDoesNotGrowWithSeller(t *testing.T) {
+	t.Parallel()
+	store := newFakeStore(t, 2)
+	client := store.newClient(Config{})
+	plainTable.insertOrders(t, client, 50000, func(index int64) order { return order{0, index} })
+	for scanOrder, firstID := range map[protocol.ScanOrder]int64{Ascending: 0, Descending: 49999} {
+		store.examinedCount.Store(0)
+		scan := plainTable.newScan(plainTable.Primary, 0)
+		scan.Order, scan.Limit = scanOrder, 50
+		orders := must(plainTable.collectOrders(client.Scan(t.Context(), scan)))
+		if len(orders) != 50 || orders[0][columnID] != firstID || store.examinedCount.Load() > 5000 {
+			t.Errorf("%v scan returned %d rows from %v and visited %d keys", scanOrder, len(orders), orders[0], store.examinedCount.Load())
+		}
+	}
+}
+
+// Only a change among the rows that a limited scan returned is a conflict.
+func TestLimitedScanValidatesOnlyItsRows(t *testing.T) {
+	client := newFakeStore(t, 3).newClient(Config{})
+	plainTable.insertOrders(t, client, 100, func(index int64) order { return order{0, 2 * index} })
+	for insertedID, isConflict := range map[int64]bool{1: false, 195: true, 500: true} {
+		transaction, scan := client.Begin(), plainTable.newScan(plainTable.Primary, 0)
+		scan.Order, scan.Limit = Descending, 10
+		must(plainTable.collectOrders(transaction.Scan(t.Context(), scan)))
+		must(client.Mutate(t.Context(), plainTable.newMutation(Insert, order{0, insertedID})))
+		if err := transaction.Commit(t.Context()); sqlerror.HasCode(err, sqlerror.Retryable) != isConflict {
+			t.Errorf("after an insert of id %d, Commit returned %v", insertedID, err)
+		}
+	}
+}
+
+func TestBackfillUnderWrites(t *testing.T) {
+	t.Parallel()
+	index := newAmountIndex(21)
+	index.Public = false
+	store, indexed := newFakeStore(t, 4), newTestTable(20, 2, index)
+	client := store.newClient(Config{})
+	plainTable.insertOrders(t, client, 6000, func(index int64) order { return order{index % 4, index, 0, 0, index} })
+	store.injectRandomFaults()
+	store.repartitionUntilCleanup()
+	backfilled := make(chan error)
+	go func() {
+		backfilled <- errors.Join(client.PushSchema(t.Context(), indexed.Table), client.BackfillIndex(t.Context(), indexed.Table, 21, nil, nil))
+	}()
+	runWorkers(t, store, 60, func(client *Client, random *rand.Rand) (err error) {
+		first, second := random.Int64N(6000), random.Int64N(6000)
+		for _, table := range []testTable{plainTable, indexed} {
+			_, err = client.Mutate(t.Context(), table.newMutation(Upsert, order{first % 4, first, 0, 0, 7}), table.newMutation(Delete, order{second % 4, second}))
+			if !errors.Is(err, ErrStaleSchema) {
+				break
+			}
+		}
+		return err
+	})
+	must(0, <-backfilled)
+	var results [2][]order
+	for position, index := range append(indexed.Indexes, indexed.Primary) {
+		results[position] = must(indexed.collectOrders(client.Scan(t.Context(), indexed.newScan(index))))
+		slices.SortFunc(results[position], func(left, right order) int { return slices.Compare(left[:], right[:]) })
+	}
+	if !slices.Equal(results[0], results[1]) {
+		t.Fatalf("the index has %d rows and the table %d", len(results[0]), len(results[1]))
+	}
+}
+
+func TestBackfillReportsUniqueViolationAndPurgeRemovesKeys(t *testing.T) {
+	store, unique := newFakeStore(t, 5), newCodeIndex(21)
+	unique.Public = false
+	client, other := store.newClient(Config{}), newTestTable(30, 1)
+	other.insertOrders(t, client, 10, func(index int64) order { return order{index % 4, index} })
+	otherKeys, _ := store.dumpKeys(0, isUserKey)
+	plainTable.insertOrders(t, client, 3001, func(index int64) order { return order{index % 4, index % 3000, index / 3000} })
+	for range 10 {
+		store.repartition()
+	}
+	expectCode(t, client.BackfillIndex(t.Context(), newTestTable(20, 2, unique).Table, 21, nil, nil), sqlerror.DuplicateKey)
+	table := newTestTable(20, 3).Table
+	var resumeKeys [][]byte
+	must(0, client.PurgeIndex(t.Context(), table, 21, nil, func(resumeKey []byte) { resumeKeys = append(resumeKeys, resumeKey) }))
+	if keys, _ := store.dumpKeys(0, isUserKey); len(keys) != 3011 || len(resumeKeys) == 0 || !slices.IsSortedFunc(resumeKeys, bytes.Compare) {
+		t.Fatalf("%d keys remain, expected 3011; progress was %x", len(keys), resumeKeys)
+	}
+	if err := client.PurgeTable(t.Context(), table, nil, nil); err == nil {
+		t.Fatal("PurgeTable deleted a table that is not dropped")
+	}
+	must(0, errors.Join(client.DropTable(t.Context(), table), client.PurgeTable(t.Context(), table, nil, nil)))
+	if _, err := client.Mutate(t.Context(), newTestTable(20, 3).newMutation(Insert, order{})); !errors.Is(err, ErrStaleSchema) {
+		t.Errorf("an insert into a dropped table returned %v", err)
+	}
+	if keys, _ := store.dumpKeys(0, isUserKey); !slices.Equal(keys, otherKeys) {
+		t.Errorf("%d keys remain, expected the other table's %d", len(keys), len(otherKeys))
+	}
+}
