@@ -102,13 +102,13 @@ func TestMoveSurvivesFailoverAtEachStep(t *testing.T) {
 			partition := c.listPartitions(orders)[0].Route.Partition
 			target := c.stores[slices.IndexFunc(c.stores, func(node *testNode) bool { return partition.FindReplicaOnStore(node.identity.StoreId) == nil })]
 			return func() error {
-				return c.client.ChangePartitions(c.ctx, newMove(orders, partition.PartitionId, target.address))
-			}, func() {
-				c.assertKeyCount(sellerCount * ordersPerSeller)
-				route := c.listPartitions(orders)[0].Route
-				require.Equal(c.t, target.identity.StoreId, route.LeaderStoreId)
-				require.Len(c.t, route.Partition.Replicas, 3)
-			}
+					return c.client.ChangePartitions(c.ctx, newMove(orders, partition.PartitionId, target.address))
+				}, func() {
+					c.assertKeyCount(sellerCount * ordersPerSeller)
+					route := c.listPartitions(orders)[0].Route
+					require.Equal(c.t, target.identity.StoreId, route.LeaderStoreId)
+					require.Len(c.t, route.Partition.Replicas, 3)
+				}
 		})
 	})
 }

@@ -221,7 +221,9 @@ func (e *experiment) splitRepeatedly() {
 			return fmt.Errorf("%d of %d routes were delivered", len(e.delays), expected)
 		}
 		slices.Sort(e.delays)
-		getDelay := func(percent int) time.Duration { return e.delays[(len(e.delays)-1)*percent/100].Round(time.Millisecond) }
+		getDelay := func(percent int) time.Duration {
+			return e.delays[(len(e.delays)-1)*percent/100].Round(time.Millisecond)
+		}
 		e.t.Logf("%d route deliveries: p50 %v, p99 %v, max %v", len(e.delays), getDelay(50), getDelay(99), getDelay(100))
 		return nil
 	})
