@@ -23,6 +23,11 @@ type Entry struct {
 	// Proposals is nil unless this replica proposed the entry. It has one element
 	// for each write, or one for the control command.
 	Proposals []*Proposal
+	// HasNoDuplicate is set if the leader has applied the entry without finding a
+	// duplicate key, so this replica need not look for one.
+	HasNoDuplicate bool
+	// FoundDuplicate is set by the state machine if an insert found its key present.
+	FoundDuplicate bool
 }
 
 // applyTask is either committed entries of group, or a function.
@@ -31,7 +36,13 @@ type applyTask struct {
 	message  *raftpb.Message
 	inflight []inflightEntry
 	function func()
+	// noDuplicates is the leader's statement when the task was queued.
+	noDuplicates   indexRange
+	duplicateIndex uint64 // The last entry with FoundDuplicate.
 }
+
+// indexRange holds the log indexes (after, last].
+type indexRange struct{ after, last uint64 }
 
 func (t applyTask) abandon() {
 	for _, entry := range t.inflight {
@@ -45,7 +56,7 @@ func (g *Group) queueApply(m *raftpb.Message) {
 	for count < len(g.inflight) && g.inflight[count].index <= lastIndex {
 		count++
 	}
-	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count]})
+	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count], noDuplicates: g.noDuplicates})
 	if g.inflight = g.inflight[count:]; len(g.inflight) == 0 {
 		g.inflight = nil
 	}
@@ -94,13 +105,19 @@ func (n *Node) runApplier() {
 		case <-n.applyWakeup:
 		}
 		for tasks = n.exchangeApplyTasks(tasks); len(tasks) > 0; tasks = n.exchangeApplyTasks(tasks) {
-			for _, task := range tasks {
+			for index := range tasks {
+				task := &tasks[index]
 				if task.function != nil {
 					task.function()
 					continue
 				}
 				entries = task.decode(entries)
 				task.group.stateMachine.Apply(entries)
+				for entryIndex := range entries {
+					if entry := &entries[entryIndex]; entry.FoundDuplicate {
+						task.duplicateIndex = entry.Index
+					}
+				}
 				entries = resetSlice(entries)
 			}
 		}
@@ -114,6 +131,7 @@ func (n *Node) exchangeApplyTasks(finished []applyTask) []applyTask {
 	for _, task := range finished {
 		if g := task.group; g != nil && !g.removed {
 			g.applied = task.message.Entries[len(task.message.Entries)-1].GetIndex()
+			g.duplicateIndex = max(g.duplicateIndex, task.duplicateIndex)
 			g.deliverResponses(task.message.Responses)
 			g.evictEntries()
 		}
@@ -138,6 +156,7 @@ func (t applyTask) decode(entries []Entry) []Entry {
 	for _, raw := range t.message.Entries {
 		entries = append(entries, Entry{Index: raw.GetIndex(), Term: raw.GetTerm()})
 		entry := &entries[len(entries)-1]
+		entry.HasNoDuplicate = t.noDuplicates.after < entry.Index && entry.Index <= t.noDuplicates.last
 		if err := decodeEntry(raw, &entry.LogEntry); err != nil {
 			panic(fmt.Sprintf("partition %d: decode committed entry %d: %v", t.group.id, entry.Index, err))
 		}

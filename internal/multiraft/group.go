@@ -108,8 +108,11 @@ type Group struct {
 	readIndex        uint64
 	lastQueued       entryID // The last entry of the log, written or not.
 	applied          uint64
-	writeCount       int // Log writes in progress.
-	recovery         recovery
+	// No applied entry above duplicateIndex found a duplicate key.
+	duplicateIndex uint64
+	noDuplicates   indexRange // As last stated by a leader.
+	writeCount     int        // Log writes in progress.
+	recovery       recovery
 
 	pending  []*Proposal
 	inflight []inflightEntry
@@ -137,13 +140,14 @@ type Group struct {
 func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	partition := config.Partition
 	g := &Group{
-		node:         n,
-		id:           partition.PartitionId,
-		replicaID:    partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
-		stateMachine: config.StateMachine,
-		partition:    partition,
-		startTime:    time.Now(),
-		applied:      config.AppliedIndex,
+		node:           n,
+		id:             partition.PartitionId,
+		replicaID:      partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
+		stateMachine:   config.StateMachine,
+		partition:      partition,
+		startTime:      time.Now(),
+		applied:        config.AppliedIndex,
+		duplicateIndex: config.AppliedIndex,
 	}
 	g.term.Store(math.MaxUint64)
 	g.status.Store(&Status{Recovering: config.Recover})

@@ -101,8 +101,13 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		if !wire.Reject && (wire.Term > g.lastAcknowledged.term || wire.Index > g.lastAcknowledged.index) {
 			g.lastAcknowledged = entryID{wire.Term, wire.Index}
 		}
-	case raftpb.MsgHeartbeat:
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		wire.LiveMatch, wire.AllMatch = g.liveMatch, g.allMatch
+		wire.Applied, wire.DuplicateIndex = g.applied, g.duplicateIndex
+		if g.applied >= g.announceIndex {
+			// Followers apply writes after the leader, and so skip its duplicate checks.
+			wire.Commit = min(wire.Commit, g.applied)
+		}
 	case raftpb.MsgHeartbeatResp:
 		wire.Applied = g.applied
 	}

@@ -102,6 +102,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	}
 	switch raftpb.MessageType(wire.Type) {
 	case raftpb.MsgApp:
+		g.noDuplicates = indexRange{wire.DuplicateIndex, wire.Applied}
 		return !g.node.stalled.Load()
 	case raftpb.MsgAppResp:
 		g.sendEmptyAppends = g.sendEmptyAppends || wire.Reject
@@ -111,6 +112,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		}
 		return true
 	case raftpb.MsgHeartbeat:
+		g.noDuplicates = indexRange{wire.DuplicateIndex, wire.Applied}
 		return g.admitHeartbeat(wire)
 	case raftpb.MsgHeartbeatResp:
 		sender.applied = wire.Applied

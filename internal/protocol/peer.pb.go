@@ -224,14 +224,17 @@ type RaftMessage struct {
 	RejectHint  uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context     []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
 	Entries     []*RaftEntry           `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
-	// From a follower: its applied index.
+	// The sender's applied index.
 	Applied uint64 `protobuf:"varint,13,opt,name=applied,proto3" json:"applied,omitempty"`
 	// From the leader: the lowest index that the live members, and that all
 	// members, have acknowledged. Followers retain the log above them.
-	LiveMatch     uint64 `protobuf:"varint,14,opt,name=live_match,json=liveMatch,proto3" json:"live_match,omitempty"`
-	AllMatch      uint64 `protobuf:"varint,15,opt,name=all_match,json=allMatch,proto3" json:"all_match,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveMatch uint64 `protobuf:"varint,14,opt,name=live_match,json=liveMatch,proto3" json:"live_match,omitempty"`
+	AllMatch  uint64 `protobuf:"varint,15,opt,name=all_match,json=allMatch,proto3" json:"all_match,omitempty"`
+	// From the leader: no insert in the entries (duplicate_index, applied] found
+	// its key present.
+	DuplicateIndex uint64 `protobuf:"varint,16,opt,name=duplicate_index,json=duplicateIndex,proto3" json:"duplicate_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -365,6 +368,13 @@ func (x *RaftMessage) GetLiveMatch() uint64 {
 func (x *RaftMessage) GetAllMatch() uint64 {
 	if x != nil {
 		return x.AllMatch
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetDuplicateIndex() uint64 {
+	if x != nil {
+		return x.DuplicateIndex
 	}
 	return 0
 }
@@ -791,7 +801,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ahealthy\x18\x06 \x01(\bR\ahealthy\x12/\n" +
 	"\x13heartbeats_required\x18\a \x01(\bR\x12heartbeatsRequired\x121\n" +
 	"\bmessages\x18\b \x03(\v2\x15.hotsplit.RaftMessageR\bmessages\x12.\n" +
-	"\anotices\x18\t \x03(\v2\x14.hotsplit.RaftNoticeR\anotices\"\x9d\x03\n" +
+	"\anotices\x18\t \x03(\v2\x14.hotsplit.RaftNoticeR\anotices\"\xc6\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -810,7 +820,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\r \x01(\x04R\aapplied\x12\x1d\n" +
 	"\n" +
 	"live_match\x18\x0e \x01(\x04R\tliveMatch\x12\x1b\n" +
-	"\tall_match\x18\x0f \x01(\x04R\ballMatch\"]\n" +
+	"\tall_match\x18\x0f \x01(\x04R\ballMatch\x12'\n" +
+	"\x0fduplicate_index\x18\x10 \x01(\x04R\x0eduplicateIndex\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -76,6 +76,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Applied = m.Applied
 	r.LiveMatch = m.LiveMatch
 	r.AllMatch = m.AllMatch
+	r.DuplicateIndex = m.DuplicateIndex
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -374,6 +375,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.AllMatch != that.AllMatch {
+		return false
+	}
+	if this.DuplicateIndex != that.DuplicateIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,6 +730,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DuplicateIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AllMatch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllMatch))
@@ -1306,6 +1317,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.AllMatch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllMatch))
+	}
+	if m.DuplicateIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2053,6 +2067,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AllMatch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateIndex", wireType)
+			}
+			m.DuplicateIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DuplicateIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3712,6 +3745,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AllMatch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateIndex", wireType)
+			}
+			m.DuplicateIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DuplicateIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

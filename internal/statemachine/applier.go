@@ -17,6 +17,12 @@ const maxWrittenBytes = 128 << 20
 // Applier applies write requests. A store has one, used by one goroutine. The
 // requests between two calls of Commit are a run.
 type Applier struct {
+	// SkipsDuplicateChecks makes inserts assume that their keys are absent. The
+	// store sets it for requests in which another replica found no duplicate.
+	SkipsDuplicateChecks bool
+	// FoundDuplicate is set when an insert finds a key. The store clears it.
+	FoundDuplicate bool
+
 	metadata  metadataWriter
 	writeSet  writeSet
 	evaluator mutation.Evaluator
@@ -35,6 +41,7 @@ type evaluation struct {
 
 	transactionID []byte // Its own locks do not block the request.
 	isPreparing   bool
+	inserter      *Applier // Set while an insert is evaluated.
 	readKeys      [][]byte // Collected only if isPreparing.
 }
 
@@ -189,6 +196,10 @@ func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, er
 	if id != encoded.TableId || needsRow != (len(encoded.Row) > 0) {
 		return mutation.Result{}, newInvalidRequest("%v of key %x in table %d has a row of %d bytes", encoded.Kind, encoded.Key, encoded.TableId, len(encoded.Row))
 	}
+	if encoded.Kind == protocol.MutationKind_MUTATION_INSERT {
+		a.current.inserter = a
+		defer func() { a.current.inserter = nil }()
+	}
 	return a.evaluator.Apply(&a.current, &mutation.Mutation{
 		Kind: encoded.Kind, Schema: schema, Key: encoded.Key, Row: encoded.Row, Filter: encoded.Filter, Assignments: encoded.Assignments,
 	})
@@ -218,7 +229,14 @@ func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
 	if e.isPreparing {
 		e.readKeys = append(e.readKeys, key)
 	}
-	return e.writeSet.get(key)
+	if e.inserter != nil && e.inserter.SkipsDuplicateChecks {
+		return nil, nil
+	}
+	value, err := e.writeSet.get(key)
+	if e.inserter != nil && value != nil {
+		e.inserter.FoundDuplicate = true
+	}
+	return value, err
 }
 
 // Set implements mutation.Storage.

@@ -52,6 +52,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 	err := r.commitEntry(&entries[len(entries)-1], func() error {
 		for entryIndex := range entries {
 			entry := &entries[entryIndex]
+			s.applier.SkipsDuplicateChecks, s.applier.FoundDuplicate = entry.HasNoDuplicate, false
 			for index := range entry.Writes {
 				response, err := r.evaluateWrite(entry, index)
 				if err != nil {
@@ -61,6 +62,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 					responses = append(responses, response)
 				}
 			}
+			entry.FoundDuplicate = s.applier.FoundDuplicate
 		}
 		return nil
 	})
