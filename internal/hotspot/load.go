@@ -7,6 +7,9 @@ import "github.com/hotsplit/hotsplit/internal/protocol"
 const (
 	// ReadCost is the load of one small read, which only the leader serves.
 	ReadCost = 0.5
+	// LeaderWriteOverhead is what a write costs the leader beyond what it costs a
+	// follower: the client's request and the messages to the followers.
+	LeaderWriteOverhead = 0.5
 	// bytesPerUnit is the request size that costs as much as one more request.
 	bytesPerUnit = 4096
 )

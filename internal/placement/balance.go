@@ -11,7 +11,7 @@ import (
 const (
 	// balanceStartDelay lets a new planner's averages settle.
 	balanceStartDelay = 3 * time.Second
-	// A store that is less than two margins from the mean is balanced only after
+	// A store that is less than twice the tolerance from the mean is balanced only after
 	// imbalanceDuration, so that a load that comes and goes is not followed.
 	imbalanceDuration = 30 * time.Second
 	// balanceSearchInterval separates the searches on a store that had no move.
@@ -53,12 +53,12 @@ func (r *round) balanceStores() {
 	}
 }
 
-// recordImbalances notes since when each store is more than a margin from the mean.
+// recordImbalances notes since when each store is beyond the tolerance from the mean.
 func (r *round) recordImbalances(o *objective) {
 	for _, s := range r.activeStores {
 		for _, dimension := range routineDimensions {
 			deviation, sign := s.usage[dimension]-r.meanUsage[dimension], 0.0
-			if math.Abs(deviation) > o.margins[dimension] {
+			if math.Abs(deviation) > o.tolerances[dimension] {
 				sign = math.Copysign(1, deviation)
 			}
 			if sign != s.history.imbalanceSigns[dimension] {
@@ -69,10 +69,10 @@ func (r *round) recordImbalances(o *objective) {
 }
 
 // needsBalancing reports whether s is out of balance above (sign 1) or below
-// (sign -1) the mean, either by two margins or for imbalanceDuration.
+// (sign -1) the mean, either by twice the tolerance or for imbalanceDuration.
 func (r *round) needsBalancing(o *objective, s *store, dimension int, sign float64) bool {
 	return s.history.imbalanceSigns[dimension] == sign && (r.now-s.history.imbalanceStartTimes[dimension] >= imbalanceDuration ||
-		sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*o.margins[dimension])
+		sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*o.tolerances[dimension])
 }
 
 // listSources returns the stores to move from, the most overloaded first: those
@@ -99,7 +99,7 @@ func (r *round) listSources(o *objective) []*store {
 // isJustified reports whether a move from source to target serves a store that is
 // out of balance and, unless source is badly overloaded, refills no store early.
 func (r *round) isJustified(o *objective, source *store, p *partition, target placement) bool {
-	if source.usage[averageLoadDimension] > r.meanUsage[averageLoadDimension]+3*o.margins[averageLoadDimension] {
+	if source.usage[averageLoadDimension] > r.meanUsage[averageLoadDimension]+3*o.tolerances[averageLoadDimension] {
 		return true
 	}
 	isOutOfBalance := func(s *store, sign float64) bool {

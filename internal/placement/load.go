@@ -7,9 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-// leaderWriteOverhead is what a write costs the leader beyond what it costs a
-// follower: the client's request and the messages to the followers.
-const leaderWriteOverhead = 0.5
+const leaderWriteCost = 1 + hotspot.LeaderWriteOverhead
 
 // load is a request rate in load units per second. Every replica carries the
 // writes; only the leader carries the reads.
@@ -45,7 +43,7 @@ func (l load) getTotal() float64 {
 
 // getLeaderCost returns the load on the leader's store.
 func (l load) getLeaderCost() float64 {
-	return l.write*(1+leaderWriteOverhead) + l.read
+	return l.write*leaderWriteCost + l.read
 }
 
 // getCertainLeaderCost returns the leader cost less two standard deviations of

@@ -31,13 +31,17 @@ const (
 	// least the maximum partition size, so that small amounts cause no moves.
 	minBalancedLoad        = 100
 	minBalancedLeaderCount = 10
-	// Each replica counts as 1/replicaOverheadDivisor of the maximum size more
-	// than it has, so that small partitions are balanced by count.
-	replicaOverheadDivisor = 16
 )
 
+// getReplicaOverhead returns the size that is added to every replica, so that an
+// idle cluster of small partitions is balanced by count. It fades as load rises.
+func (r *round) getReplicaOverhead() float64 {
+	loadPerStore := r.averageTotalLoad / float64(max(1, len(r.activeStores)))
+	return float64(r.config.MaxPartitionBytes) / 16 / max(1, 4*loadPerStore/minBalancedLoad)
+}
+
 func (r *round) getReplicaUsage(p *partition) (follower, leader usage) {
-	size := float64(p.SizeBytes) + float64(r.config.MaxPartitionBytes)/replicaOverheadDivisor
+	size := float64(p.SizeBytes) + r.replicaOverheadBytes
 	average := p.history.averageLoad
 	var sale load
 	if p.isSalePiece {
@@ -58,6 +62,8 @@ type objective struct {
 	weights usage
 	// margins is the gap between two stores that is not worth a move.
 	margins usage
+	// tolerances is the distance from the mean at which a store is out of balance.
+	tolerances usage
 }
 
 // newObjective takes weights and margins that are relative to the mean usage.
@@ -76,8 +82,11 @@ func (r *round) newObjective(weights, margins usage) *objective {
 // newRoutineObjective balances average load first and then size. The leader count
 // stands in for the load of an idle cluster.
 func (r *round) newRoutineObjective() *objective {
-	o := r.newObjective(usage{0, 1, 0.6, 0.02, 1}, usage{0, 0.06, 0.06, 0.1, 0.06})
+	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1}, usage{0, 0.06, 0.06, 0.1, 0.06})
 	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
+	// Sizes have no noise, so a store that is out of balance may take small gains.
+	o.tolerances = o.margins
+	o.margins[sizeDimension] /= 6
 	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
 		o.weights[leaderCountDimension] = 0
 	}

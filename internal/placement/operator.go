@@ -83,9 +83,6 @@ type Plan struct {
 	ReleasedPins []Pin
 	// HotValues is sorted by descending load.
 	HotValues []HotValue
-	// StoreLoads maps a store id to its load, in load units per second, as
-	// leader and as follower.
-	StoreLoads map[uint64]float64
 }
 
 // InitialPartition is one partition of a new table group.

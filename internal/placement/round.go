@@ -25,7 +25,8 @@ type round struct {
 	zoneNumbers, machineNumbers map[string]int
 	partitions                  []partition
 	// meanUsage is the cluster's usage divided by the number of active stores.
-	meanUsage usage
+	meanUsage            usage
+	replicaOverheadBytes float64
 	// totalLoad counts each request once.
 	totalLoad float64
 	values    []*value
@@ -78,12 +79,12 @@ func (p *Planner) startRound(cluster *Cluster) *round {
 		storesByID:     make(map[uint64]*store, len(cluster.Stores)),
 		zoneNumbers:    map[string]int{},
 		machineNumbers: map[string]int{},
-		plan:           Plan{StoreLoads: make(map[uint64]float64, len(cluster.Stores))},
 	}
 	p.lastRoundTime = cluster.Now
 	for _, reported := range cluster.Stores {
 		r.addStore(reported)
 	}
+	r.replicaOverheadBytes = r.getReplicaOverhead()
 	r.addPartitions()
 	r.addRunningOperators()
 	for _, s := range r.stores {
@@ -94,7 +95,6 @@ func (p *Planner) startRound(cluster *Cluster) *round {
 
 func (r *round) addPartitions() {
 	r.partitions, r.voterBuffer = r.partitionBuffer[:0], r.voterBuffer[:0]
-	measuredLoads := make([]float64, len(r.cluster.Stores))
 	for index := range r.cluster.Partitions {
 		report := &r.cluster.Partitions[index]
 		descriptor := report.Route.Partition
@@ -115,24 +115,17 @@ func (r *round) addPartitions() {
 		for _, replica := range descriptor.Replicas {
 			s := r.getStore(replica.StoreId)
 			p.isStable = p.isStable && replica.Role == protocol.ReplicaRole_ROLE_VOTER && s.isActive()
-			storeLoad := p.measuredLoad.write
 			if replica.IsNewVoter() {
 				r.voterBuffer = append(r.voterBuffer, s)
 				if s.ID == report.Route.LeaderStoreId {
-					p.leader, storeLoad = s, p.measuredLoad.getLeaderCost()
+					p.leader = s
 				}
-			}
-			if s.State == StoreUp {
-				measuredLoads[s.index] += storeLoad
 			}
 		}
 		p.voters = slices.Clip(r.voterBuffer[firstVoterIndex:])
 		r.addUsage(p, 1)
 	}
 	r.partitionBuffer = r.partitions
-	for index, storeLoad := range measuredLoads {
-		r.plan.StoreLoads[r.stores[index].ID] = storeLoad
-	}
 }
 
 // addRunningOperators marks their partitions as busy and counts moves as complete.

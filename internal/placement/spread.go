@@ -32,7 +32,7 @@ func (r *round) expectPinnedLoad() {
 			p.history.isManualPiece, p.history.needsSpreading = false, true
 			if p.plannedLoad.getLeaderCost() < pieceCost {
 				r.addUsage(p, -1)
-				p.plannedLoad = load{write: pieceCost / (1 + leaderWriteOverhead)}
+				p.plannedLoad = load{write: pieceCost / leaderWriteCost}
 				p.history.expectedLoad = p.plannedLoad
 				r.addUsage(p, 1)
 			}

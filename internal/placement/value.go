@@ -83,7 +83,7 @@ func (r *round) getAveragingWeight() float64 {
 func (r *round) measureValues() {
 	r.averageTotalLoad += (r.totalLoad - r.averageTotalLoad) * r.getAveragingWeight()
 	hotCost := r.getHotCost()
-	minTrackedLoad := trackedFraction * hotCost / (1 + leaderWriteOverhead)
+	minTrackedLoad := trackedFraction * hotCost / leaderWriteCost
 	valuesByPrefix := map[string]*value{}
 	track := func(layout *protocol.KeyLayout, prefix []byte, columnCount int) {
 		if valuesByPrefix[string(prefix)] == nil {
