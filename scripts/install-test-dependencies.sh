@@ -19,6 +19,7 @@ require_file libmariadb-java /usr/share/java/mariadb-java-client.jar
 require_file default-jdk-headless javac
 require_file sysbench sysbench
 require_file npm npm
+require_file chromium chromium # For the dashboard's tests.
 
 if ((${#missing_packages[@]} > 0)); then
 	if ! command -v apt-get >/dev/null; then

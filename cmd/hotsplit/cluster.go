@@ -90,6 +90,7 @@ func startLocalCluster(command *cobra.Command, output io.Writer, options cluster
 		formatCount(len(local.Stores), "store"), formatCount(len(local.Routers), "router"))
 	host, port, _ := net.SplitHostPort(local.Routers[0].Address)
 	fmt.Fprintf(output, "connect: mysql -h %s -P %s -u root\n", host, port)
+	fmt.Fprintf(output, "dashboard: http://%s/dashboard/\n", local.Routers[0].HTTPAddress)
 	return local, nil
 }
 

@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/controller"
+	"github.com/hotsplit/hotsplit/internal/dashboard"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
@@ -67,6 +69,7 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 		return err
 	}
 	server.Serve(listener)
+	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses), nil)
 	n.markStarted(address, member.IsReady)
 	return n.serveUntilStopped(command.Context(), member, server)
 }

@@ -9,7 +9,10 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/adminhttp"
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/dashboard"
 	"github.com/hotsplit/hotsplit/internal/router"
+	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
 type routerFlags struct {
@@ -61,6 +64,10 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	if err != nil {
 		return ignoreCancellation(ctx, err)
 	}
+	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses), func() dashboard.Latency {
+		summary := running.GetSummary()
+		return dashboard.Latency{ReadP99Milliseconds: summary.Reads.P99Milliseconds, WriteP99Milliseconds: summary.Writes.P99Milliseconds}
+	})
 	n.markStarted(listener.Addr().String(), func() bool { return running.CheckReady() == nil })
 	<-ctx.Done()
 	n.drain(running.Drain)
