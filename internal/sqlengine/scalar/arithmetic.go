@@ -35,7 +35,7 @@ func (c Compiler) compileBinary(node *ast.BinaryExpr) *Expression {
 	case ast.JSONExtractOp:
 		return c.newLibraryCall("json_extract", operands)
 	case ast.JSONUnquoteExtractOp:
-		return c.newLibraryCall("json_unquote", []*Expression{c.newLibraryCall("json_extract", operands)})
+		return newJSONUnquote(c, []*Expression{c.newLibraryCall("json_extract", operands)})
 	}
 	if operation := bitOperations[node.Operator]; operation != nil {
 		return newStrictFunction(unsignedType, operands, func(values []Value) (Value, error) {

@@ -66,6 +66,16 @@ func lookupBuiltin(name string) (function builtin, found bool) {
 		return builtin{2, 2, func(c Compiler, arguments []*Expression) *Expression {
 			return c.newArithmetic(ast.ModStr, arguments[0], arguments[1])
 		}}, true
+	case "format":
+		return builtin{2, 2, newNumberFormat}, true
+	case "bin":
+		return builtin{1, 1, newRadixFormat(2)}, true
+	case "oct":
+		return builtin{1, 1, newRadixFormat(8)}, true
+	case "bit_count":
+		return builtin{1, 1, newBitCount}, true
+	case "json_unquote":
+		return builtin{1, 1, newJSONUnquote}, true
 	case "last_insert_id":
 		return builtin{1, 1, newLastInsertID}, true
 	case "sleep":
@@ -130,7 +140,7 @@ func (c Compiler) compileSpecialFunction(node ast.Expr) *Expression {
 	case *ast.TrimExpr:
 		return newTrim(c.Compile(node.Str), c.Compile(node.Pattern), node.Dir)
 	case *ast.ExtractFuncExpr:
-		return c.newLibraryCall("extract", []*Expression{NewConstant(rowcodec.NewString(strings.ToUpper(node.Unit))), c.Compile(node.Expr)})
+		return c.newExtract(node.Unit, c.Compile(node.Expr))
 	case *ast.TimestampFuncExpr:
 		operands := c.compileAll(node.Expr1, node.Expr2)
 		if node.Name == "timestampadd" {

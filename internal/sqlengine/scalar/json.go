@@ -2,24 +2,27 @@ package scalar
 
 import (
 	"encoding/json"
-	"slices"
+	"math"
 	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
-// isDocumentArgument reports whether a library function parses an argument as JSON.
-func isDocumentArgument(name string, index int) bool {
-	switch {
-	case !strings.HasPrefix(name, "json_") || slices.Contains([]string{"json_array", "json_object", "json_quote", "json_unquote", "json_valid"}, name):
-		return false
-	case strings.HasPrefix(name, "json_merge"):
-		return true
-	}
-	return index == 0 || index == 1 && (name == "json_contains" || name == "json_overlaps")
+// newJSONUnquote returns the content of a JSON string, and other text unchanged.
+func newJSONUnquote(_ Compiler, arguments []*Expression) *Expression {
+	resultType := jsonType
+	resultType.IsJSON = false
+	return newUnaryFunction(resultType, arguments[0], func(value Value) (Value, error) {
+		text := getText(value)
+		if len(text) > 1 && text[0] == '"' && text[len(text)-1] == '"' && json.Unmarshal([]byte(text), &text) != nil {
+			return Value{}, sqlerror.New(sqlerror.InvalidJSON, "Invalid JSON text in the argument of JSON_UNQUOTE: %.60q", text)
+		}
+		return rowcodec.NewString(text), nil
+	})
 }
 
 // parseDocument keeps integers exact. The library's parser would round them to
@@ -37,14 +40,18 @@ func parseDocument(text string) (types.JSONDocument, error) {
 func convertJSONNumbers(node any) any {
 	switch node := node.(type) {
 	case json.Number:
+		approximation, _ := node.Float64()
+		if math.Abs(approximation) < 1<<53 {
+			// The library can compare only these.
+			return approximation
+		}
 		if number, err := node.Int64(); err == nil {
 			return number
 		}
 		if number, err := strconv.ParseUint(node.String(), 10, 64); err == nil {
 			return number
 		}
-		number, _ := node.Float64()
-		return number
+		return approximation
 	case []any:
 		for index, element := range node {
 			node[index] = convertJSONNumbers(element)

@@ -3,7 +3,6 @@ package scalar
 import (
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,22 +18,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
-
-// libraryFunctionNames lists what go-mysql-server may evaluate. It leaves out
-// LOAD_FILE, the named locks, which would be local to one router, and functions
-// whose results differ from MySQL's.
-var libraryFunctionNames = strings.Fields(`
-	acos asin atan atan2 cos cot degrees exp ln log log10 log2 pi pow power radians rand sin sqrt tan
-	ascii bin bit_count bit_length char conv crc32 elt format from_base64 hex insert lcase lower ltrim md5 oct ord
-	quote reverse rtrim sha sha1 sha2 soundex substring_index to_base64 ucase unhex upper
-	bin_to_uuid is_uuid random_bytes uuid uuid_to_bin
-	inet_aton inet_ntoa inet6_aton inet6_ntoa is_ipv4 is_ipv6
-	convert_tz date_format day dayname dayofmonth dayofweek dayofyear extract from_days last_day
-	month monthname quarter time_format timediff to_days
-	week weekday weekofyear year yearweek str_to_date
-	json_array json_array_append json_array_insert json_contains json_contains_path json_depth json_extract
-	json_insert json_keys json_length json_merge_patch json_merge_preserve json_object json_overlaps json_pretty
-	json_quote json_remove json_replace json_search json_set json_type json_unquote json_valid json_value`)
 
 var getLibraryRegistry = sync.OnceValue(function.NewRegistry)
 
@@ -52,12 +35,17 @@ func (c Compiler) newLibraryCall(name string, arguments []*Expression) *Expressi
 	}
 	ctx := c.getLibraryContext()
 	factory, found := getLibraryRegistry().Function(ctx, "", name)
-	if !found || !slices.Contains(libraryFunctionNames, name) {
+	signature, isListed := librarySignatures[name]
+	if !found || !isListed {
 		return c.Fail(sqlerror.New(sqlerror.DoesNotExist, "FUNCTION %.64s does not exist or is not supported", name))
 	}
+	arguments = slices.Clone(arguments)
 	fields := make([]sql.Expression, len(arguments))
-	for index, argument := range arguments {
-		fields[index] = libraryexpression.NewGetField(index, toLibraryType(argument.Type), "argument", true)
+	for index := range arguments {
+		if index < len(signature) {
+			arguments[index] = c.convertArgument(arguments[index], signature[index])
+		}
+		fields[index] = libraryexpression.NewGetField(index, toLibraryType(arguments[index].Type), "argument", true)
 	}
 	call, err := factory.NewInstance(ctx, fields)
 	if err != nil {
@@ -69,8 +57,11 @@ func (c Compiler) newLibraryCall(name string, arguments []*Expression) *Expressi
 		arguments = append(slices.Clip(arguments), newVolatileOperand())
 	}
 	return newFunction(resultType, arguments, func(values []Value) (_ Value, err error) {
+		if signature != "" && len(row) > 0 && values[0].IsNull() && name != "rand" {
+			return Value{}, nil
+		}
 		for index := range row {
-			if row[index], err = toLibraryValue(values[index], arguments[index].IsJSON || isDocumentArgument(name, index)); err != nil {
+			if row[index], err = toLibraryValue(values[index], arguments[index].IsJSON); err != nil {
 				return Value{}, err
 			}
 		}
@@ -134,8 +125,6 @@ func (c Compiler) getLibraryResultType(name string, libraryType sql.Type, argume
 		return Type{Kind: rowcodec.KindDate}
 	case name == "convert_tz":
 		return Type{Kind: rowcodec.KindDateTime, Scale: c.inferTemporalType(arguments[0]).Scale}
-	case name == "str_to_date":
-		return c.getParsedDateType(arguments[1])
 	case types.IsJSON(libraryType) && name != "json_value":
 		return jsonType
 	case types.IsFloat(libraryType) || types.IsDecimal(libraryType):
@@ -144,8 +133,6 @@ func (c Compiler) getLibraryResultType(name string, libraryType sql.Type, argume
 		return unsignedType
 	case types.IsNumber(libraryType):
 		return integerType
-	case types.IsTimespan(libraryType):
-		return Type{Kind: rowcodec.KindTime, Scale: max(c.inferTemporalType(arguments[0]).Scale, c.inferTemporalType(arguments[len(arguments)-1]).Scale)}
 	case types.IsBinaryType(libraryType):
 		return bytesType
 	}
@@ -153,24 +140,6 @@ func (c Compiler) getLibraryResultType(name string, libraryType sql.Type, argume
 		return resultType
 	}
 	return c.newLiteral(rowcodec.NewString("")).Type
-}
-
-// getParsedDateType returns the result type of STR_TO_DATE for format.
-func (c Compiler) getParsedDateType(format *Expression) Type {
-	if !format.IsConstant() {
-		return Type{Kind: rowcodec.KindDateTime, Scale: maxTemporalScale}
-	}
-	value, _ := format.Evaluate()
-	hasSpecifier := func(letters string) bool {
-		return strings.ContainsFunc(letters, func(letter rune) bool { return strings.Contains(value.Text(), "%"+string(letter)) })
-	}
-	switch {
-	case hasSpecifier("f"):
-		return Type{Kind: rowcodec.KindDateTime, Scale: maxTemporalScale}
-	case hasSpecifier("HhIiklrSsT"):
-		return Type{Kind: rowcodec.KindDateTime}
-	}
-	return Type{Kind: rowcodec.KindDate}
 }
 
 func fromLibraryValue(ctx *sql.Context, native any, resultType Type) (value Value, err error) {
@@ -183,8 +152,6 @@ func fromLibraryValue(ctx *sql.Context, native any, resultType Type) (value Valu
 		value = rowcodec.NewString(text)
 	case *apd.Decimal:
 		value, _ = rowcodec.ParseDecimal(native.Text('f'))
-	case types.Timespan:
-		value = rowcodec.NewTime(native.AsTimeDuration(), resultType.Scale)
 	case time.Time:
 		if value = newTruncatedDateTime(native, resultType.Scale); resultType.Kind == rowcodec.KindDate {
 			value = rowcodec.NewDate(native)

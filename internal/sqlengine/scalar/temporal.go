@@ -52,6 +52,14 @@ func lookupTemporalFunction(name string) (builtin, bool) {
 		return builtin{1, 1, newClockPart(time.Microsecond, time.Second)}, true
 	case "time_to_sec":
 		return builtin{1, 1, newTimeToSeconds}, true
+	case "timediff":
+		return builtin{2, 2, newTimeDifference}, true
+	case "week":
+		return builtin{1, 2, newWeek}, true
+	case "weekofyear":
+		return builtin{1, 1, func(c Compiler, arguments []*Expression) *Expression { return c.newDateNumber(arguments[0], "%v") }}, true
+	case "str_to_date":
+		return builtin{2, 2, newDateParser}, true
 	case "datediff":
 		return builtin{2, 2, newDateDifference}, true
 	}

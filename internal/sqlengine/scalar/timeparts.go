@@ -56,3 +56,66 @@ func (c Compiler) newTimestampDifference(unitName string, start, end *Expression
 		return rowcodec.NewInt((getPosition(values[1].Time()) - getPosition(values[0].Time())) / (unit.months * int64(monthLength))), nil
 	})
 }
+
+// newTimeDifference builds TIMEDIFF, which is NULL for a datetime and a time.
+func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
+	const maxTime = 839*time.Hour - time.Second
+	resultType := Type{Kind: rowcodec.KindTime, Scale: max(c.inferTemporalType(arguments[0]).Scale, c.inferTemporalType(arguments[1]).Scale)}
+	parse := func(value Value) Value {
+		// Shorter text, such as 10:11:12, is a time even if it could be a date.
+		if converted, ok := value.ToDateTime(); ok && (value.Kind().HasDate() || len(getText(value)) > len("hh:mm:ss")) {
+			return rowcodec.NewDateTime(converted.Time(), 0)
+		}
+		converted, ok := value.ToTime()
+		if !ok {
+			return Value{}
+		}
+		return converted
+	}
+	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
+		end, start := parse(values[0]), parse(values[1])
+		if end.IsNull() || end.Kind() != start.Kind() {
+			return Value{}, nil
+		}
+		microseconds := min(max(end.Int()-start.Int(), -maxTime.Microseconds()), maxTime.Microseconds())
+		return rowcodec.NewTime(time.Duration(microseconds)*time.Microsecond, resultType.Scale), nil
+	})
+}
+
+// newDateNumber returns the number that DATE_FORMAT writes for format.
+func (c Compiler) newDateNumber(operand *Expression, format string) *Expression {
+	return c.convertArgument(c.newLibraryCall("date_format", []*Expression{operand, NewConstant(rowcodec.NewString(format))}), 'i')
+}
+
+func newWeek(c Compiler, arguments []*Expression) *Expression {
+	formats := []string{"%U", "%u", "%V", "%v"}
+	mode, isConstant := int64(0), true
+	if len(arguments) > 1 {
+		mode, isConstant = c.evaluateConstant(arguments[1])
+	}
+	if !isConstant || mode < 0 || mode >= int64(len(formats)) {
+		return c.Fail(syntax.NewUnsupportedError("WEEK with a mode other than a constant from 0 to 3"))
+	}
+	return c.newDateNumber(arguments[0], formats[mode])
+}
+
+func (c Compiler) newExtract(unitName string, operand *Expression) *Expression {
+	switch unitName = strings.ToLower(unitName); unitName {
+	case "year_month":
+		return c.newDateNumber(operand, "%Y%m")
+	case "year", "quarter", "month", "day":
+		return c.newLibraryCall(unitName, []*Expression{operand})
+	case "week":
+		return newWeek(c, []*Expression{operand})
+	case "hour", "minute", "second", "microsecond":
+		part, _ := lookupTemporalFunction(unitName)
+		operands := []*Expression{part.build(c, []*Expression{operand}), c.newTemporalCast(operand, fullTimeType)}
+		return newStrictFunction(integerType, operands, func(values []Value) (Value, error) {
+			if values[1].Duration() < 0 {
+				return rowcodec.Negate(values[0])
+			}
+			return values[0], nil
+		})
+	}
+	return c.Fail(syntax.NewUnsupportedError("EXTRACT with unit %s", unitName))
+}
