@@ -41,8 +41,8 @@ type execution struct {
 
 // Executions with larger buffers are not pooled.
 const (
-	maxPooledBufferBytes = 64 << 10
-	maxPooledValueCount  = 2048
+	maxPooledBufferBytes = 256 << 10
+	maxPooledValueCount  = 8192
 )
 
 func (c *Cache) acquireExecution() *execution {
