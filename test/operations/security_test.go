@@ -1,0 +1,115 @@
+package operations_test
+
+import (
+	"crypto/tls"
+	"database/sql"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/certificates"
+	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+)
+
+// issueCertificate creates an authority and returns the directory of a certificate for 127.0.0.1.
+func issueCertificate(t *testing.T) string {
+	authority, directory := t.TempDir(), t.TempDir()
+	for _, arguments := range [][]string{
+		{"cert", "create-ca", "--ca-dir", authority},
+		{"cert", "issue", "--ca-dir", authority, "--cert-dir", directory, "--host", "127.0.0.1"},
+	} {
+		output, err := clustertest.RunCommand(t, arguments...)
+		require.NoError(t, err, output)
+	}
+	return directory
+}
+
+func findFreeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func startNode(t *testing.T, arguments ...string) {
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
+	command.Env, command.Stderr = append(os.Environ(), "HOTSPLIT_ROOT_PASSWORD=secret"), t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The context kills it.
+}
+
+// Each command must fail before it opens a socket.
+func TestAddressesOffLoopbackAreRefusedByDefault(t *testing.T) {
+	t.Setenv("HOTSPLIT_CERT_DIR", "")
+	t.Setenv("HOTSPLIT_ROOT_PASSWORD", "")
+	directory, local, certificateDirectory := t.TempDir(), findFreeAddress(t), issueCertificate(t)
+	for _, refused := range []struct {
+		message   string
+		arguments []string
+	}{
+		{"set --cert-dir", []string{"controller", "--data-dir", directory, "--listen", "0.0.0.0:0", "--advertise", local}},
+		{"set --cert-dir", []string{"store", "--data-dir", directory, "--join", local, "--listen", local, "--http-listen", ":0"}},
+		{"set --cert-dir", []string{"router", "--join", local, "--listen", ":0"}},
+		{"set $HOTSPLIT_ROOT_PASSWORD", []string{"router", "--join", local, "--listen", ":0", "--cert-dir", certificateDirectory}},
+		{"invalid --cert-dir", []string{"store", "--data-dir", directory, "--join", local, "--listen", local, "--advertise", "localhost:1", "--cert-dir", certificateDirectory}},
+	} {
+		output, err := clustertest.RunCommand(t, refused.arguments...)
+		require.Error(t, err)
+		require.Contains(t, output, refused.message, "%v", refused.arguments)
+	}
+}
+
+func TestClusterWithMutualTLS(t *testing.T) {
+	dataDirectory, certificateDirectory := t.TempDir(), issueCertificate(t)
+	controllerAddress, sqlAddress := findFreeAddress(t), findFreeAddress(t)
+	common := []string{"--cert-dir", certificateDirectory, "--join", controllerAddress}
+	startNode(t, append([]string{"controller", "--listen", controllerAddress, "--data-dir", filepath.Join(dataDirectory, "controller")}, common...)...)
+	for index := range 3 {
+		startNode(t, append([]string{"store", "--listen", findFreeAddress(t), "--memory", "128MiB", "--data-dir", filepath.Join(dataDirectory, fmt.Sprint(index))}, common...)...)
+	}
+	startNode(t, append([]string{"router", "--listen", sqlAddress}, common...)...)
+
+	trusted, err := certificates.LoadConfig(certificateDirectory, "")
+	require.NoError(t, err)
+	openDatabase := func(password string) *sql.DB {
+		config := mysql.NewConfig()
+		config.User, config.Passwd, config.Addr = "root", password, sqlAddress
+		config.TLS = &tls.Config{RootCAs: trusted.RootCAs, ServerName: "127.0.0.1"}
+		connector, err := mysql.NewConnector(config)
+		require.NoError(t, err)
+		db := sql.OpenDB(connector)
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	db := openDatabase("secret")
+	for _, statement := range []string{"CREATE DATABASE IF NOT EXISTS shop", "CREATE TABLE IF NOT EXISTS shop.orders (id BIGINT PRIMARY KEY)", "REPLACE INTO shop.orders VALUES (1), (2)"} {
+		clustertest.WaitUntil(t, waitTimeout, func() error {
+			_, err := db.Exec(statement)
+			return err
+		})
+	}
+	require.ErrorContains(t, openDatabase("").Ping(), "Access denied")
+
+	output, err := clustertest.RunCommand(t, "check", "--controllers", controllerAddress, "--cert-dir", certificateDirectory)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "2 keys: 0 problems")
+
+	// A certificate of another authority is refused even if its holder trusts ours.
+	foreignDirectory := issueCertificate(t)
+	ownAuthority, err := os.ReadFile(filepath.Join(certificateDirectory, certificates.AuthorityFile))
+	require.NoError(t, err)
+	foreignAuthority, err := os.ReadFile(filepath.Join(foreignDirectory, certificates.AuthorityFile))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(foreignDirectory, certificates.AuthorityFile), append(ownAuthority, foreignAuthority...), 0o600))
+	for _, security := range [][]string{{"--insecure"}, {"--cert-dir", foreignDirectory}} {
+		output, err := clustertest.RunCommand(t, append([]string{"status", "--controllers", controllerAddress, "--timeout", "1s"}, security...)...)
+		require.Error(t, err)
+		require.Contains(t, output, "controller is unavailable")
+	}
+}
