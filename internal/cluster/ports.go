@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -16,14 +17,37 @@ const (
 	spareIndexCount     = 8 // Stores that can be added within a reserved range.
 )
 
-// Free ranges start at blocks below the ephemeral ports. A listener on the first
-// port of a block reserves it against other clusters.
+// Free ranges start at multiples of portBlockSize. A listener on that first port
+// reserves the block against other clusters.
 const (
-	firstFreePort   = 20000
-	lastFreePort    = 32767
 	portBlockSize   = 96
 	maxPortAttempts = 200
 )
+
+// selectPortInterval returns ports [first, end) that the kernel does not give to
+// outgoing connections, which could take the port of a node that is not running.
+func selectPortInterval(firstEphemeral, lastEphemeral int) (first, end int) {
+	const minLength = 2000
+	// Higher ports are less likely to be some other service's default.
+	for _, first := range []int{20000, 5000} {
+		if firstEphemeral-first >= minLength {
+			return first, firstEphemeral
+		}
+	}
+	if 1<<16-lastEphemeral > minLength {
+		return lastEphemeral + 1, 1 << 16
+	}
+	return 20000, 1 << 15
+}
+
+// readEphemeralPorts returns Linux's default on a system without /proc.
+func readEphemeralPorts() (first, last int) {
+	data, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(data), &first, &last); err != nil {
+		return 32768, 60999
+	}
+	return first, last
+}
 
 func formatLoopbackAddress(port int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
@@ -57,14 +81,16 @@ func (c *Cluster) assignPorts() error {
 // reservePorts returns the first of portCount free ports. They stay reserved
 // until the cluster stops.
 func (c *Cluster) reservePorts(portCount int) (int, error) {
-	startCount := (lastFreePort - firstFreePort - portCount) / portBlockSize
+	first, end := selectPortInterval(readEphemeralPorts())
+	firstBlock := first/portBlockSize + 1
+	startCount := (end-portCount)/portBlockSize - firstBlock
 	for attempt := 0; attempt < maxPortAttempts && startCount > 0; attempt++ {
-		start := firstFreePort + rand.IntN(startCount)*portBlockSize
+		start := (firstBlock + rand.IntN(startCount)) * portBlockSize
 		if c.reserveRange(start, portCount) {
 			return start + 1, nil
 		}
 	}
-	return 0, fmt.Errorf("found no %d free ports in %d to %d; set --base-port and --sql-port", portCount, firstFreePort, lastFreePort)
+	return 0, fmt.Errorf("found no %d free ports in %d to %d; set --base-port and --sql-port", portCount, first, end-1)
 }
 
 func (c *Cluster) reserveRange(start, portCount int) bool {

@@ -12,7 +12,9 @@ package clustertest
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,6 +53,9 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	root := filepath.Dir(strings.TrimSpace(string(modulePath)))
 	path := filepath.Join(root, ".cache", "test", "hotsplit")
+	if err := declareSources(root); err != nil {
+		return "", err
+	}
 	unlock, err := lockFile(path + ".lock") // Test packages run in parallel.
 	if err != nil {
 		return "", err
@@ -63,6 +68,19 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+// declareSources makes the test cache depend on the binary's sources. The cache
+// records the files that a test stats, but not those that a subprocess reads.
+func declareSources(root string) error {
+	statFile := func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && !strings.HasSuffix(path, "_test.go") {
+			_, err = os.Stat(path)
+		}
+		return err
+	}
+	return errors.Join(filepath.WalkDir(filepath.Join(root, "cmd"), statFile),
+		filepath.WalkDir(filepath.Join(root, "internal"), statFile), statFile(filepath.Join(root, "go.mod"), nil, nil))
+}
 
 func lockFile(path string) (unlock func(), err error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
