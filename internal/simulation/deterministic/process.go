@@ -67,3 +67,12 @@ func yieldToFaults() {
 		select {}
 	}
 }
+
+// RunUnobserved runs f, which must not block, without any effect on the rest of
+// the run. A replay uses it to print more than the original run did.
+func RunUnobserved(f func()) {
+	process, randomState := *patchedRuntime.getProcess(), *patchedRuntime.randomState
+	*patchedRuntime.getProcess() = nil
+	f()
+	*patchedRuntime.getProcess(), *patchedRuntime.randomState = process, randomState
+}

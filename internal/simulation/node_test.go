@@ -1,0 +1,254 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/controller"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/simulation/deterministic"
+	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
+	"github.com/hotsplit/hotsplit/internal/store"
+	"github.com/hotsplit/hotsplit/internal/transport"
+)
+
+const (
+	dataDirectory = "/data"
+	drainTimeout  = 5 * time.Second
+	// maxFailedStarts is how often a damaged disk fails before it is replaced.
+	maxFailedStarts = 3
+)
+
+// node is a machine that runs one process at a time.
+type node struct {
+	cluster     *cluster
+	name        string
+	address     string // Advertised.
+	zone        string
+	main        func(*instance) error
+	disk        *simdisk.Disk
+	diskFaults  simdisk.Faults
+	clockOffset time.Duration
+
+	current *instance // Nil while the process is not running.
+	// mayFail is set from an injected disk error until the next clean start.
+	mayFail          bool
+	isDamaged        bool
+	failedStartCount int
+}
+
+// instance is one run of a node's process.
+type instance struct {
+	*node
+	process deterministic.Process
+	host    *simnet.Host
+	logger  *slog.Logger
+	// stopped ends when the process should stop gracefully.
+	stopped context.Context
+	stop    context.CancelFunc
+
+	// Set once the process has started.
+	isReady  func() bool
+	identity *protocol.StoreIdentity // Stores only.
+	store    *store.Store            // Stores only.
+	router   *router                 // Routers only.
+}
+
+// service is a store or a controller.
+type service interface {
+	IsReady() bool
+	Failed() <-chan error
+	Drain(context.Context)
+	Close() error
+}
+
+func (n *node) getTime() time.Time { return time.Now().Add(n.clockOffset) }
+
+func (n *node) setDiskFaults(faults simdisk.Faults) {
+	n.diskFaults = faults
+	n.disk.SetFaults(faults)
+	n.mayFail = n.mayFail || faults.IsFull || faults.SyncErrorRate > 0
+}
+
+func (n *node) replaceDisk(disk *simdisk.Disk) {
+	n.disk = disk
+	n.setDiskFaults(n.diskFaults)
+}
+
+// start does nothing if the process is running.
+func (n *node) start() {
+	if n.current != nil {
+		return
+	}
+	logf("start %s", n.name)
+	n.mayFail = false
+	n.setDiskFaults(n.diskFaults)
+	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: newLogger(n.name)}
+	i.stopped, i.stop = context.WithCancel(context.Background())
+	n.current = i
+	exited := make(chan error, 1)
+	i.process.Go(func() { exited <- n.main(i) })
+	go func() { i.handleExit(<-exited) }()
+}
+
+// handleExit acts as the node's supervisor.
+func (i *instance) handleExit(err error) {
+	if i.current != i {
+		return
+	}
+	i.kill()
+	if err == nil {
+		return
+	}
+	if !i.mayFail && !i.isDamaged {
+		failf("%s exited without an injected disk fault: %v", i.name, err)
+	}
+	logf("%s exited: %v", i.name, err)
+	i.cluster.counts["exits"]++
+	if i.isDamaged && !i.mayFail && i.isReady == nil {
+		if i.failedStartCount++; i.failedStartCount == maxFailedStarts {
+			logf("replace the damaged disk of %s", i.name)
+			i.cluster.counts["unusable-disks"]++
+			i.replaceDisk(simdisk.New())
+		}
+	}
+	time.Sleep(200*time.Millisecond + rand.N(time.Second))
+	i.start()
+}
+
+// kill is SIGKILL: unsynced writes stay in the page cache.
+func (n *node) kill() {
+	if i := n.current; i != nil {
+		logf("kill %s", n.name)
+		n.current = nil
+		i.process.Kill()
+		i.host.Close()
+	}
+}
+
+// cutPower drops unsynced writes. Peers hear nothing until restore is called.
+func (n *node) cutPower() (restore func()) {
+	logf("cut the power of %s", n.name)
+	heal := n.cluster.isolate(n)
+	n.kill()
+	n.replaceDisk(n.disk.CloneAfterPowerLoss([]float64{0, 0.5, 0.9}[rand.IntN(3)]))
+	return func() {
+		heal()
+		n.start()
+	}
+}
+
+// stopGracefully is SIGTERM. It waits for the process to exit.
+func (n *node) stopGracefully() {
+	i := n.current
+	if i == nil {
+		return
+	}
+	logf("stop %s", n.name)
+	i.stop()
+	waitUntil("stop "+n.name, time.Minute, func() error {
+		if n.current == i {
+			return errors.New("the process is still running")
+		}
+		return nil
+	})
+}
+
+func (n *node) pause() (resume func()) {
+	i := n.current
+	if i == nil {
+		return func() {}
+	}
+	logf("pause %s", n.name)
+	i.process.Pause()
+	return func() {
+		logf("resume %s", n.name)
+		i.process.Resume()
+	}
+}
+
+func newLogger(nodeName string) *slog.Logger {
+	shortenTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.StringValue(formatTime(time.Now()))
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: shortenTime})).With("node", nodeName)
+}
+
+func runController(i *instance) error {
+	server := transport.NewServer(i.logger)
+	running, err := controller.Open(controller.Config{
+		FS: i.disk, Directory: dataDirectory, Network: i.host, Server: server, Address: i.address,
+		InitialAddresses: i.cluster.listControllerAddresses(), Settings: i.cluster.options.settings, Now: i.getTime, Logger: i.logger,
+	})
+	if err != nil {
+		return err
+	}
+	return i.serve(running, server)
+}
+
+func runStore(i *instance) (err error) {
+	client := controlclient.New(transport.NewPool(i.host), i.cluster.listControllerAddresses())
+	if i.identity, err = store.Join(i.stopped, i.disk, dataDirectory, i.address, client); err != nil {
+		if i.stopped.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	config := i.cluster.options.storeConfig
+	config.FS, config.Directory, config.Network, config.Server = i.disk, dataDirectory, i.host, transport.NewServer(i.logger)
+	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
+	config.Now, config.GetCPUTime, config.Logger = i.getTime, func() time.Duration { return 0 }, i.logger
+	if i.store, err = store.Open(config); err != nil {
+		return err
+	}
+	return i.serve(i.store, config.Server)
+}
+
+func (i *instance) serve(running service, server *transport.Server) error {
+	listener, err := i.host.Listen(getAddress(i.name))
+	if err != nil {
+		return err
+	}
+	server.Serve(listener)
+	i.isReady = running.IsReady
+	select {
+	case err := <-running.Failed():
+		return err
+	case <-i.stopped.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	running.Drain(ctx)
+	defer server.Close()
+	return running.Close()
+}
+
+func runRouter(i *instance) error {
+	pool := transport.NewPool(i.host)
+	control := controlclient.New(pool, i.cluster.listControllerAddresses())
+	r := &router{instance: i, client: kvclient.New(kvclient.Config{Pool: pool, Directory: control, Now: i.getTime, Logger: i.logger})}
+	watcherConfig := controlclient.WatcherConfig{Logger: i.logger}
+	// The first router gets no route updates, so every change leaves it stale.
+	if i.node != i.cluster.routers[0] {
+		watcherConfig.OnRoutes = r.client.UpdateRoutes
+	}
+	var err error
+	if r.watcher, err = control.StartWatcher(context.Background(), watcherConfig); err != nil {
+		return err
+	}
+	i.router, i.isReady = r, func() bool { return true }
+	i.cluster.workloads.startClients(r)
+	<-i.stopped.Done()
+	r.client.Close()
+	return nil
+}

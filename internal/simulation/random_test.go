@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
+)
+
+const faultPeriod = 15 * time.Second
+
+func drawOptions() clusterOptions {
+	options := newDefaultOptions()
+	options.controllerCount, options.storeCount = chooseOne(1, 3, 3), chooseOne(3, 4, 4, 5, 6)
+	options.partitionCount = chooseOne[uint32](1, 4)
+	options.syncDelay = chooseOne(100*time.Microsecond, time.Millisecond, 4*time.Millisecond)
+	if options.storeCount >= 5 && rand.IntN(3) == 0 {
+		options.settings.ReplicationFactor = 5
+	} else if options.storeCount == 6 {
+		options.zoneCount = chooseOne(0, 3)
+	}
+	options.settings.AutoSplitDisabled = rand.IntN(2) == 0
+	options.settings.MaxPartitionBytes = chooseOne[uint64](32<<10, 1<<30)
+	options.settings.StoreDeadTimeoutNanoseconds = int64(chooseOne(4*time.Second, 30*time.Second))
+	options.storeConfig.LogFlushBytes = chooseOne[uint64](8<<10, 64<<10, 1<<20)
+	options.storeConfig.CatchUpRetentionBytes = chooseOne[uint64](32<<10, 1<<20)
+	options.storeConfig.SnapshotBytesPerSecond = chooseOne(100<<10, 64<<20)
+	return options
+}
+
+// runRandomFaults draws a cluster and a subset of the faults, because some bugs
+// need many faults of few kinds. It injects up to three at a time, while clients
+// run and partitions split, merge and move.
+func runRandomFaults() {
+	options := drawOptions()
+	logf("options %+v", options)
+	c := startCluster(options)
+	j := &injector{cluster: c, isBusy: map[string]bool{}, hasLostData: map[string]bool{}}
+	j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)}
+	c.network.SetConditions(j.conditions)
+	c.workloads.start(chooseOne(30*time.Millisecond, 100*time.Millisecond))
+
+	var tasks sync.WaitGroup
+	deadline := time.Now().Add(faultPeriod)
+	repeat := func(maxGap time.Duration, action func()) {
+		tasks.Go(func() {
+			for time.Sleep(rand.N(maxGap)); time.Now().Before(deadline); time.Sleep(rand.N(maxGap)) {
+				action()
+			}
+		})
+	}
+	for range 1 + rand.IntN(3) {
+		repeat(400*time.Millisecond, c.reshapeRandomly)
+	}
+	repeat(4*time.Second, c.toggleIndex)
+	faultIndexes := rand.Perm(len(allFaults))[:chooseOne(2, 4, 8, len(allFaults))]
+	for range 1 + rand.IntN(3) {
+		repeat(2*time.Second, func() {
+			chosen := allFaults[chooseOne(faultIndexes...)]
+			c.counts["fault-"+chosen.name]++
+			chosen.inject(j)
+		})
+	}
+	tasks.Wait()
+	c.verifyAndReport()
+}
+
+func TestRandomFaults(t *testing.T) {
+	totals := map[string]int{}
+	for _, summary := range runSeeds(t, 16, runRandomFaults) {
+		for field := range strings.FieldsSeq(summary) {
+			if name, text, isCount := strings.Cut(field, "="); isCount {
+				count, _ := strconv.Atoi(text)
+				totals[name] += count
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%-26s %d", name, totals[name])
+	}
+	for _, name := range []string{"acknowledged", "refused", "unknown", "event-split", "event-merge", "event-move", "snapshot-chunks"} {
+		if *seedCount == 0 && totals[name] == 0 {
+			t.Errorf("count of %s is 0 over all seeds, expected the runs to exercise it", name)
+		}
+	}
+}
+
+// A run's last line has a hash of every frame's time, link and content.
+func TestSeedReplaysExactly(t *testing.T) {
+	first, second := runSeeds(t, 2, runRandomFaults), runSeeds(t, 2, runRandomFaults)
+	for index := range first {
+		if first[index] != second[index] {
+			t.Errorf("seed %d ended with\n%s\nand then with\n%s", *firstSeed+uint64(index), first[index], second[index])
+		}
+	}
+	if distinctCount := len(slices.Compact(slices.Sorted(slices.Values(first)))); distinctCount != len(first) {
+		t.Errorf("%d seeds gave %d different traces", len(first), distinctCount)
+	}
+}
