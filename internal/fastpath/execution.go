@@ -24,10 +24,8 @@ type execution struct {
 	// values holds the parameters, then the plan's derived values.
 	values []rowcodec.Value
 	now    time.Time // Zero until getNow.
-
-	// Outcomes that only the session's functions show.
+	// returnedRowCount counts the rows of a SELECT.
 	returnedRowCount int64
-	generatedID      uint64
 
 	lexer lexer
 	shape []byte
@@ -57,7 +55,7 @@ func (e *execution) release() {
 		return
 	}
 	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]
-	e.now, e.returnedRowCount, e.generatedID = time.Time{}, 0, 0
+	e.now = time.Time{}
 	e.executions.Put(e)
 }
 

@@ -115,8 +115,9 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 			return result, err
 		}
 	}
+	var generatedID uint64
 	if i.autoIncrementColumn >= 0 {
-		if result.LastInsertID, err = i.reserveIDs(ctx, e); err != nil {
+		if generatedID, result.LastInsertID, err = i.reserveIDs(ctx, e); err != nil {
 			return result, err
 		}
 	}
@@ -124,8 +125,8 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 	for rowIndex, valueIndexes := range i.rows {
 		for columnIndex, column := range e.schema.Columns {
 			value := e.values[valueIndexes[columnIndex]]
-			if columnIndex == i.autoIncrementColumn && e.generatedID != 0 {
-				value = rowcodec.NewUint(e.generatedID + uint64(rowIndex))
+			if columnIndex == i.autoIncrementColumn && generatedID != 0 {
+				value = rowcodec.NewUint(generatedID + uint64(rowIndex))
 			}
 			if row[columnIndex], err = column.Convert(value, rowIndex+1); err != nil {
 				return result, ErrUnsupported
@@ -138,14 +139,21 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 		e.mutations = append(e.mutations, mutation)
 	}
 	counts, err := e.applyMutations(ctx)
+	if err != nil {
+		return result, err
+	}
 	result.AffectedRowCount = e.getAffectedRowCount(counts)
-	return result, err
+	e.session.RecordFastStatement(int64(result.AffectedRowCount), 0, generatedID)
+	if len(i.rows) > 1 || i.kind == kvclient.InsertIgnore {
+		result.Info, result.WarningCount = e.session.SummarizeFastInsert(i.kind, e.schema.Table, len(i.rows), counts)
+	}
+	return result, nil
 }
 
 // reserveIDs generates the AUTO_INCREMENT values of all rows, or raises the
-// table's counter above their explicit values. It returns the id that the client
-// is told: the first generated or the last explicit one.
-func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (reportedID uint64, err error) {
+// table's counter above their explicit values. It returns the first generated
+// id, or 0, and the id that the client is told: that one, or the last explicit one.
+func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (generatedID, reportedID uint64, err error) {
 	var generatedCount int
 	var maxID uint64
 	for _, valueIndexes := range i.rows {
@@ -155,20 +163,20 @@ func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (reporte
 			generatedCount++
 		case value.Kind().IsInteger() && value.Int() > 0:
 			if _, err := e.schema.Columns[i.autoIncrementColumn].Convert(value, 1); err != nil {
-				return 0, ErrUnsupported
+				return 0, 0, ErrUnsupported
 			}
 			reportedID, maxID = value.Uint(), max(maxID, value.Uint())
 		default:
-			return 0, ErrUnsupported
+			return 0, 0, ErrUnsupported
 		}
 	}
 	switch generatedCount {
 	case 0:
-		return reportedID, e.engine.ObserveAutoIncrement(ctx, e.schema.Table, maxID)
+		return 0, reportedID, e.engine.ObserveAutoIncrement(ctx, e.schema.Table, maxID)
 	case len(i.rows):
-		e.generatedID, err = e.engine.AllocateAutoIncrement(ctx, e.schema.Table, generatedCount)
-		return e.generatedID, err
+		generatedID, err = e.engine.AllocateAutoIncrement(ctx, e.schema.Table, generatedCount)
+		return generatedID, generatedID, err
 	default:
-		return 0, ErrUnsupported
+		return 0, 0, ErrUnsupported
 	}
 }

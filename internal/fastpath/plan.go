@@ -27,8 +27,8 @@ type plan struct {
 	derivedValues  []derivedValue
 }
 
-// operation runs one kind of statement. If it returns ErrUnsupported, it has
-// changed no row.
+// operation runs one kind of statement and records a success in the session. If
+// it returns ErrUnsupported, it has changed no row.
 type operation interface {
 	run(ctx context.Context, e *execution) (mysqlserver.Result, error)
 }
@@ -58,7 +58,11 @@ func (p *plan) addDerivedValue(value derivedValue) (valueIndex int) {
 type transactionControl func(*sqlengine.Session, context.Context) error
 
 func (t transactionControl) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
-	return mysqlserver.Result{}, t(e.session, ctx)
+	err := t(e.session, ctx)
+	if err == nil {
+		e.session.RecordFastStatement(0, 0, 0)
+	}
+	return mysqlserver.Result{}, err
 }
 
 func rollBackTransaction(session *sqlengine.Session, _ context.Context) error {

@@ -23,6 +23,7 @@ type selectOperation struct {
 	offsetIndex   int
 	columnIndexes []int
 	columns       *mysqlserver.ColumnSet
+	isForUpdate   bool
 }
 
 // selectItem is a column or "*" in the select list.
@@ -49,8 +50,7 @@ func (p *parser) parseSelect() operation {
 	s := &selectOperation{order: kvclient.Unordered, limitIndex: noValue, offsetIndex: noValue}
 	orderColumns := p.parseOrder(s, items)
 	p.parseLimit(s)
-	// A transaction validates all its reads at commit, so FOR UPDATE adds nothing.
-	p.acceptKeywords("for", "update")
+	s.isForUpdate = p.acceptKeywords("for", "update")
 	if p.isRejected() {
 		return nil
 	}
@@ -114,32 +114,46 @@ func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
 	s.columns = mysqlserver.NewColumnSet(p.plan.columns)
 }
 
-func (s *selectOperation) run(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
+func (s *selectOperation) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
+	e.returnedRowCount = 0
+	err := s.writeRows(ctx, e)
+	if err == nil {
+		e.session.RecordFastStatement(-1, e.returnedRowCount, 0)
+	}
+	return mysqlserver.Result{}, err
+}
+
+func (s *selectOperation) writeRows(ctx context.Context, e *execution) (err error) {
 	var limit, offset int
 	if s.limitIndex != noValue {
 		if limit, err = e.getCount(s.limitIndex); err != nil || limit == 0 {
-			return result, ErrUnsupported
+			return ErrUnsupported
 		}
 	}
 	if s.offsetIndex != noValue {
 		if offset, err = e.getCount(s.offsetIndex); err != nil {
-			return result, err
+			return err
 		}
 	}
 	filter, err := s.path.compileFilter(e)
 	if err != nil {
-		return result, err
+		return err
 	}
 	if s.path.isPoint(e.schema) && offset == 0 {
-		return result, s.readRow(ctx, e, filter)
+		return s.readRow(ctx, e, filter)
+	}
+	// A transaction validates all its reads at commit, so there FOR UPDATE adds
+	// nothing. In autocommit it asks for a consistent scan, which the engine provides.
+	if s.isForUpdate && e.session.GetTransaction() == nil {
+		return ErrUnsupported
 	}
 	keyRange, err := s.path.encodeRange(e)
 	if err != nil {
-		return result, err
+		return err
 	}
 	// A transaction keeps the filter, to validate the scan at commit.
 	scan := kvclient.Scan{Schema: e.schema, Range: keyRange, Filter: slices.Clone(filter), Order: s.order, Limit: offset + limit}
-	return result, s.scanRows(ctx, e, scan, offset)
+	return s.scanRows(ctx, e, scan, offset)
 }
 
 func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []byte) error {

@@ -114,13 +114,7 @@ func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer 
 	e.session, e.countsFoundRows, e.writer, e.schema = s.session, s.countsFoundRows, writer, plan.schema
 	result, err := plan.operation.run(ctx, e)
 	switch {
-	case err == nil && plan.columns != nil:
-		s.session.RecordFastStatement(-1, e.returnedRowCount, 0)
-		return result, nil
-	case err == nil:
-		s.session.RecordFastStatement(int64(result.AffectedRowCount), 0, e.generatedID)
-		return result, nil
-	case errors.Is(err, ErrUnsupported):
+	case err == nil || errors.Is(err, ErrUnsupported):
 		return result, err
 	case errors.Is(err, kvclient.ErrStaleSchema) && plan.schema != nil:
 		if writer.Discard() {

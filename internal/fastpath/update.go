@@ -66,6 +66,7 @@ func (u *updateOperation) run(ctx context.Context, e *execution) (result mysqlse
 		return result, err
 	}
 	result.AffectedRowCount = e.getAffectedRowCount(counts)
+	e.session.RecordFastStatement(int64(result.AffectedRowCount), 0, 0)
 	if u.assignments != nil {
 		result.Info = updateSummaries[counts.FoundRows+counts.AffectedRows]
 	}
