@@ -171,6 +171,28 @@ func TestTruncateSurvivesFailoverAtEachStep(t *testing.T) {
 	})
 }
 
+func TestManualChangeFailsSoonAfterItsStoreDies(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		orders := c.createTable("orders", "", 4)
+		c.fillTable(orders)
+		time.Sleep(2 * deadTimeout)
+		spare, target := c.addStore(), c.stores[0]
+		c.waitForStore(spare.identity.StoreId, "is up", func(store *protocol.StoreStatus) bool { return store.State == protocol.StoreState_STORE_UP })
+		require.Zero(c.t, c.countEvents("is dead"))
+
+		partitions := c.listPartitions(orders)
+		moved := partitions[slices.IndexFunc(partitions, func(status *protocol.PartitionStatus) bool {
+			return status.Route.LeaderStoreId != target.identity.StoreId
+		})]
+		target.kill()
+		startTime := time.Now()
+		require.ErrorContains(c.t, c.client.ChangePartitions(c.ctx, newMove(orders, moved.Route.Partition.PartitionId, target.address)), "store 1 is down")
+		require.Less(c.t, time.Since(startTime), deadTimeout)
+		c.waitForStore(target.identity.StoreId, "is empty", hasNoReplicas)
+		require.Less(c.t, time.Since(startTime), 3*deadTimeout)
+	})
+}
+
 func TestManualChangesAreValidated(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		orders := c.createTable("orders", "", 3)

@@ -45,6 +45,9 @@ func (s *service) runManualJob(current *job) error {
 			if next, isReached = s.planManualStep(record); next == nil {
 				return nil
 			}
+			if err := s.checkRequiredStores(next, storeDownTimeout); err != nil {
+				return newManualJobError(record, err)
+			}
 			busyPartitions := s.mapBusyPartitions()
 			if awaited = busyPartitions[next.Partition.PartitionId]; awaited == nil {
 				awaited = busyPartitions[next.Right.GetPartitionId()]
@@ -72,11 +75,15 @@ func (s *service) runManualJob(current *job) error {
 		if !isOwn || awaited.err == nil {
 			failureCount = 0
 		} else if failureCount++; failureCount == maxManualFailureCount {
-			return sqlerror.New(sqlerror.Unknown, "%s: %v; completed steps remain in effect", record.Description, awaited.err)
+			return newManualJobError(record, awaited.err)
 		} else {
 			sleep(s.ctx, retryInterval)
 		}
 	}
+}
+
+func newManualJobError(record *protocol.JobRecord, cause error) error {
+	return sqlerror.New(sqlerror.Unknown, "%s: %v; completed steps remain in effect", record.Description, cause)
 }
 
 // planManualStep returns the next operator of a manual job. It returns nil and
@@ -159,7 +166,7 @@ func (s *service) planMoveStep(record *protocol.JobRecord) (next *protocol.Opera
 	for _, moved := range record.MovedPartitions {
 		for _, entry := range s.directory.listSpan(moved.Start, moved.End) {
 			partition := entry.route.Partition
-			if entry.route.LeaderStoreId == targetID && isVoterOn(partition, targetID) {
+			if entry.route.LeaderStoreId == targetID && !partition.IsJoint() {
 				s.manualMoves = append(s.manualMoves, partition.PartitionId)
 				continue
 			}

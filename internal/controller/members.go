@@ -151,7 +151,9 @@ func listVoters(partition *protocol.Descriptor) []uint64 {
 	return storeIDs
 }
 
-// isVoterOn reports whether storeID votes in a membership that is not joint.
+// isVoterOn reports whether storeID votes and is neither joining nor leaving.
 func isVoterOn(partition *protocol.Descriptor, storeID uint64) bool {
-	return partition != nil && !partition.IsJoint() && slices.Contains(listVoters(partition), storeID)
+	return slices.ContainsFunc(partition.GetReplicas(), func(replica *protocol.Replica) bool {
+		return replica.StoreId == storeID && replica.Role == protocol.ReplicaRole_ROLE_VOTER
+	})
 }

@@ -117,6 +117,39 @@ func (s *service) endOperator(running *operator, pieceCount int, err error) {
 	s.queueEvent(event)
 }
 
+// checkRequiredStores fails if a store that the operator cannot finish without is
+// lost, or has been silent for maxSilence. The caller holds mu.
+func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilence time.Duration) error {
+	_, storeIDs := getMembershipChange(record)
+	if record.Right != nil {
+		storeIDs = listVoters(record.Right)
+	} else if record.LeaderStoreId != 0 {
+		storeIDs = append(storeIDs, record.LeaderStoreId)
+	}
+	for _, storeID := range storeIDs {
+		state := s.stores[storeID]
+		liveness := s.getLiveness(state)
+		if liveness != protocol.StoreState_STORE_UP && (liveness != protocol.StoreState_STORE_DOWN || s.measureSilence(state) >= maxSilence) {
+			return fmt.Errorf("store %d is %s", storeID, FormatStoreState(liveness))
+		}
+	}
+	return nil
+}
+
+// cancelBlockedOperators frees partitions for repair. Only a routine copy waits
+// for a silent store, because it may have copied a lot. The caller holds mu.
+func (s *service) cancelBlockedOperators() {
+	for _, running := range s.operators {
+		maxSilence := storeDownTimeout
+		if !running.record.Urgent && len(running.progress) > 0 {
+			maxSilence = stallTimeout
+		}
+		if err := s.checkRequiredStores(running.record, maxSilence); err != nil {
+			running.cancel(err)
+		}
+	}
+}
+
 // listOperators returns the running operators, oldest first. The caller holds mu.
 func (s *service) listOperators() []*operator {
 	return slices.SortedFunc(maps.Values(s.operators), func(left, right *operator) int {

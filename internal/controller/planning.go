@@ -32,6 +32,7 @@ func (s *service) runPlanner() {
 		s.mu.Lock()
 		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
+		s.cancelBlockedOperators()
 		if s.isAwaitingReports() {
 			s.mu.Unlock()
 			continue

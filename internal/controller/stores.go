@@ -23,12 +23,13 @@ const (
 
 // storeState is a store's record and what its heartbeats have told this service.
 type storeState struct {
-	record         *protocol.StoreRecord
-	bootID         uint64
-	statistics     *protocol.StoreStatistics
-	heartbeatTime  time.Time // Zero before the first heartbeat.
-	fullReportTime time.Time // Zero while a full report is required.
-	isDead         bool      // As last logged.
+	record           *protocol.StoreRecord
+	bootID           uint64
+	statistics       *protocol.StoreStatistics
+	registrationTime time.Time // Zero if that was before this term.
+	heartbeatTime    time.Time // Zero before the first heartbeat.
+	fullReportTime   time.Time // Zero while a full report is required.
+	isDead           bool      // As last logged.
 }
 
 func (s *storeState) isRunning() bool {
@@ -54,11 +55,16 @@ func (s *service) getLiveness(state *storeState) protocol.StoreState {
 		return protocol.StoreState_STORE_LOST
 	case state.isRunning():
 		return protocol.StoreState_STORE_UP
-	case state.isDead || min(time.Since(state.heartbeatTime), time.Since(s.observingSince)) > time.Duration(s.cluster.Settings.StoreDeadTimeoutNanoseconds):
+	case state.isDead || s.measureSilence(state) > time.Duration(s.cluster.Settings.StoreDeadTimeoutNanoseconds):
 		return protocol.StoreState_STORE_DEAD
 	default:
 		return protocol.StoreState_STORE_DOWN
 	}
+}
+
+// measureSilence returns for how long a store could have sent a heartbeat but has not.
+func (s *service) measureSilence(state *storeState) time.Duration {
+	return min(time.Since(state.heartbeatTime), time.Since(state.registrationTime), time.Since(s.observingSince))
 }
 
 // listStores returns the stores in id order. The caller holds mu.
@@ -92,7 +98,7 @@ func (u *update) putStore(record *protocol.StoreRecord, outcome string) {
 	}
 	u.afterCommit(func() {
 		if s.stores[record.StoreId] == nil {
-			s.stores[record.StoreId] = &storeState{}
+			s.stores[record.StoreId] = &storeState{registrationTime: time.Now()}
 		}
 		s.stores[record.StoreId].record = record
 		s.updateForgottenStores()
