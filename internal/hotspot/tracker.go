@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// decayTime is the time in which a measurement loses 63% of its weight.
-	decayTime = time.Second
+	// DecayTime is the time in which a measurement loses 63% of its weight.
+	DecayTime = time.Second
 	// firstInterval is the assumed age of a tracker at its first report.
 	firstInterval = 250 * time.Millisecond
 	// idleLoad is the load below which a partition reports nothing.
@@ -133,7 +133,7 @@ func (t *Tracker) Report(now time.Time) *protocol.PartitionLoad {
 		report = load.CloneVT()
 		report.HotPrefixes = t.listHotPrefixes(seconds, max(minHotLoad, minHotShare*totalLoad))
 	}
-	t.scaleWeights(math.Exp(-float64(interval) / float64(decayTime)))
+	t.scaleWeights(math.Exp(-float64(interval) / float64(DecayTime)))
 	return report
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/hotspot"
 )
 
 // Fractions of the mean store load, compared with the load on a leader.
@@ -30,10 +31,11 @@ const (
 
 const (
 	// A rising value is cut for the load that its slope predicts after
-	// projectionFactor times averagingTime, but at most maxGrowthFactor times its
-	// current load.
+	// projectionFactor times averagingTime, but at most maxRampFactor times its
+	// current load, or maxStepFactor times during a step.
 	projectionFactor = 2
-	maxGrowthFactor  = 2.5
+	maxRampFactor    = 2.5
+	maxStepFactor    = 4
 	maxPieceCount    = 256
 	// minPieceCost keeps a small value on a large cluster from being cut into
 	// pieces that have almost no load.
@@ -75,7 +77,7 @@ func (r *round) splitHotValues() {
 			if !r.needsCut(v, index) {
 				continue
 			}
-			if c := r.planCut(v, index, v.loads[index].scale(ownLoad.getTotal()/v.totalLoad.getTotal()), getGrowthFactor(v), pieceFraction); len(c.keys) > 0 {
+			if c := r.planCut(v, index, v.loads[index].scale(ownLoad.getTotal()/v.totalLoad.getTotal()), r.getGrowthFactor(v), pieceFraction); len(c.keys) > 0 {
 				if cuts[p] == nil {
 					partitions = append(partitions, p)
 				}
@@ -107,11 +109,14 @@ func (r *round) canSplit(p *partition, class operatorClass) bool {
 	return r.canStartOperator(p, class) && !p.descriptor.IsJoint()
 }
 
-// getGrowthFactor predicts the value's load over its current load. On a linear
-// ramp, the average lags by the slope times averagingTime.
-func getGrowthFactor(v *value) float64 {
+// getGrowthFactor predicts the value's load over its current load. A moving
+// average lags by the slope times its time constant. That gives the slope of a
+// ramp from the planner's average, and the height of a step from two reports.
+func (r *round) getGrowthFactor(v *value) float64 {
 	cost := v.totalLoad.getLeaderCost()
-	return min(max(1, 1+projectionFactor*(cost-v.history.averageLoad.getLeaderCost())/cost), maxGrowthFactor)
+	rampGrowth := projectionFactor * (cost - v.history.averageLoad.getLeaderCost())
+	stepGrowth := (cost - v.history.hotStartCost) * float64(hotspot.DecayTime) / float64(r.now-v.history.hotStartTime)
+	return max(1, min(1+rampGrowth/cost, maxRampFactor), min(1+stepGrowth/cost, maxStepFactor))
 }
 
 // planCut cuts the value's partition at index so that, once currentLoad has grown

@@ -13,8 +13,8 @@ const (
 	// no earlier decision to be stable against.
 	firstSpreadMargin = 0.02
 	// A surging partition is moved again only if one of its stores is more than
-	// surgeTolerance above the mean, and after urgentCooldown.
-	surgeTolerance = 0.12
+	// surgeTolerance plus the noise above the mean, and after urgentCooldown.
+	surgeTolerance = 0.06
 	urgentCooldown = time.Second
 )
 
@@ -57,7 +57,7 @@ func (r *round) spreadSurgingPartitions() {
 		return cmp.Compare(b.plannedLoad.getLeaderCost(), a.plannedLoad.getLeaderCost())
 	})
 	meanLoad := max(minBalancedLoad, r.meanUsage[currentLoadDimension])
-	tolerance := surgeTolerance + 2/math.Sqrt(meanLoad)
+	tolerance := surgeTolerance + 2.5/math.Sqrt(meanLoad)
 	for _, p := range partitions {
 		if !r.canStartOperator(p, urgentClass) || len(p.voters) != p.group.ReplicaCount || r.isManuallyPlaced(p) {
 			continue

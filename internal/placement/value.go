@@ -21,11 +21,11 @@ const (
 	minStoreCount = 12
 	// minHotCost is the least leader cost worth a split: 100 writes/s.
 	minHotCost = 150
-	// A value whose share of the load is risingFactor times its average share is
-	// hot from risingFraction of the threshold. Its stores are not prepared for
-	// it, as they are for a large ordinary value.
+	// A value whose share of the load is risingFactor times its average share, and
+	// which overloads a store, is hot from risingFraction of the threshold. Several
+	// simultaneous sales are each of this size.
 	risingFactor   = 3
-	risingFraction = 0.5
+	risingFraction = 0.33
 	// A value is tracked from trackedFraction of the hot threshold, and keeps its
 	// partitions from merging from warmFraction.
 	trackedFraction = 0.2
@@ -49,9 +49,10 @@ type valueHistory struct {
 	lastSeenTime time.Duration
 	sampleKey    []byte
 	averageLoad  load
-	// hotStartTime is valid while isHot is set.
+	// hotStartTime and hotStartCost are valid while isHot is set.
 	isHot        bool
 	hotStartTime time.Duration
+	hotStartCost float64
 	surgeEndTime time.Duration
 }
 
@@ -164,11 +165,11 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 
 	cost := v.totalLoad.getCertainLeaderCost()
 	v.hotCost = hotCost
-	if cost*r.averageTotalLoad > risingFactor*history.averageLoad.getLeaderCost()*r.totalLoad {
+	if cost*r.averageTotalLoad > risingFactor*history.averageLoad.getLeaderCost()*r.totalLoad && r.hasOverloadedStore(v) {
 		v.hotCost = max(minHotCost, risingFraction*hotCost)
 	}
 	if cost >= v.hotCost && !history.isHot {
-		history.hotStartTime = r.now
+		history.hotStartTime, history.hotStartCost = r.now, v.totalLoad.getLeaderCost()
 	}
 	history.isHot = cost >= v.hotCost
 	if history.isHot && cost > surgeFactor*history.averageLoad.getLeaderCost() {
@@ -194,6 +195,14 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 	if r.now < history.surgeEndTime || (history.isHot && len(v.partitions) > 1) {
 		r.rescaleAverages(v)
 	}
+}
+
+func (r *round) hasOverloadedStore(v *value) bool {
+	return slices.ContainsFunc(v.partitions, func(p partition) bool {
+		return slices.ContainsFunc(p.voters, func(s *store) bool {
+			return s.usage[currentLoadDimension] > overloadFactor*r.meanUsage[currentLoadDimension]
+		})
+	})
 }
 
 // rescaleAverages makes the average loads of a hot value's pieces follow their
