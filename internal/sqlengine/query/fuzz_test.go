@@ -98,7 +98,7 @@ func TestFunctionsAcceptEveryKind(t *testing.T) {
 		forms = append(forms, name+"($1,$2)")
 	}
 	for name := range strings.FieldsSeq(`ABS SIGN FLOOR UNIX_TIMESTAMP TIMESTAMP HEX BIN UNHEX UPPER ASCII QUOTE MD5 YEAR HOUR DAYNAME LAST_DAY
-		FROM_DAYS TIME_TO_SEC SQRT JSON_UNQUOTE JSON_TYPE INET_NTOA BIN_TO_UUID RANDOM_BYTES`) {
+		TIME_TO_SEC SQRT JSON_UNQUOTE JSON_TYPE INET_NTOA BIN_TO_UUID RANDOM_BYTES`) {
 		forms = append(forms, name+"($1)")
 	}
 	for _, form := range forms {

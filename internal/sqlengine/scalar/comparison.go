@@ -72,7 +72,7 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
 	operands := []*Expression{unquoteJSON(left, right), unquoteJSON(right, left)}
 	collation := c.resolveCollation(operands...)
-	comparison := newFunction(integerType, operands, func(values []Value) (Value, error) {
+	comparison := newFunction(booleanType, operands, func(values []Value) (Value, error) {
 		if values[0].IsNull() || values[1].IsNull() {
 			if operator == expression.NullSafeEqual {
 				return newBoolean(values[0].IsNull() == values[1].IsNull()), nil

@@ -42,7 +42,9 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 	case *ast.NullVal:
 		return NewNull()
 	case ast.BoolVal:
-		return NewConstant(newBoolean(bool(node)))
+		literal := NewConstant(newBoolean(bool(node)))
+		literal.Type = booleanType
+		return literal
 	case *ast.ColName:
 		if IsVariable(node) {
 			return c.compileVariable(node)
@@ -62,7 +64,7 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 	case *ast.OrExpr:
 		return newLogical(expression.Or, c.compileChain(nil, node, expression.Or)...)
 	case *ast.XorExpr:
-		return newStrictFunction(integerType, c.compileAll(node.Left, node.Right), func(values []Value) (Value, error) {
+		return newStrictFunction(booleanType, c.compileAll(node.Left, node.Right), func(values []Value) (Value, error) {
 			return newBoolean(values[0].IsTrue() != values[1].IsTrue()), nil
 		})
 	case *ast.NotExpr:

@@ -76,6 +76,8 @@ func lookupBuiltin(name string) (function builtin, found bool) {
 		return builtin{1, 1, newBitCount}, true
 	case "json_unquote":
 		return builtin{1, 1, newJSONUnquote}, true
+	case "json_value":
+		return builtin{2, 2, newJSONValue}, true
 	case "last_insert_id":
 		return builtin{1, 1, newLastInsertID}, true
 	case "sleep":

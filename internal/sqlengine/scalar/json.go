@@ -25,6 +25,30 @@ func newJSONUnquote(_ Compiler, arguments []*Expression) *Expression {
 	})
 }
 
+// toJSONOperand makes a truth value a JSON boolean, and a date a string.
+func toJSONOperand(operand *Expression) *Expression {
+	switch {
+	case operand.isTemporal():
+		return newUnaryFunction(textType, operand, textType.Cast)
+	case operand.isBoolean:
+		return newUnaryFunction(jsonType, operand, func(value Value) (Value, error) {
+			return rowcodec.NewString(strconv.FormatBool(value.IsTrue())), nil
+		})
+	}
+	return operand
+}
+
+// newJSONValue extracts a scalar as text.
+func newJSONValue(c Compiler, arguments []*Expression) *Expression {
+	scalarOnly := newUnaryFunction(jsonType, c.newLibraryCall("json_extract", arguments), func(value Value) (Value, error) {
+		if text := value.Text(); text == "null" || strings.HasPrefix(text, "[") || strings.HasPrefix(text, "{") {
+			return Value{}, nil
+		}
+		return value, nil
+	})
+	return newJSONUnquote(c, []*Expression{scalarOnly})
+}
+
 // parseDocument keeps integers exact. The library's parser would round them to
 // float64, so that JSON_SET changed an unrelated 64-bit id.
 func parseDocument(text string) (types.JSONDocument, error) {

@@ -1,8 +1,10 @@
 package scalar
 
 import (
+	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,6 +47,9 @@ func (c Compiler) newLibraryCall(name string, arguments []*Expression) *Expressi
 		if index < len(signature) {
 			arguments[index] = c.convertArgument(arguments[index], signature[index])
 		}
+		if strings.HasPrefix(name, "json_") {
+			arguments[index] = toJSONOperand(arguments[index])
+		}
 		fields[index] = libraryexpression.NewGetField(index, toLibraryType(arguments[index].Type), "argument", true)
 	}
 	call, err := factory.NewInstance(ctx, fields)
@@ -65,7 +70,10 @@ func (c Compiler) newLibraryCall(name string, arguments []*Expression) *Expressi
 				return Value{}, err
 			}
 		}
-		result, err := call.Eval(ctx, row)
+		if err := checkLibraryArguments(name, values); err != nil {
+			return Value{}, err
+		}
+		result, err := callLibrary(ctx, call, row)
 		if err == nil && result != nil {
 			return fromLibraryValue(ctx, result, resultType)
 		}
@@ -75,6 +83,31 @@ func (c Compiler) newLibraryCall(name string, arguments []*Expression) *Expressi
 		}
 		return Value{}, nil
 	})
+}
+
+// callLibrary turns a panic into an error. JSON_EXTRACT, for one, panics if only
+// some of its paths match.
+func callLibrary(ctx *sql.Context, call sql.Expression, row sql.Row) (_ any, err error) {
+	defer func() {
+		if recover() != nil {
+			err = errors.New("these arguments are not supported")
+		}
+	}()
+	return call.Eval(ctx, row)
+}
+
+// checkLibraryArguments refuses the values for which the library's result is wrong.
+func checkLibraryArguments(name string, values []Value) error {
+	isRefused := name == "inet_ntoa" && toBits(values[0]) > math.MaxUint32
+	if strings.HasPrefix(name, "json_") && name != "json_array" && name != "json_object" {
+		isRefused = slices.ContainsFunc(values[1:], func(path Value) bool {
+			return strings.HasPrefix(path.Text(), "$") && strings.Contains(path.Text(), "**")
+		})
+	}
+	if isRefused {
+		return sqlerror.New(sqlerror.NotSupported, "hotsplit does not support %s with an out-of-range number or a ** path", name)
+	}
+	return nil
 }
 
 func toLibraryType(t Type) sql.Type {
@@ -121,11 +154,11 @@ func toLibraryValue(value Value, isJSON bool) (native any, err error) {
 
 func (c Compiler) getLibraryResultType(name string, libraryType sql.Type, arguments []*Expression) Type {
 	switch {
-	case name == "last_day" || name == "from_days":
+	case name == "last_day":
 		return Type{Kind: rowcodec.KindDate}
 	case name == "convert_tz":
 		return Type{Kind: rowcodec.KindDateTime, Scale: c.inferTemporalType(arguments[0]).Scale}
-	case types.IsJSON(libraryType) && name != "json_value":
+	case types.IsJSON(libraryType):
 		return jsonType
 	case types.IsFloat(libraryType) || types.IsDecimal(libraryType):
 		return doubleType

@@ -12,7 +12,7 @@ import (
 // newLogical returns AND or OR in three-valued logic.
 func newLogical(operator expression.Operator, operands ...*Expression) *Expression {
 	decisive := operator == expression.Or
-	return newOperation(integerType, operands, func() (Value, error) {
+	return newOperation(booleanType, operands, func() (Value, error) {
 		result := newBoolean(!decisive)
 		for _, operand := range operands {
 			value, err := operand.Evaluate()
@@ -30,7 +30,7 @@ func newLogical(operator expression.Operator, operands ...*Expression) *Expressi
 }
 
 func newNot(operand *Expression) *Expression {
-	return newUnaryFunction(integerType, operand, func(value Value) (Value, error) {
+	return newUnaryFunction(booleanType, operand, func(value Value) (Value, error) {
 		return newBoolean(!value.IsTrue()), nil
 	}).withOperator(expression.Not)
 }
@@ -44,7 +44,7 @@ func negateIf(isNegated bool, operand *Expression) *Expression {
 
 func compileIs(operand *Expression, operator string) *Expression {
 	testsNull, testsTrue := strings.HasSuffix(operator, "null"), strings.HasSuffix(operator, "true")
-	test := newFunction(integerType, []*Expression{operand}, func(values []Value) (Value, error) {
+	test := newFunction(booleanType, []*Expression{operand}, func(values []Value) (Value, error) {
 		if testsNull || values[0].IsNull() {
 			return newBoolean(testsNull && values[0].IsNull()), nil
 		}

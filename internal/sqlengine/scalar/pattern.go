@@ -75,7 +75,7 @@ func (c Compiler) compileLike(node *ast.ComparisonExpr) *Expression {
 		operands[2] = c.Compile(node.Escape)
 	}
 	matcher := characterMatcher{c.Environment, c.resolveCollation(operands[:2]...)}
-	return newStrictFunction(integerType, operands, func(values []Value) (Value, error) {
+	return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
 		escape := getText(values[2])
 		if utf8.RuneCountInString(escape) > 1 {
 			return Value{}, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to ESCAPE")

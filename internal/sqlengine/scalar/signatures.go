@@ -16,15 +16,14 @@ import (
 // document. Other arguments pass unchanged.
 var librarySignatures = indexByName(map[string]string{
 	"nn":  "acos asin atan atan2 cos cot degrees exp ln log log10 log2 pow power radians sin sqrt tan",
-	"i":   "elt from_days random_bytes rand",
+	"i":   "elt random_bytes rand",
 	"sii": "conv sha2",
-	"ssi": "substring_index",
 	"s": `ascii bit_length crc32 from_base64 lcase lower ltrim md5 ord reverse rtrim sha sha1 to_base64 ucase unhex upper
 		is_uuid uuid_to_bin inet_aton inet6_aton is_ipv4 is_ipv6 json_quote`,
 	"dss": "convert_tz date_format",
 	"di":  "day dayname dayofmonth dayofweek dayofyear last_day month monthname quarter to_days weekday year yearweek",
 	"j": `json_array_append json_array_insert json_contains_path json_depth json_extract json_insert json_keys json_length
-		json_pretty json_remove json_replace json_search json_set json_type json_value`,
+		json_pretty json_remove json_replace json_search json_set json_type`,
 	"jj": "json_contains json_merge_preserve",
 	"":   "pi uuid char hex bin_to_uuid inet_ntoa inet6_ntoa json_array json_object json_valid",
 })

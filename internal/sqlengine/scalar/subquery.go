@@ -38,7 +38,7 @@ func (c Compiler) compileScalarSubquery(node *ast.Subquery) *Expression {
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {
 	relation := c.Scope.CompileSubquery(node.Select)
 	errFound := errors.New("row found")
-	return newOperation(integerType, newOuterOperand(relation), func() (Value, error) {
+	return newOperation(booleanType, newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })
 		if errors.Is(err, errFound) {
 			return newBoolean(true), nil
@@ -69,7 +69,7 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 		getSet = memoize(getSet)
 	}
 	test := c.newMembershipTest(left, rightTypes, getSet)
-	result := newOperation(integerType, slices.Concat(left, newOuterOperand(relation)), test.Evaluate)
+	result := newOperation(booleanType, slices.Concat(left, newOuterOperand(relation)), test.Evaluate)
 	if !isCorrelated && len(left) == 1 && hashTypes != nil && keepsColumnCollations(hashTypes[0].Collation, left) {
 		result.ListCandidates = func() (candidates []*Expression, err error) {
 			set, err := getSet()
@@ -128,7 +128,7 @@ func (c Compiler) newMembershipTest(left []*Expression, rightTypes []Type, getSe
 	}
 	equality := c.newRowComparison(expression.Equal, leftColumns, rightColumns)
 	// The caller decides whether the test is a constant.
-	return newFunction(integerType, append(slices.Clip(left), newVolatileOperand()), func(values []Value) (Value, error) {
+	return newFunction(booleanType, append(slices.Clip(left), newVolatileOperand()), func(values []Value) (Value, error) {
 		set, err := getSet()
 		if err != nil {
 			return Value{}, err

@@ -36,6 +36,8 @@ func lookupStringFunction(name string) (builtin, bool) {
 		return builtin{2, 2, func(c Compiler, arguments []*Expression) *Expression {
 			return newSubstring(c, []*Expression{arguments[0], one, arguments[1]})
 		}}, true
+	case "substring_index":
+		return builtin{3, 3, newSubstringIndex}, true
 	case "right":
 		return builtin{2, 2, newRight}, true
 	case "lpad", "rpad":
@@ -153,6 +155,32 @@ func newSubstring(_ Compiler, arguments []*Expression) *Expression {
 		}
 		if _, text = resultType.cutCharacters(text, position-1); len(values) > 2 {
 			text, _ = resultType.cutCharacters(text, toInteger(values[2]))
+		}
+		return resultType.newText(text)
+	})
+}
+
+func newSubstringIndex(_ Compiler, arguments []*Expression) *Expression {
+	resultType := getResultType(arguments[0])
+	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
+		text, delimiter, count := getText(values[0]), getText(values[1]), toInteger(values[2])
+		if delimiter == "" || count == 0 {
+			return resultType.newText("")
+		}
+		start, end := 0, len(text)
+		for ; count > 0; count-- {
+			offset := strings.Index(text[start:], delimiter)
+			if offset < 0 {
+				break
+			}
+			if start += offset + len(delimiter); count == 1 {
+				return resultType.newText(text[:start-len(delimiter)])
+			}
+		}
+		for ; count < 0 && end >= 0; count++ {
+			if end = strings.LastIndex(text[:end], delimiter); end >= 0 && count == -1 {
+				return resultType.newText(text[end+len(delimiter):])
+			}
 		}
 		return resultType.newText(text)
 	})

@@ -33,6 +33,8 @@ type Type struct {
 	Collation    *rowcodec.Collation
 	coercibility int
 	IsJSON       bool
+	// isBoolean marks an integer that is a truth value.
+	isBoolean bool
 	// Schema, if set, has the column whose unchanged values these are.
 	Schema            *rowcodec.Schema
 	SchemaColumnIndex int
@@ -42,6 +44,7 @@ type Type struct {
 
 var (
 	integerType      = Type{Kind: rowcodec.KindInt}
+	booleanType      = Type{Kind: rowcodec.KindInt, isBoolean: true}
 	unsignedType     = Type{Kind: rowcodec.KindUint}
 	doubleType       = Type{Kind: rowcodec.KindDouble}
 	bytesType        = Type{Kind: rowcodec.KindBytes, Collation: rowcodec.BinaryCollation, coercibility: coercibilityLiteral}
@@ -72,7 +75,7 @@ func getValueType(value Value) Type {
 
 // GetDerivedType returns the type of a derived table's column with values of type t.
 func (t Type) GetDerivedType() Type {
-	t.coercibility, t.IsNullable = coercibilityColumn, true
+	t.coercibility, t.IsNullable, t.isBoolean = coercibilityColumn, true, false
 	return t
 }
 
@@ -208,7 +211,7 @@ func GetHashType(left, right Type) (hashType Type, ok bool) {
 	switch {
 	case left.Kind.IsExact() && right.Kind.IsExact(), left.Kind.HasDate() && right.Kind.HasDate(),
 		left.Kind == rowcodec.KindTime && right.Kind == rowcodec.KindTime:
-		return left, true
+		return Type{Kind: left.Kind}, true
 	case left.Kind.IsNumber() && right.Kind.IsNumber():
 		return doubleType, true
 	case left.Kind.IsString() && right.Kind.IsString() && !left.IsJSON && !right.IsJSON:
