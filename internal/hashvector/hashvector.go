@@ -101,7 +101,9 @@ func GetVectorLength(layout *protocol.KeyLayout) int {
 func GetPrefixEnd(prefix []byte) []byte {
 	for index := len(prefix) - 1; index >= 0; index-- {
 		if prefix[index] != 0xff {
-			end := bytes.Clone(prefix[:index+1])
+			// The result keeps a whole group prefix, so that it is a valid boundary.
+			end := make([]byte, max(index+1, min(len(prefix), GroupPrefixLength)))
+			copy(end, prefix[:index+1])
 			end[index]++
 			return end
 		}

@@ -100,6 +100,9 @@ func (r *replica) evaluateWrite(entry *multiraft.Entry, index int) (*protocol.Wr
 	}
 	response, sizeDelta, err := r.store.applier.Apply(r.machine, r.getPartition(), entry.Timestamp, request)
 	r.sizeBytes.Add(sizeDelta)
+	if sizeDelta < 0 {
+		r.deletedBytes.Add(-sizeDelta)
+	}
 	return response, err
 }
 

@@ -49,7 +49,9 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 					s.fail(err)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.fail(fmt.Errorf("table file %s is corrupt; the next start rebuilds the store from its peers: %w", info.Path, pebble.ErrCorruption))
+			},
 		},
 	}
 	// Without the write-ahead log, a flushable ingest would not be durable.

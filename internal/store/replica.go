@@ -41,6 +41,7 @@ type replica struct {
 	state        atomic.Pointer[protocol.ReplicaState] // Written under mu.
 	appliedIndex atomic.Uint64                         // Written under mu.
 	sizeBytes    atomic.Int64                          // Written under mu.
+	deletedBytes atomic.Int64                          // Since the last compaction by runReclaimer.
 	// stopped is set when the replica is replaced, destroyed, merged away, or needs
 	// a snapshot. It then only reserves its span.
 	stopped atomic.Bool // Written under mu.

@@ -107,6 +107,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runFlusher)
 	s.spawn(s.runDestroyer)
 	s.spawn(s.runMaintenance)
+	s.spawn(s.runReclaimer)
 	s.spawn(s.runHeartbeats)
 	return s, nil
 }
@@ -117,7 +118,7 @@ func (s *Store) openFiles() (err error) {
 	pebbleOptions := s.buildPebbleOptions()
 	if s.db, err = pebble.Open(fileSystem.PathJoin(directory, tablesDirectoryName), pebbleOptions); err != nil {
 		s.markIfCorrupt(err)
-		return err
+		return fmt.Errorf("%w (if the files are damaged, empty the directory and the store is rebuilt from its peers)", err)
 	}
 	s.writerOptions = pebbleOptions.MakeWriterOptions(len(pebbleOptions.Levels)-1, s.db.TableFormat())
 	options := raftlog.Options{FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: s.config.LogSegmentBytes}
