@@ -12,7 +12,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -37,6 +39,7 @@ var (
 func TestRandomStatementsMatchMariaDB(t *testing.T) {
 	referenceAddress := testmysql.Start(t)
 	hotsplit := clustertest.Start(t, cluster.Options{RouterCount: 2})
+	t.Cleanup(func() { requireCachedStatements(t, hotsplit.Routers[0]) })
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -48,7 +51,22 @@ func TestRandomStatementsMatchMariaDB(t *testing.T) {
 	}
 }
 
+// requireCachedStatements guards against comparing only the engine with itself.
+func requireCachedStatements(t *testing.T, router *cluster.Node) {
+	response, err := http.Get("http://" + router.HTTPAddress + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(response.Body)
+	counts := regexp.MustCompile(`statement_duration_seconds_count{kind="(select|insert|update|delete)",path="cached"} [1-9].*`).FindAll(metrics, -1)
+	if t.Logf("%s", counts); len(counts) != 4 {
+		t.Error("expected SELECT, INSERT, UPDATE and DELETE statements on the cached path")
+	}
+}
+
 // TestScriptsMatchMariaDB runs testdata/*.sql, which have one statement per line.
+// A line that starts with "-- hotsplit: " is not sent to MariaDB.
 func TestScriptsMatchMariaDB(t *testing.T) {
 	referenceAddress := testmysql.Start(t)
 	hotsplit := clustertest.Start(t, cluster.Options{RouterCount: 2})
@@ -64,7 +82,11 @@ func TestScriptsMatchMariaDB(t *testing.T) {
 			s := newScenario(t, name, referenceAddress, hotsplit)
 			s.reference.conditions, s.subjects[0].conditions, s.subjects[1].conditions = nil, nil, nil
 			for line := range strings.Lines(string(script)) {
-				if text := strings.TrimSuffix(strings.TrimSpace(line), ";"); text != "" && !strings.HasPrefix(text, "--") {
+				text := strings.TrimSuffix(strings.TrimSpace(line), ";")
+				if command, ok := strings.CutPrefix(text, "-- hotsplit: "); ok {
+					s.subjects[0].execute(command)
+					s.subjects[1].execute(command)
+				} else if text != "" && !strings.HasPrefix(text, "--") {
 					isQuery := strings.HasPrefix(text, "SELECT") || strings.HasPrefix(text, "WITH") || text[0] == '('
 					s.check(statement{text: text, isQuery: isQuery, isOrdered: finalOrderPattern.MatchString(text)})
 				}
@@ -190,6 +212,8 @@ func describeDifference(statement statement, actual, expected outcome) string {
 		return ""
 	case actual.err != nil || expected.err != nil:
 		return fmt.Sprintf("error %v, expected %v", actual.err, expected.err)
+	case statement.hasUnreliableCount:
+		return ""
 	}
 	for index := range max(len(actual.lines), len(expected.lines)) {
 		if index >= len(actual.lines) || index >= len(expected.lines) || actual.lines[index] != expected.lines[index] {

@@ -136,11 +136,25 @@ func (g *generator) generateRangeCondition(qualifier string, table *table, index
 			return "(" + joinGenerated(len(index), ", ", func(position int) string { return g.generateListOperand(index[position]) }) + ")"
 		}
 		tuple := "(" + joinNames(qualifier, index, "") + ")"
-		if g.hasChance(50) {
+		// In a row IN list, MariaDB does not convert literals to the column's character set.
+		isLatin1 := slices.ContainsFunc(index, func(column column) bool { return strings.HasSuffix(column.sql, "latin1") })
+		if g.hasChance(50) && !isLatin1 {
 			return tuple + " IN (" + joinGenerated(2+g.IntN(3), ", ", generateTuple) + ")"
 		}
 		return tuple + " " + g.pickFrom("<|>|>=") + " " + generateTuple(0)
-	case choice < 10:
+	case choice < 7 && len(index) > 1:
+		// A keyset page, in either of its spellings.
+		last := len(index) - 1
+		if last > 1 {
+			conditions = append(conditions, g.generateEqualities(qualifier, index[:last-1]))
+		}
+		major, minor, operator := index[last-1], index[last], g.pickFrom("<|>")
+		format, literal := "(%[1]s, %[2]s) %[3]s (%[4]s, %[5]s)", g.pickFrom(major.valid)
+		if g.hasChance(50) {
+			format = "(%[1]s %[3]s " + strings.ReplaceAll(g.bind(literal), "%", "%%") + " OR %[1]s = %[4]s AND %[2]s %[3]s %[5]s)"
+		}
+		conditions = append(conditions, fmt.Sprintf(format, qualifier+major.name, qualifier+minor.name, operator, g.bind(literal), g.generateOperand(minor)))
+	case choice < 12:
 		conditions = append(conditions, g.generateEqualities(qualifier, index))
 	default:
 		prefixLength := g.IntN(len(index))

@@ -141,7 +141,7 @@ func (s *server) listPartitions(table *table) (names []string) {
 
 // repartition uses another connection, because ALTER commits an open transaction.
 func (s *server) repartition(text string) {
-	if _, err := s.pool.Exec(text); err != nil {
-		s.t.Logf("%s: %s: %v", s.name, text, err)
+	if _, err := s.pool.Exec(text); err != nil && !strings.Contains(err.Error(), "holds a single hash vector") {
+		s.t.Errorf("%s: %s: %v", s.name, text, err)
 	}
 }

@@ -19,6 +19,8 @@ type statement struct {
 	hasPlainColumns bool
 	// Different rows can fail differently, and their order is not defined.
 	hasAmbiguousError bool
+	// MariaDB's count of affected rows is not comparable.
+	hasUnreliableCount bool
 }
 
 func (s statement) String() string {
@@ -94,8 +96,13 @@ func (g *generator) generateAssignments(table *table, isUpsert bool) string {
 
 func (g *generator) generateUpsert(table *table) statement {
 	rowCount := 1 + g.IntN(2)*g.IntN(4)
-	text := "INSERT INTO " + g.generateValuesClause(table, rowCount, 0) + " ON DUPLICATE KEY UPDATE " + g.generateAssignments(table, true)
-	return statement{text: text, table: table, hasAmbiguousError: true}
+	text := "INSERT INTO " + g.generateValuesClause(table, rowCount, 0) + " ON DUPLICATE KEY UPDATE "
+	assignments := g.generateAssignments(table, true)
+	// Replacing NULL by NULL counts as 0 or 1 rows, depending on stale bytes in MariaDB's row buffer.
+	canAssignNull := slices.ContainsFunc(table.columns, func(column column) bool {
+		return column.isNullable && strings.Contains(assignments, column.name+" = ")
+	})
+	return statement{text: text + assignments, table: table, hasAmbiguousError: true, hasUnreliableCount: canAssignNull}
 }
 
 func (g *generator) generateUpdate(table *table) statement {
@@ -131,7 +138,10 @@ func (g *generator) generateSelect(table *table) statement {
 		outputs = joinGenerated(1+g.IntN(3), ", ", func(int) string { return pick(g, table.columns).name })
 	}
 	result := statement{text: "SELECT " + outputs + " FROM " + table.name, isQuery: true, hasPlainColumns: true}
-	if g.hasChance(90) {
+	if index[0].class == classText && g.hasChance(10) {
+		// A number matches many strings, so it cannot be looked up by key.
+		result.text += " WHERE {" + index[0].name + " = " + g.bind(g.pickFrom("7|0|7.0|7e0")) + "}"
+	} else if g.hasChance(90) {
 		result.text += " WHERE " + g.generateWhere("", table, index)
 	}
 	if result.isOrdered = g.hasChance(60); result.isOrdered {

@@ -60,17 +60,24 @@ func (c Compiler) newTimestampDifference(unitName string, start, end *Expression
 // newTimeDifference builds TIMEDIFF, which is NULL for a datetime and a time.
 func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 	const maxTime = 839*time.Hour - time.Second
-	resultType := Type{Kind: rowcodec.KindTime, Scale: max(c.inferTemporalType(arguments[0]).Scale, c.inferTemporalType(arguments[1]).Scale)}
+	// Text such as 10:11:12 is a time, although it could be a date.
 	parse := func(value Value) Value {
-		// Shorter text, such as 10:11:12, is a time even if it could be a date.
-		if converted, ok := value.ToDateTime(); ok && (value.Kind().HasDate() || len(getText(value)) > len("hh:mm:ss")) {
-			return rowcodec.NewDateTime(converted.Time(), 0)
+		if converted, ok := rowcodec.ParseTime(getText(value)); ok {
+			return converted
 		}
-		converted, ok := value.ToTime()
-		if !ok {
-			return Value{}
+		if converted, ok := value.ToDateTime(); ok {
+			return rowcodec.NewDateTime(converted.Time(), converted.Scale())
 		}
-		return converted
+		return Value{}
+	}
+	resultType := Type{Kind: rowcodec.KindTime}
+	for _, argument := range arguments {
+		scale := c.inferTemporalType(argument).Scale
+		if c.err == nil && argument.IsConstant() {
+			value, _ := argument.Evaluate()
+			scale = parse(value).Scale()
+		}
+		resultType.Scale = max(resultType.Scale, scale)
 	}
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
 		end, start := parse(values[0]), parse(values[1])

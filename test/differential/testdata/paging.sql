@@ -1,0 +1,33 @@
+-- Results that span many pages and partitions.
+CREATE TABLE digits (n INT PRIMARY KEY);
+INSERT INTO digits VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9);
+CREATE TABLE orders (seller_id INT, order_id BIGINT, status INT, total DECIMAL(8,2), note VARCHAR(300), PRIMARY KEY (seller_id, order_id), KEY (seller_id, status), KEY (total));
+INSERT INTO orders SELECT IF(n % 4 = 0, n % 50, 88), n - 100, NULLIF(n % 7, 0), n * 37 % 1009 / 4, REPEAT(n, 70) FROM (SELECT a.n * 1000 + b.n * 100 + c.n * 10 + d.n AS n FROM digits a, digits b, digits c, digits d) numbers;
+SELECT * FROM orders WHERE seller_id = 88 ORDER BY order_id DESC;
+SELECT order_id FROM orders WHERE seller_id = 88 AND status = 3 ORDER BY order_id LIMIT 700, 50;
+-- hotsplit: ALTER TABLE orders SPLIT INTO PARTITIONS 13 BY HOT VALUE (88)
+SELECT * FROM orders;
+SELECT * FROM orders WHERE seller_id = 88 ORDER BY order_id DESC;
+SELECT * FROM orders ORDER BY seller_id DESC, order_id DESC LIMIT 7400, 300;
+SELECT order_id FROM orders WHERE seller_id = 88 AND order_id < 5000 ORDER BY order_id DESC LIMIT 50;
+SELECT order_id FROM orders WHERE seller_id = 88 AND total = 9.25 ORDER BY order_id DESC LIMIT 3;
+SELECT order_id FROM orders WHERE seller_id = 88 AND note LIKE '9%7' ORDER BY order_id LIMIT 20;
+SELECT status, order_id FROM orders WHERE seller_id = 88 ORDER BY status, order_id LIMIT 5000;
+SELECT status, order_id FROM orders WHERE seller_id = 88 AND (status, order_id) < (2, 40) ORDER BY status DESC, order_id DESC LIMIT 1200;
+SELECT order_id FROM orders WHERE seller_id = 88 AND status IS NULL ORDER BY order_id DESC LIMIT 600;
+SELECT total, seller_id, order_id FROM orders WHERE total BETWEEN 10 AND 200 ORDER BY total DESC, seller_id DESC, order_id DESC LIMIT 4500;
+SELECT seller_id, status, COUNT(*), SUM(total), MIN(order_id) FROM orders GROUP BY seller_id, status;
+SELECT COUNT(*), MIN(order_id), MAX(order_id) FROM orders WHERE seller_id = 88;
+SELECT COUNT(*), SUM(b.total) FROM orders a JOIN orders b ON b.seller_id = a.seller_id AND b.order_id = a.order_id + 1;
+BEGIN;
+UPDATE orders SET status = status + 1, order_id = order_id + 100000 WHERE seller_id = 88 AND status IN (1, 2);
+DELETE FROM orders WHERE seller_id = 88 ORDER BY order_id DESC LIMIT 900;
+SELECT status, order_id FROM orders WHERE seller_id = 88 ORDER BY status DESC, order_id DESC LIMIT 6000;
+SELECT COUNT(*) FROM orders WHERE seller_id = 88 AND status = 2;
+COMMIT;
+UPDATE orders SET total = total + 300 WHERE total > 100;
+ALTER TABLE orders ADD COLUMN priority INT NOT NULL DEFAULT 5;
+UPDATE orders SET priority = order_id % 9 WHERE status = 4;
+CREATE INDEX by_priority ON orders (seller_id, priority);
+SELECT priority, order_id FROM orders WHERE seller_id = 88 AND priority >= 5 ORDER BY priority, order_id;
+SELECT * FROM orders;
