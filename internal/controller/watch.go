@@ -78,8 +78,10 @@ func (h *watchHub) addWatch(call transport.Call, request *protocol.WatchRequest)
 		return errors.New("too many routers are watching")
 	}
 	cursor := watchCursor{request.CatalogVersion, request.Sequence}
-	if request.Epoch != h.epoch || cursor.sequence > h.sequence {
+	if request.Epoch == 0 || request.Epoch == h.epoch && cursor.sequence > h.sequence {
 		cursor.sequence = h.sequence
+	} else if request.Epoch != h.epoch {
+		cursor.sequence = 0 // The router gets what changed while it looked for this leader.
 	}
 	h.watches = append(h.watches, parkedWatch{call, cursor, time.Now().Add(minWatchTimeout + rand.N(watchTimeoutJitter))})
 	if h.hasNews(cursor) {

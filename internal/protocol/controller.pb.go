@@ -2574,7 +2574,7 @@ func (x *ListHotValuesRequest) GetLimit() uint32 {
 }
 
 // HotValue is a value of the leading partition columns with a large share of
-// its table group's load, summed over partitions.
+// the cluster's load, summed over partitions.
 type HotValue struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GroupId   uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -2585,7 +2585,7 @@ type HotValue struct {
 	ColumnValues []string `protobuf:"bytes,5,rep,name=column_values,json=columnValues,proto3" json:"column_values,omitempty"`
 	// In the unit of HotPrefix.load.
 	Load float64 `protobuf:"fixed64,6,opt,name=load,proto3" json:"load,omitempty"`
-	// Fraction of the table group's load, 0 to 1.
+	// Fraction of the cluster's load, 0 to 1.
 	Share float64 `protobuf:"fixed64,7,opt,name=share,proto3" json:"share,omitempty"`
 	// The partitions that own the value, and the number of stores that hold them.
 	PartitionIds []uint64 `protobuf:"varint,8,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
