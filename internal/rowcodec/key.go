@@ -106,17 +106,17 @@ type Range struct {
 	Lower, Upper []byte
 }
 
-// NewRange selects the entries of index whose leading KeyColumns equal
+// NewRange selects the entries of index whose leading range columns equal
 // equalValues, where NULL selects NULLs, and whose next column is within the
 // bounds. If either bound is set, that column's NULLs are excluded.
 //
-// The entries of a unique index lack the primary key columns, so at most
-// len(index.Columns) of its columns may be constrained. Lower is not below
-// Upper if the range is empty.
+// Lower is not below Upper if the range is empty. NewRange panics if more
+// columns are constrained than index.GetRangeColumns returns.
 func (s *Schema) NewRange(index *Index, equalValues []Value, lower, upper Bound) Range {
+	columns := index.GetRangeColumns()
 	prefix := hashvector.AppendGroupPrefix(make([]byte, 0, s.vectorLength+16), s.Table.GroupId)
 	for position, columnIndex := range s.PartitionColumns {
-		valueIndex := slices.Index(index.KeyColumns[:len(equalValues)], columnIndex)
+		valueIndex := slices.Index(columns[:len(equalValues)], columnIndex)
 		if valueIndex < 0 {
 			break
 		}
@@ -124,14 +124,14 @@ func (s *Schema) NewRange(index *Index, equalValues []Value, lower, upper Bound)
 	}
 	common := binary.BigEndian.AppendUint32(make([]byte, 0, 32), index.ID)
 	for position, value := range equalValues {
-		common = s.Columns[index.KeyColumns[position]].appendKeyColumn(common, value)
+		common = s.Columns[columns[position]].appendKeyColumn(common, value)
 	}
 	common = slices.Clip(common)
 	result := Range{Prefix: prefix, Lower: common, Upper: hashvector.GetPrefixEnd(common)}
 	if lower.Value.IsNull() && upper.Value.IsNull() {
 		return result
 	}
-	column := s.Columns[index.KeyColumns[len(equalValues)]]
+	column := s.Columns[columns[len(equalValues)]]
 	if column.Nullable || !lower.Value.IsNull() {
 		// Without a lower bound, this is the end of the NULLs.
 		if result.Lower = column.appendKeyColumn(common, lower.Value); !lower.Inclusive || lower.Value.IsNull() {

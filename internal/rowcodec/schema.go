@@ -34,6 +34,15 @@ type Index struct {
 	Unique, Public bool
 }
 
+// GetRangeColumns returns the leading KeyColumns that a Range may constrain.
+// The entries of a unique index lack the others, unless they contain a NULL.
+func (i *Index) GetRangeColumns() []int {
+	if i.Unique {
+		return i.Columns
+	}
+	return i.KeyColumns
+}
+
 // Schema is a compiled table definition. It is immutable.
 type Schema struct {
 	Table   *protocol.Table

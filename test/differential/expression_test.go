@@ -110,7 +110,11 @@ func (g *generator) generateCondition(qualifier string, table *table, depth int)
 // pickIndex returns the columns of the primary key or of a secondary index.
 func (g *generator) pickIndex(table *table) []column {
 	if len(table.indexNames) > 0 && g.hasChance(35) {
-		return table.indexes[pick(g, table.indexNames)]
+		columns := table.indexes[pick(g, table.indexNames)]
+		if g.hasChance(30) {
+			return appendKeyColumns(columns, table)
+		}
+		return columns
 	}
 	return table.getKey()
 }
@@ -171,17 +175,23 @@ func (g *generator) generateRangeCondition(qualifier string, table *table, index
 	return strings.Join(conditions, " AND ")
 }
 
+// appendKeyColumns returns columns and then the primary key columns that they lack.
+func appendKeyColumns(columns []column, table *table) []column {
+	for _, column := range table.getKey() {
+		if !slices.Contains(columns, column) {
+			columns = append(slices.Clip(columns), column)
+		}
+	}
+	return columns
+}
+
 // generateOrder returns a total order, most often that of index.
 func (g *generator) generateOrder(table *table, index []column) string {
 	columns := slices.Clone(index[g.IntN(len(index)):])
 	if g.hasChance(25) {
 		columns = []column{pick(g, table.columns)}
 	}
-	for _, column := range table.getKey() {
-		if !slices.Contains(columns, column) {
-			columns = append(columns, column)
-		}
-	}
+	columns = appendKeyColumns(columns, table)
 	if g.hasChance(15) {
 		return " ORDER BY " + joinGenerated(len(columns), ", ", func(position int) string { return columns[position].name + g.pickFrom("| DESC") })
 	}

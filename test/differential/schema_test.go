@@ -138,7 +138,7 @@ func (g *generator) generateCreateTable(table *table) string {
 	if g.hasChance(70) {
 		definitions = append(definitions, g.addIndex(table, false))
 	}
-	if table.name == "items" && g.hasChance(40) {
+	if table.name == "items" && g.hasChance(60) {
 		definitions = append(definitions, g.addIndex(table, true))
 	}
 	return fmt.Sprintf("CREATE TABLE %s (%s)", table.name, strings.Join(definitions, ", "))

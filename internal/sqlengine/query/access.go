@@ -124,12 +124,13 @@ func (t *table) hasFewBuckets(fixedColumnCount int) bool {
 
 func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *accessPath {
 	path := &accessPath{index: index, isLookup: index == t.schema.Primary, hasFewBuckets: true}
+	columns := index.GetRangeColumns()
 	for _, current := range alternatives {
-		equalValues := current.listFixedValues(t.schema, index.KeyColumns)
+		equalValues := current.listFixedValues(t.schema, columns)
 		partitionValues := current.listFixedValues(t.schema, t.schema.PartitionColumns)
 		var span interval
-		if len(equalValues) < len(index.KeyColumns) {
-			if span = current.getInterval(t.schema, index.KeyColumns[len(equalValues)]); span.isEmpty {
+		if len(equalValues) < len(columns) {
+			if span = current.getInterval(t.schema, columns[len(equalValues)]); span.isEmpty {
 				continue
 			}
 		}

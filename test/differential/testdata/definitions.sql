@@ -91,6 +91,7 @@ CREATE UNIQUE INDEX one ON pairs (a, c);
 DELETE FROM pairs WHERE b = 2;
 CREATE UNIQUE INDEX one ON pairs (a, c);
 INSERT INTO pairs VALUES (1, 5, 'X ');
+SELECT * FROM pairs WHERE a = 1 AND c = 'x' AND b >= 1;
 UPDATE pairs SET c = 'y' WHERE a = 1;
 INSERT INTO pairs VALUES (1, 6, 'x') ON DUPLICATE KEY UPDATE c = 'z';
 REPLACE INTO pairs VALUES (1, 3, 'z');
