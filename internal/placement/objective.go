@@ -64,13 +64,17 @@ type objective struct {
 	margins usage
 	// tolerances is the distance from the mean at which a store is out of balance.
 	tolerances usage
+	means      usage
+	// sizePenalty multiplies the square of the size deviation beyond the tolerance,
+	// so that small differences in load do not keep a store half empty.
+	sizePenalty float64
 }
 
 // newObjective takes weights and margins that are relative to the mean usage.
 func (r *round) newObjective(weights, margins usage) *objective {
 	minScales := usage{minBalancedLoad, minBalancedLoad, float64(r.config.MaxPartitionBytes), minBalancedLeaderCount,
 		max(minBalancedLoad, r.meanUsage[currentLoadDimension])}
-	var o objective
+	o := objective{means: r.meanUsage}
 	for dimension := range weights {
 		scale := max(r.meanUsage[dimension], minScales[dimension])
 		o.weights[dimension] = weights[dimension] / (scale * scale)
@@ -87,6 +91,7 @@ func (r *round) newRoutineObjective() *objective {
 	// Sizes have no noise, so a store that is out of balance may take small gains.
 	o.tolerances = o.margins
 	o.margins[sizeDimension] /= 6
+	o.sizePenalty = 16
 	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
 		o.weights[leaderCountDimension] = 0
 	}
@@ -117,6 +122,18 @@ func (o *objective) getMarginCost(moved *usage) float64 {
 	return cost
 }
 
+// getStoreGain returns half the unweighted fall of the objective if s receives
+// amount in one dimension.
+func (o *objective) getStoreGain(s *store, dimension int, amount float64) float64 {
+	deviation := s.usage[dimension] - o.means[dimension]
+	gain := -amount * (deviation + amount/2)
+	if dimension == sizeDimension {
+		before, after := max(0, math.Abs(deviation)-o.tolerances[dimension]), max(0, math.Abs(deviation+amount)-o.tolerances[dimension])
+		gain += o.sizePenalty * (before*before - after*after) / 2
+	}
+	return gain
+}
+
 // getNetGain weighs the gain in one dimension and deducts the margin for the
 // moved amount. A gain within the margin counts as none, and a loss in full.
 func (o *objective) getNetGain(dimension int, gain, moved float64) float64 {
@@ -130,7 +147,7 @@ func (o *objective) getNetGain(dimension int, gain, moved float64) float64 {
 func (o *objective) getTransferGain(source, target *store, moved *usage) float64 {
 	gain := 0.0
 	for dimension, amount := range moved {
-		gain += o.getNetGain(dimension, amount*(source.usage[dimension]-target.usage[dimension]-amount), amount)
+		gain += o.getNetGain(dimension, o.getStoreGain(source, dimension, -amount)+o.getStoreGain(target, dimension, amount), amount)
 	}
 	return gain
 }
@@ -154,7 +171,7 @@ func (r *round) getMoveGain(o *objective, p *partition, target placement) float6
 		change := getUsageOn(s, target)
 		change.add(getUsageOn(s, p.placement), -1)
 		for dimension, amount := range change {
-			gains[dimension] -= amount * (s.usage[dimension] + amount/2)
+			gains[dimension] += o.getStoreGain(s, dimension, amount)
 			// The errors of different stores are independent and add in squares.
 			moved[dimension] += amount * amount / 2
 		}
