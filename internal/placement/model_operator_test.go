@@ -34,6 +34,11 @@ func (m *model) startOperators(operators []Operator) {
 		}
 		m.cluster.Operators = append(m.cluster.Operators, operator)
 		m.endTimes = append(m.endTimes, m.cluster.Now.Add(duration))
+		for _, storeID := range operator.Voters {
+			if operator.Partition.FindReplicaOnStore(storeID) == nil {
+				m.copiedBytes += float64(p.SizeBytes)
+			}
+		}
 		m.started = append(m.started, operator)
 	}
 }

@@ -45,6 +45,7 @@ type model struct {
 
 	lastPlan     Plan
 	slowestRound time.Duration
+	copiedBytes  float64
 	// started lists every operator since the last call of takeOperators.
 	started []Operator
 }

@@ -16,7 +16,7 @@ const (
 )
 
 // startSteadyModel returns a model that has run Zipf traffic for 30 s.
-func startSteadyModel(t *testing.T, options modelOptions, w *workload) *model {
+func startSteadyModel(t testing.TB, options modelOptions, w *workload) *model {
 	t.Helper()
 	m := newModel(t, options)
 	m.startWorkload(w)

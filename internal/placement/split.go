@@ -128,6 +128,9 @@ func (r *round) planCut(v *value, index int, currentLoad load, growthFactor, tar
 	pieceCost := max(minPieceCost, targetFraction*r.meanUsage[currentLoadDimension])
 	neededCount := uint(min(maxPieceCount, math.Ceil(c.projectedLoad.getLeaderCost()/pieceCost)))
 	pieceCount := min(1<<bits.Len(max(2, neededCount)-1), 1<<bits.Len(uint(len(r.activeStores))))
+	if r.config.HalveHotValues {
+		pieceCount = 2
+	}
 	c.keys = divideRange(descriptor, v.prefix, v.columnCount, pieceCount)
 	c.pieceCount = len(c.keys) + 1
 	for _, key := range [][]byte{v.span.start, v.span.end} {
