@@ -28,7 +28,8 @@ type Config struct {
 	// ConnectionCount is divided between a pool for writes and one for reads. Zero
 	// selects one for every 25 requests per second, within 64 to 2,048.
 	ConnectionCount int
-	// RequestTimeout limits a request with its retries. The default is 10 s.
+	// RequestTimeout is the time after which a request is not sent again, and also
+	// limits its time on a connection. The default is 10 s.
 	RequestTimeout time.Duration
 	// KeepSchema uses existing, empty tables.
 	KeepSchema bool

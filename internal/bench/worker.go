@@ -46,7 +46,10 @@ func (w *worker) serveRequest(r *request) {
 		w.run.finishRequest(r, operation.Start, false, 0, errNotSent)
 		return
 	}
-	w.client.SetDeadline(w.run.start.Add(deadline))
+	// The socket gets a whole timeout of its own. If a request that waited long got
+	// only the remainder, a backlog would break every connection, and reconnecting
+	// would keep the server overloaded.
+	w.client.SetDeadline(w.run.start.Add(operation.Start + w.run.config.RequestTimeout))
 	err := w.attemptRequest(r, &operation)
 	retryCount := 0
 	for delay := firstRetryDelay; errors.Is(err, ErrRetryable) && operation.End+maxRetryDelay < deadline; delay = min(2*delay, maxRetryDelay) {

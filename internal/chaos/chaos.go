@@ -136,28 +136,29 @@ func (s *session) run(ctx context.Context, injectFaults func(context.Context) er
 	return s.checkRun(ctx, sale, workloads)
 }
 
+// checkRun runs every check that it can, even if another cannot read its data.
 func (s *session) checkRun(ctx context.Context, sale *bench.Run, workloads *transactionWorkloads) error {
-	result, err := sale.Verify(ctx)
-	if err != nil {
-		return err
+	var findings history.Report
+	result, saleErr := sale.Verify(ctx)
+	if saleErr == nil {
+		findings.Merge(result.Violations)
+		s.checkDelays(result, &findings)
+		s.errors.Merge(result.Errors)
 	}
-	if err := workloads.readFinalState(ctx); err != nil {
-		return err
+	finalErr := workloads.readFinalState(ctx)
+	if finalErr == nil {
+		findings.Merge(workloads.check())
 	}
-	findings := workloads.check()
-	findings.Merge(result.Violations)
-	s.checkDelays(result, &findings)
-	s.errors.Merge(result.Errors)
 	for _, group := range s.errors.ListGroups() {
 		if group.Unexpected {
 			findings.Addf(unexpectedError, "%d x %s", group.Count, group.Example)
 		}
 	}
-	if err := s.checkColocation(ctx); err != nil {
-		findings.Addf(inconsistent, "%v", err)
-	}
-	if s.config.CheckCluster != nil {
-		if err := s.config.CheckCluster(ctx); err != nil {
+	for _, check := range []func(context.Context) error{s.checkColocation, s.config.CheckCluster} {
+		if check == nil {
+			continue
+		}
+		if err := check(ctx); err != nil && ctx.Err() == nil {
 			findings.Addf(inconsistent, "%v", err)
 		}
 	}
@@ -165,7 +166,7 @@ func (s *session) checkRun(ctx context.Context, sale *bench.Run, workloads *tran
 	defer s.mu.Unlock()
 	s.report.Sale = result
 	s.report.Violations.Merge(findings)
-	return errors.Join(ctx.Err(), s.writeHistory(sale.GetHistory(), workloads))
+	return errors.Join(saleErr, finalErr, ctx.Err(), s.writeHistory(sale.GetHistory(), workloads))
 }
 
 func (s *session) getElapsed() time.Duration { return time.Since(s.start) }
