@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -89,9 +90,10 @@ type Config struct {
 
 // Client is the autocommit Executor. It is safe for concurrent use.
 type Client struct {
-	config  Config
-	session uint64
-	routes  partitionmap.Map
+	config      Config
+	session     uint64
+	routes      partitionmap.Map
+	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 
 	retries         *prometheus.CounterVec
 	twoPhaseCommits prometheus.Counter

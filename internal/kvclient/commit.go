@@ -6,9 +6,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -22,8 +22,9 @@ import (
 func (c *Client) commit(ctx context.Context, work *workload, schemas schemaSet, size transactionSize) (Result, error) {
 	op := c.newOperation(ctx)
 	op.deadline = op.deadline.Add(size.getExtraTimeout())
+	var blockedKey []byte
 	for {
-		attempt := commitAttempt{client: c, schemas: schemas, work: *work}
+		attempt := commitAttempt{client: c, schemas: schemas, work: *work, blockedKey: blockedKey}
 		err := attempt.run(&op)
 		attempt.finish(err)
 		if err == nil {
@@ -33,7 +34,8 @@ func (c *Client) commit(ctx context.Context, work *workload, schemas schemaSet, 
 		switch {
 		case !ok:
 		case refused.response.Failure.Code == protocol.FailureCode_LOCKED:
-			// The attempt has released its own locks, so waiting cannot deadlock.
+			// The attempt is releasing its own locks, so waiting cannot deadlock.
+			blockedKey = refused.key
 			err = c.waitForLocks(&op, refused.response.Detail.GetHolders())
 		case refused.response.Failure.Code == protocol.FailureCode_ABORTED:
 			err = op.waitToRetry(refused.Error())
@@ -48,6 +50,7 @@ func (c *Client) commit(ctx context.Context, work *workload, schemas schemaSet, 
 
 // refusedPart is a store's final refusal of one part of a commit.
 type refusedPart struct {
+	key      []byte // The part's first key.
 	response *protocol.WriteResponse
 	// For an SQL error: the mutation that failed, as an index into the whole workload.
 	mutationIndex int
@@ -62,8 +65,10 @@ type commitAttempt struct {
 	work    workload
 	result  Result
 
-	transaction   *protocol.TransactionRef // Nil until a part is prepared.
-	preparedSpans []*protocol.KeySpan      // Including those whose outcome is unknown.
+	blockedKey        []byte                   // The first key of the part that a lock blocked in the previous attempt, or nil.
+	transaction       *protocol.TransactionRef // Nil until a part is prepared.
+	preparedSpans     []*protocol.KeySpan      // Including those whose outcome is unknown.
+	hasPendingPrepare bool                     // A prepare may still be applied.
 }
 
 func (a *commitAttempt) run(op *operation) error {
@@ -75,7 +80,7 @@ func (a *commitAttempt) run(op *operation) error {
 		}
 		if !primary.isInside(entry) {
 			if a.transaction == nil {
-				a.begin(entry.AdjustTimestamp(a.client.config.Now().UnixNano()))
+				a.begin(entry)
 			}
 			if primary, err = a.prepareSecondaries(op, primary); err != nil {
 				return err
@@ -103,9 +108,12 @@ func (a *commitAttempt) run(op *operation) error {
 
 // begin turns the attempt into a two-phase commit. It copies the range checks,
 // because prepares subtract their shares from the digests.
-func (a *commitAttempt) begin(timestamp int64) {
-	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.client.session), rand.Uint64())
-	a.transaction = &protocol.TransactionRef{Id: id, PrimaryKey: bytes.Clone(a.work.getFirstKey()), StartedAt: timestamp}
+func (a *commitAttempt) begin(primary *partitionmap.Entry) {
+	a.transaction = &protocol.TransactionRef{
+		Id:         binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.client.session), a.client.commitCount.Add(1)),
+		PrimaryKey: bytes.Clone(a.work.getFirstKey()),
+		StartedAt:  primary.AdjustTimestamp(a.client.config.Now().UnixNano()),
+	}
 	a.work.rangeChecks = slices.Clone(a.work.rangeChecks)
 	for index, check := range a.work.rangeChecks {
 		a.work.rangeChecks[index] = &protocol.RangeCheck{Selection: check.Selection, Digest: check.Digest.CloneVT()}
@@ -123,7 +131,7 @@ func (a *commitAttempt) waitForRoutes(op *operation, response *protocol.WriteRes
 }
 
 func (a *commitAttempt) newRefusedPart(part *workload, response *protocol.WriteResponse) *refusedPart {
-	refused := &refusedPart{response: response}
+	refused := &refusedPart{key: part.getFirstKey(), response: response}
 	if index := int(response.Detail.GetMutationIndex()); response.Failure.Code == protocol.FailureCode_SQL_ERROR && index < len(part.mutations) {
 		refused.mutationIndex = slices.Index(a.work.mutations, part.mutations[index])
 	}
@@ -136,11 +144,19 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 	if err != nil {
 		return nil, err
 	}
-	primary := parts[0]
-	err = a.prepareParts(op, parts[1:])
-	if isMutationError(err) {
-		// One partition would report a stale read or an earlier mutation's error first.
-		return nil, selectError(err, a.prepareParts(op, parts[:1]))
+	// The first stage is the secondaries, and the second runs only to explain an error.
+	primary, firstStage, secondStage := parts[0], parts[1:], parts[:1]
+	if index := slices.IndexFunc(parts, func(part *workload) bool { return bytes.Equal(part.getFirstKey(), a.blockedKey) }); index >= 0 {
+		// Under contention the blocked part goes first and alone, and even the
+		// primary prepares. Otherwise the read locks of the attempts that are
+		// bound to fail would keep every writer out.
+		primary, firstStage = &workload{emptyKey: work.getFirstKey()}, []*workload{parts[index]}
+		secondStage = slices.Delete(parts, index, index+1)
+	}
+	err = a.prepareParts(op, firstStage)
+	// One partition would report a stale read or an earlier mutation's error first.
+	if isMutationError(err) || err == nil && primary.emptyKey != nil {
+		err = selectError(err, a.prepareParts(op, secondStage))
 	}
 	if err != nil {
 		return nil, err
@@ -180,7 +196,7 @@ func (a *commitAttempt) recordPrepare(op *operation, part *workload, response *p
 	switch {
 	case sqlerror.HasCode(err, sqlerror.OutcomeUnknown):
 		// The transaction will never be committed, so its outcome is known.
-		a.preparedSpans = append(a.preparedSpans, part.getSpan())
+		a.preparedSpans, a.hasPendingPrepare = append(a.preparedSpans, part.getSpan()), true
 		return cmp.Or[error](op.checkDeadline("a partition did not confirm its prepare"), sqlerror.New(sqlerror.Retryable, "a partition did not confirm its prepare; not applied, retry"))
 	case err != nil:
 		return err
@@ -237,11 +253,16 @@ func (a *commitAttempt) finish(err error) {
 	if len(a.preparedSpans) == 0 {
 		return
 	}
-	client := a.client
-	record := &protocol.TransactionRecord{Transaction: a.transaction, Committed: err == nil, PreparedSpans: a.preparedSpans}
-	if record.Committed {
+	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+	resolution := protocol.TransactionStep_RESOLVE_ABORTED
+	switch {
+	case err == nil:
+		resolution = protocol.TransactionStep_RESOLVE_COMMITTED
 		client.twoPhaseCommits.Inc()
+	case sqlerror.HasCode(err, sqlerror.OutcomeUnknown):
+		resolution = protocol.TransactionStep_UNSPECIFIED
+	case a.hasPendingPrepare:
+		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
 	}
-	isUndecided := sqlerror.HasCode(err, sqlerror.OutcomeUnknown)
-	client.startTask(func() { client.finishTransaction(record, isUndecided) })
+	client.startTask(func() { client.finishTransaction(record, resolution) })
 }

@@ -45,14 +45,15 @@ type fakeStore struct {
 	t       testing.TB
 	address string
 
-	mu          sync.Mutex
-	random      *rand.Rand
-	replicas    [2]fakeReplica
-	partitions  []*protocol.Descriptor // In key order.
-	nextID      uint64
-	sizeBytes   int64
-	delayed     []*protocol.WriteRequest
-	chooseFault func(*protocol.WriteRequest) writeFault
+	mu                sync.Mutex
+	random            *rand.Rand
+	replicas          [2]fakeReplica
+	partitions        []*protocol.Descriptor // In key order.
+	nextID            uint64
+	sizeBytes         int64
+	delayed           []*protocol.WriteRequest
+	chooseFault       func(*protocol.WriteRequest) writeFault
+	repartitionPeriod int
 
 	clockOffset                        atomic.Int64
 	writeCount, readCount, lookupCount atomic.Int64
@@ -157,6 +158,7 @@ func (f *fakeStore) handleWrite(call transport.Call) {
 	f.writeCount.Add(1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.repartitionIfDue()
 	if len(f.delayed) > 0 && f.random.IntN(8) == 0 {
 		f.applyWrite(f.delayed[0])
 		f.delayed = f.delayed[1:]
@@ -204,6 +206,7 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	f.readCount.Add(1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.repartitionIfDue()
 	first, partition := f.replicas[0], f.partitions[f.findPartition(request.Key)]
 	must(0, first.applier.Commit())
 	plan, response := first.states[partition.PartitionId].PlanRead(partition, request)
@@ -259,6 +262,10 @@ func (f *fakeStore) mergeLocked(index int) {
 func (f *fakeStore) repartition() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.repartitionLocked()
+}
+
+func (f *fakeStore) repartitionLocked() {
 	if f.random.IntN(16) < len(f.partitions)-1 {
 		f.mergeLocked(f.random.IntN(len(f.partitions) - 1))
 		return
@@ -266,16 +273,17 @@ func (f *fakeStore) repartition() {
 	f.splitLocked(append(getSellerPrefix(f.random.Int64N(4)), byte(f.random.IntN(5)*60)))
 }
 
-// repartitionUntilCleanup calls repartition in the background.
-func (f *fakeStore) repartitionUntilCleanup() {
-	var background sync.WaitGroup
-	background.Go(func() {
-		for f.t.Context().Err() == nil {
-			time.Sleep(2 * time.Millisecond)
-			f.repartition()
-		}
-	})
-	f.t.Cleanup(background.Wait)
+// repartitionBetweenRequests makes about one request in period follow a split or a merge.
+func (f *fakeStore) repartitionBetweenRequests(period int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.repartitionPeriod = period
+}
+
+func (f *fakeStore) repartitionIfDue() {
+	if f.repartitionPeriod > 0 && f.random.IntN(f.repartitionPeriod) == 0 {
+		f.repartitionLocked()
+	}
 }
 
 // dumpKeys returns the keys and values of one replica that satisfy isIncluded.

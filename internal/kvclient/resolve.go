@@ -35,56 +35,52 @@ func (c *Client) waitForLocks(op *operation, holders []*protocol.LockHolder) err
 
 // resolveLock ends the transaction of holder in the partition of its key.
 func (c *Client) resolveLock(op *operation, holder *protocol.LockHolder) error {
-	committed, err := c.abortUnlessCommitted(op, holder.Transaction)
-	if err != nil {
-		return err
+	resolution, err := c.abortUnlessCommitted(op, holder.Transaction)
+	if err == nil {
+		_, err = c.sendStep(op, resolution, holder.Transaction, holder.Key)
 	}
-	_, err = c.resolvePartition(op, holder.Transaction, committed, holder.Key)
 	return err
 }
 
-// abortUnlessCommitted decides the transaction. It also reports an abort for
-// one that has committed and been forgotten, which has nothing left to resolve.
-func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.TransactionRef) (committed bool, err error) {
+// abortUnlessCommitted decides the transaction and returns the action that
+// resolves it. It also reports an abort for one that has committed and been
+// forgotten, which has nothing left to resolve.
+func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.TransactionRef) (protocol.TransactionStep_Action, error) {
 	response, err := c.sendStep(op, protocol.TransactionStep_ABORT, transaction, transaction.GetPrimaryKey())
 	if errors.Is(err, ErrStaleSchema) {
-		return false, nil // The primary's table group is dropped, and the record with it.
+		err = nil // The primary's table group is dropped, and the record with it.
 	}
-	return response.GetCommitted(), err
-}
-
-func (c *Client) resolvePartition(op *operation, transaction *protocol.TransactionRef, committed bool, key []byte) (*protocol.WriteResponse, error) {
-	if committed {
-		return c.sendStep(op, protocol.TransactionStep_RESOLVE_COMMITTED, transaction, key)
+	if response.GetCommitted() {
+		return protocol.TransactionStep_RESOLVE_COMMITTED, err
 	}
-	return c.sendStep(op, protocol.TransactionStep_RESOLVE_ABORTED, transaction, key)
+	return protocol.TransactionStep_RESOLVE_ABORTED, err
 }
 
 func (c *Client) sendStep(op *operation, action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte) (*protocol.WriteResponse, error) {
 	return c.writeIdempotent(op, &protocol.WriteRequest{Key: key, Step: &protocol.TransactionStep{Action: action, Transaction: transaction}}, nil)
 }
 
-// finishTransaction resolves all prepared spans of record. If it fails, the
+// finishTransaction sends resolution to all prepared spans of record, after
+// deciding the transaction if resolution is unspecified. If it fails, the
 // requests that meet the locks finish the work.
-func (c *Client) finishTransaction(record *protocol.TransactionRecord, isUndecided bool) {
-	if err := c.resolveSpans(record, isUndecided); err != nil {
+func (c *Client) finishTransaction(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) {
+	if err := c.resolveSpans(record, resolution); err != nil {
 		c.config.Logger.Debug("transaction is left to be resolved by its readers", "transaction", fmt.Sprintf("%x", record.Transaction.GetId()), "error", err)
 	}
 }
 
 // Invariant: a commit record is deleted only after every prepared span is
 // resolved. Otherwise a reader would find no record and discard committed writes.
-func (c *Client) resolveSpans(record *protocol.TransactionRecord, isUndecided bool) (err error) {
-	committed := record.Committed
-	if isUndecided {
-		if committed, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction); err != nil {
+func (c *Client) resolveSpans(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) (err error) {
+	if resolution == protocol.TransactionStep_UNSPECIFIED {
+		if resolution, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction); err != nil {
 			return err
 		}
 	}
 	err = runUntilError(len(record.PreparedSpans), func(index int) error {
 		span := record.PreparedSpans[index]
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
-			response, err := c.resolvePartition(new(c.newOperation(c.background)), record.Transaction, committed, key)
+			response, err := c.sendStep(new(c.newOperation(c.background)), resolution, record.Transaction, key)
 			if errors.Is(err, ErrStaleSchema) {
 				return nil // The table group is dropped, and its locks with it.
 			} else if err != nil {
@@ -96,7 +92,7 @@ func (c *Client) resolveSpans(record *protocol.TransactionRecord, isUndecided bo
 		}
 		return nil
 	})
-	if err == nil && committed {
+	if err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
 		_, err = c.sendStep(new(c.newOperation(c.background)), protocol.TransactionStep_FORGET, record.Transaction, record.Transaction.GetPrimaryKey())
 	}
 	return err
@@ -113,7 +109,7 @@ func getResumeKey(key, resumeKey []byte) ([]byte, error) {
 // resolveAbandoned cleans up, in the background, after the dead routers that response reports.
 func (c *Client) resolveAbandoned(response *protocol.WriteResponse) {
 	for _, record := range response.AbandonedRecords {
-		c.startTask(func() { c.finishTransaction(record, false) })
+		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED) })
 	}
 	for _, holder := range response.AbandonedLocks {
 		// After a failure the partition reports the lock again.

@@ -17,7 +17,7 @@ func TestRetriesApplyOnce(t *testing.T) {
 	t.Parallel()
 	store := newFakeStore(t, 1)
 	store.injectRandomFaults()
-	store.repartitionUntilCleanup()
+	store.repartitionBetweenRequests(25)
 	var nextID atomic.Int64
 	runWorkers(t, store, 150, func(client *Client, random *rand.Rand) error {
 		// A repeated insert would fail, and a repeated upsert would add too much.

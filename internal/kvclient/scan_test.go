@@ -19,7 +19,7 @@ func TestLargeScansSurviveRepartitioning(t *testing.T) {
 	client := store.newClient(Config{})
 	// Seller 0 has many rows under each hash vector; the other sellers have one row each.
 	table.insertOrders(t, client, rowCount, func(index int64) order { return order{index % 2 * index, index, 0, index % 1000, -index} })
-	store.repartitionUntilCleanup()
+	store.repartitionBetweenRequests(4)
 	for _, index := range append(table.Indexes, table.Primary) {
 		for scanOrder := range protocol.ScanOrder(3) {
 			for minimumCode, expectedCount := range map[int64]int{0: rowCount, 998: rowCount / 500} {
@@ -76,7 +76,7 @@ func TestBackfillUnderWrites(t *testing.T) {
 	client := store.newClient(Config{})
 	plainTable.insertOrders(t, client, 6000, func(index int64) order { return order{index % 4, index, 0, 0, index} })
 	store.injectRandomFaults()
-	store.repartitionUntilCleanup()
+	store.repartitionBetweenRequests(25)
 	backfilled := make(chan error)
 	go func() {
 		backfilled <- errors.Join(client.PushSchema(t.Context(), indexed.Table), client.BackfillIndex(t.Context(), indexed.Table, 21, nil, nil))

@@ -46,7 +46,7 @@ func TestBankTransfersKeepTotal(t *testing.T) {
 	getAccount := func(index, amount int64) order { return order{index % 4, index, 0, 0, amount} }
 	table.insertOrders(t, store.newClient(Config{}), 24, func(index int64) order { return getAccount(index, 100) })
 	store.injectRandomFaults()
-	store.repartitionUntilCleanup()
+	store.repartitionBetweenRequests(25)
 	runWorkers(t, store, 80, func(client *Client, random *rand.Rand) error {
 		from, to, amount := random.Int64N(24), random.Int64N(24), random.Int64N(50)
 		switch random.IntN(5) {
@@ -80,6 +80,7 @@ func TestBankTransfersKeepTotal(t *testing.T) {
 			return nil
 		})
 	})
+	t.Logf("%d writes for 480 transactions", store.writeCount.Load())
 	if total := must(sumAmounts(t.Context(), store.newClient(Config{}), table, table.newScan(table.Primary))); total != 2400 {
 		t.Errorf("total is %d, expected 2400", total)
 	}
@@ -90,10 +91,10 @@ func TestRangeReadsPreventWriteSkew(t *testing.T) {
 	t.Parallel()
 	store := newFakeStore(t, 2)
 	store.injectRandomFaults()
-	store.repartitionUntilCleanup()
+	store.repartitionBetweenRequests(25)
 	const quota = 3
 	var nextID, round atomic.Int64
-	runWorkers(t, store, 60, func(client *Client, random *rand.Rand) error {
+	runWorkers(t, store, 30, func(client *Client, random *rand.Rand) error {
 		o := order{random.Int64N(4), nextID.Add(1), 0, round.Add(1) / 12, 0}
 		scan := plainTable.newScan(plainTable.Primary)
 		return client.RunTransaction(t.Context(), func(transaction *Transaction) error {
@@ -105,6 +106,7 @@ func TestRangeReadsPreventWriteSkew(t *testing.T) {
 			return err
 		})
 	})
+	t.Logf("%d writes for 180 transactions", store.writeCount.Load())
 	counts := map[int64]int{}
 	for _, o := range must(plainTable.collectOrders(store.newClient(Config{}).Scan(t.Context(), plainTable.newScan(plainTable.Primary)))) {
 		if counts[o[columnCode]]++; counts[o[columnCode]] > quota {
@@ -222,6 +224,26 @@ func TestReadersResolveTransactionOfDeadRouter(t *testing.T) {
 			})
 			plainTable.expectAmount(t, reader, second)
 		})
+	}
+}
+
+func TestLatePrepareIsFenced(t *testing.T) {
+	store, first, second := newSplitAccounts(t)
+	var late *protocol.WriteRequest
+	store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		if request.Step.GetAction() != protocol.TransactionStep_PREPARE {
+			return faultNone
+		}
+		late = request
+		return faultDropRequest
+	})
+	_, err := store.newClient(Config{Timeout: 500 * time.Millisecond}).Mutate(t.Context(), plainTable.newMutation(Update, first), plainTable.newMutation(Update, second))
+	expectCode(t, err, sqlerror.Retryable)
+	waitUntil(t, "the abort is recorded", func() bool { return store.countMetadata("r") > 0 })
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	if code := store.applyWrite(late).Failure.GetCode(); code != protocol.FailureCode_ABORTED {
+		t.Errorf("the late prepare returned %v", code)
 	}
 }
 

@@ -14,6 +14,7 @@ type workload struct {
 	mutations   []*protocol.Mutation
 	rowChecks   []*protocol.RowCheck
 	rangeChecks []*protocol.RangeCheck // The pieces of one check share its Digest.
+	emptyKey    []byte                 // Set only if there is nothing else: the key of a bare commit.
 }
 
 // newWorkload allocates room for mutationCount calls of addMutation.
@@ -32,15 +33,17 @@ func (w *workload) addMutation(m *Mutation) {
 	encoded.Key, encoded.Row, encoded.Filter, encoded.Assignments = m.Key, m.Row, m.Filter, m.Assignments
 }
 
-// getFirstKey returns a key of w, which must not be empty, preferably a written one.
+// getFirstKey returns a key of w, preferably a written one.
 func (w *workload) getFirstKey() []byte {
 	switch {
 	case len(w.mutations) > 0:
 		return w.mutations[0].Key
 	case len(w.rowChecks) > 0:
 		return w.rowChecks[0].Key
+	case len(w.rangeChecks) > 0:
+		return w.rangeChecks[0].Selection.Start
 	}
-	return w.rangeChecks[0].Selection.Start
+	return w.emptyKey
 }
 
 func (w *workload) newRequest(step *protocol.TransactionStep) *protocol.WriteRequest {

@@ -164,6 +164,8 @@ const (
 	TransactionStep_RESOLVE_ABORTED   TransactionStep_Action = 5
 	// Deletes a commit record, once all its prepared spans are resolved.
 	TransactionStep_FORGET TransactionStep_Action = 6
+	// RESOLVE_ABORTED that also refuses a prepare that is still on its way.
+	TransactionStep_RESOLVE_AND_FENCE TransactionStep_Action = 7
 )
 
 // Enum value maps for TransactionStep_Action.
@@ -176,6 +178,7 @@ var (
 		4: "RESOLVE_COMMITTED",
 		5: "RESOLVE_ABORTED",
 		6: "FORGET",
+		7: "RESOLVE_AND_FENCE",
 	}
 	TransactionStep_Action_value = map[string]int32{
 		"UNSPECIFIED":       0,
@@ -185,6 +188,7 @@ var (
 		"RESOLVE_COMMITTED": 4,
 		"RESOLVE_ABORTED":   5,
 		"FORGET":            6,
+		"RESOLVE_AND_FENCE": 7,
 	}
 )
 
@@ -1838,11 +1842,11 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xb8\x02\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xd0\x02\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"u\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +
@@ -1852,7 +1856,8 @@ const file_command_proto_rawDesc = "" +
 	"\x11RESOLVE_COMMITTED\x10\x04\x12\x13\n" +
 	"\x0fRESOLVE_ABORTED\x10\x05\x12\n" +
 	"\n" +
-	"\x06FORGET\x10\x06\"f\n" +
+	"\x06FORGET\x10\x06\x12\x15\n" +
+	"\x11RESOLVE_AND_FENCE\x10\a\"f\n" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +

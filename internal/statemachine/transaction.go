@@ -109,13 +109,13 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		if record == nil {
 			a.putAbortRecord(state, transaction)
 		}
-	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED:
+	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED, protocol.TransactionStep_RESOLVE_AND_FENCE:
 		response.ResumeKey = a.current.partition.End
 		fragment := a.removeFragment(state, transaction.Id)
 		if action == protocol.TransactionStep_RESOLVE_COMMITTED {
 			a.applyFragment(fragment)
-		} else if fragment == nil && record == nil {
-			a.putAbortRecord(state, transaction) // The prepare may still be on its way.
+		} else if action == protocol.TransactionStep_RESOLVE_AND_FENCE && record == nil {
+			a.putAbortRecord(state, transaction)
 		}
 	case protocol.TransactionStep_FORGET:
 		if record.GetCommitted() {
