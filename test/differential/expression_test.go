@@ -82,7 +82,7 @@ func (g *generator) generatePredicate(qualifier string, column column) string {
 	case choice < 4:
 		return name + g.pickFrom(" IN (| IN (| NOT IN (") + joinGenerated(1+g.IntN(4), ", ", func(int) string { return g.generateListOperand(column) }) + ")"
 	case choice < 6:
-		return name + g.pickFrom(" BETWEEN | BETWEEN | NOT BETWEEN ") + g.generateOperand(column) + " AND " + g.generateOperand(column)
+		return name + g.pickFrom(" BETWEEN | BETWEEN | NOT BETWEEN ") + g.generateListOperand(column) + " AND " + g.generateListOperand(column)
 	case choice < 7:
 		return name + g.pickFrom(" IS NULL| IS NOT NULL")
 	case choice < 8:
