@@ -129,6 +129,20 @@ func (c *Collation) Compare(left, right string) int {
 	if left == right || c.weights == nil && !c.PadSpace {
 		return strings.Compare(left, right)
 	}
+	// Most comparisons are decided by an ASCII character, without building keys.
+	for c.weights != nil && left != "" && right != "" && left[0]|right[0] < utf8.RuneSelf {
+		if left[0] != right[0] {
+			firstPage := &c.weights.load().firstPage
+			leftWeight, rightWeight := firstPage[left[0]], firstPage[right[0]]
+			if len(leftWeight) != 2 || len(rightWeight) != 2 || leftWeight == firstPage[' '] || rightWeight == firstPage[' '] {
+				break
+			}
+			if leftWeight != rightWeight {
+				return strings.Compare(leftWeight, rightWeight)
+			}
+		}
+		left, right = left[1:], right[1:]
+	}
 	var leftKey, rightKey [128]byte
 	return bytes.Compare(c.AppendKey(leftKey[:0], left), c.AppendKey(rightKey[:0], right))
 }

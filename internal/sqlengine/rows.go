@@ -39,7 +39,7 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 	statement := x.newStatement()
 	relation, err := statement.CompileSelect(node)
 	if err == nil && statement.ReadsStoredTables() {
-		if statement.Transaction = x.GetTransaction(); statement.Transaction == nil && statement.IsLocking {
+		if statement.Transaction = x.getReadTransaction(statement.IsLocking); statement.Transaction == nil && statement.IsLocking {
 			statement, relation, err = x.readSerializably(node)
 		}
 	}
@@ -150,7 +150,7 @@ func (x *execution) runWrite(node ast.Statement) error {
 // error, or else runs it in a transaction of its own. That one is repeated after
 // a conflict if isRepeatable.
 func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Statement) (query.WriteResult, error)) (err error) {
-	if x.isReadOnly() {
+	if x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
 	var result query.WriteResult

@@ -54,7 +54,7 @@ func (x *execution) findSchemaChange(statement any) func() error {
 // catalog. The refresh fails early if there is no controller, for which change
 // would wait without a timeout.
 func (x *execution) runSchemaChange(change func() error) (err error) {
-	if x.isReadOnly() {
+	if x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
 	if err := x.Commit(x.ctx); err != nil {

@@ -49,11 +49,12 @@ type sessionState struct {
 	// preparedTexts holds the statements of PREPARE by name.
 	preparedTexts map[string]string
 
-	transaction           *kvclient.Transaction
-	isTransactionReadOnly bool
-	// nextReadOnly is set by SET TRANSACTION for the next transaction.
-	nextReadOnly *bool
-	savepoints   []savepoint
+	transaction *kvclient.Transaction
+	// current belongs to the open transaction. next, if set, overrides the
+	// settings for the next one.
+	current    characteristics
+	next       *characteristics
+	savepoints []savepoint
 	// hasLockedTables makes UNLOCK TABLES commit.
 	hasLockedTables bool
 
@@ -107,7 +108,7 @@ func (s *Session) setDatabase(name string) {
 
 // AllowsFastPath reports whether statements mean what they do in a new session.
 func (s *Session) AllowsFastPath() bool {
-	return s.settings.allowsFastPath && !s.isReadOnly()
+	return s.settings.allowsFastPath && !s.getCharacteristics().isReadOnly
 }
 
 // RecordFastStatement notes the success of a statement that bypassed Execute.

@@ -25,12 +25,12 @@ var offsetPattern = regexp.MustCompile(`^([+-])(0?\d|1[0-4]):([0-5]\d)$`)
 
 // settings holds the system variables that statements consult, in parsed form.
 type settings struct {
-	isAutocommit, isReadOnly bool
-	isolation                string
-	mode                     syntax.Mode
-	keepsZeroID              bool
-	location                 *time.Location
-	collation                *rowcodec.Collation
+	isAutocommit bool
+	characteristics
+	mode        syntax.Mode
+	keepsZeroID bool
+	location    *time.Location
+	collation   *rowcodec.Collation
 	// checksInserts makes an INSERT in a transaction report a duplicate key at
 	// once instead of at COMMIT. It is off by default because it adds a read to
 	// each INSERT; turn it on if the application handles error 1062 and continues
@@ -41,7 +41,7 @@ type settings struct {
 
 // newSettings takes the connection's collation from its handshake if that is UTF-8.
 func newSettings(collationID uint16) settings {
-	result := settings{isAutocommit: true, isolation: "SERIALIZABLE", location: time.UTC, allowsFastPath: true}
+	result := settings{isAutocommit: true, characteristics: characteristics{isolation: "SERIALIZABLE"}, location: time.UTC, allowsFastPath: true}
 	for _, collation := range rowcodec.ListCollations() {
 		if collation.Name == rowcodec.DefaultCollationName && result.collation == nil ||
 			collation.ID == collationID && strings.HasPrefix(collation.CharacterSet, "utf8") {

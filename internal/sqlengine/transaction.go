@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,13 @@ import (
 )
 
 const maxSavepointCount = 1000
+
+// characteristics holds what SET TRANSACTION sets.
+type characteristics struct {
+	isReadOnly bool
+	// isolation is spelled as in @@transaction_isolation. REPEATABLE-READ is serializable too.
+	isolation string
+}
 
 type savepoint struct {
 	name     string
@@ -34,19 +42,30 @@ func (s *Session) GetTransaction() *kvclient.Transaction {
 }
 
 func (s *Session) startTransaction() {
-	s.isTransactionReadOnly, s.nextReadOnly = s.isReadOnly(), nil
+	s.current, s.next = s.getCharacteristics(), nil
 	s.transaction = s.engine.kv.Begin()
 }
 
-// isReadOnly reports whether the open transaction, or else the next, refuses writes.
-func (s *Session) isReadOnly() bool {
+// getCharacteristics describes the open transaction, or else the next one.
+func (s *Session) getCharacteristics() characteristics {
 	switch {
 	case s.transaction != nil:
-		return s.isTransactionReadOnly
-	case s.nextReadOnly != nil:
-		return *s.nextReadOnly
+		return s.current
+	case s.next != nil:
+		return *s.next
 	}
-	return s.settings.isReadOnly
+	return s.settings.characteristics
+}
+
+// getReadTransaction returns the transaction that validates a query's reads, or
+// nil. Under READ COMMITTED a plain query is not validated, unless it has to see
+// the transaction's own writes.
+func (s *Session) getReadTransaction(isLocking bool) *kvclient.Transaction {
+	transaction := s.GetTransaction()
+	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 {
+		return nil
+	}
+	return transaction
 }
 
 // Begin commits the open transaction, if any, and starts another.
@@ -78,42 +97,42 @@ func (s *Session) Rollback() {
 }
 
 func (x *execution) begin(statement *syntax.Begin) error {
-	if statement.ReadOnly || statement.ReadWrite {
-		x.nextReadOnly = &statement.ReadOnly
-	}
 	if statement.ConsistentSnapshot {
 		x.addWarning("WITH CONSISTENT SNAPSHOT takes no snapshot: reads are consistent only if COMMIT succeeds")
 	}
-	return x.Begin(x.ctx)
+	err := x.Begin(x.ctx)
+	if statement.ReadOnly || statement.ReadWrite {
+		x.current.isReadOnly = statement.ReadOnly
+	}
+	return err
 }
 
 func (x *execution) endTransaction(statement *syntax.EndTransaction) error {
-	wasReadOnly := x.isReadOnly()
+	previous := x.getCharacteristics()
 	if !statement.IsCommit {
 		x.Rollback()
 	} else if err := x.Commit(x.ctx); err != nil {
 		return err
 	}
-	if x.nextReadOnly = nil; statement.Chain {
-		x.nextReadOnly = &wasReadOnly
+	if x.next = nil; statement.Chain {
+		x.next = &previous
 		x.startTransaction()
 	}
 	return nil
 }
 
-// setTransaction accepts every isolation level, because serializable satisfies them all.
 func (x *execution) setTransaction(statement *syntax.SetTransaction) error {
-	changesAccess := statement.ReadOnly || statement.ReadWrite
-	switch {
-	case !statement.IsSession && x.transaction != nil:
-		return sqlerror.New(sqlerror.TransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
-	case !statement.IsSession && changesAccess:
-		x.nextReadOnly = &statement.ReadOnly
-	case changesAccess:
-		x.settings.isReadOnly = statement.ReadOnly
+	changed := &x.settings.characteristics
+	if !statement.IsSession {
+		if x.transaction != nil {
+			return sqlerror.New(sqlerror.TransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
+		}
+		changed = new(x.getCharacteristics())
+		x.next = changed
 	}
-	if statement.IsSession && statement.Isolation != "" {
-		x.settings.isolation = statement.Isolation
+	changed.isolation = cmp.Or(statement.Isolation, changed.isolation)
+	if statement.ReadOnly || statement.ReadWrite {
+		changed.isReadOnly = statement.ReadOnly
 	}
 	return nil
 }

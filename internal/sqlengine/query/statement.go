@@ -44,7 +44,7 @@ type Statement struct {
 	Tables        Tables
 	AutoIncrement AutoIncrement
 	Client        *kvclient.Client
-	// Transaction is nil only for an autocommit read.
+	// Transaction is nil only for a query whose reads are not validated.
 	Transaction *kvclient.Transaction
 	// IsAutocommit lets a write that reads nothing bypass Transaction.
 	IsAutocommit bool
