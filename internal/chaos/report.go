@@ -34,9 +34,10 @@ type FaultRecord struct {
 	isDelayAllowed bool
 }
 
-func (f *FaultRecord) coversSecond(second int) bool {
-	start := time.Duration(second) * time.Second
-	return start+time.Second >= f.Start && start <= f.Recovered+backlogAllowance
+// coversSecond reports whether a request of the second that begins at start can
+// have been in flight during the fault, if it took at most latency.
+func (f *FaultRecord) coversSecond(start, latency time.Duration) bool {
+	return start+time.Second+min(latency, bench.MaxDelay) >= f.Start && start <= f.Recovered+backlogAllowance
 }
 
 // checkDelays completes the fault records and applies Config.MaxDelay.
@@ -44,9 +45,10 @@ func (s *session) checkDelays(result *bench.Result, findings *history.Report) {
 	for index, second := range result.Timeline {
 		traffic := second.SumTraffic()
 		latency, failedCount := traffic.GetMaxLatency(), traffic.Failures.Load()
+		start := result.StartTime.Sub(s.start) + time.Duration(index)*time.Second
 		isDelayAllowed, cause := s.config.MaxDelay == 0, "no fault"
 		for faultIndex := range s.report.Faults {
-			if fault := &s.report.Faults[faultIndex]; fault.coversSecond(index) {
+			if fault := &s.report.Faults[faultIndex]; fault.coversSecond(start, latency) {
 				fault.MaxLatency, fault.FailedCount = max(fault.MaxLatency, latency), fault.FailedCount+failedCount
 				isDelayAllowed, cause = isDelayAllowed || fault.isDelayAllowed, fault.Name
 			}
