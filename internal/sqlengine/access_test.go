@@ -12,13 +12,12 @@ import (
 // which the router filters and sorts by itself.
 func testAccessPaths(t *testing.T, _ *fixture, c *client) {
 	const seed, queryCount = 1, 600
-	generator := conditionGenerator{rand.New(rand.NewPCG(seed, 0))}
+	generator := queryGenerator{rand.New(rand.NewPCG(seed, 0))}
 	for index, partitioning := range []string{"(a, b) PARTITIONS 3", "(b) PARTITIONS 3", "(b, a) PARTITIONS 2 LAST_HASH_BITS = 64"} {
 		c.mustRun(fmt.Sprintf("CREATE TABLE t%d (a INT, b INT UNSIGNED, s VARCHAR(3), d DECIMAL(3,1), PRIMARY KEY (a, b), KEY (a, s, d), KEY (d), KEY (s, b)) PARTITION BY KEY %s", index, partitioning))
 		c.mustRun(fmt.Sprintf("INSERT INTO t%d %s SELECT i %% 7 - 2, i DIV 7, ELT(i %% 5, 'a', 'A ', 'b', '2'), NULLIF(i %% 9, 8) / 2 FROM n", index, formatSequence(60)))
 	}
 	c.mustRun("ALTER TABLE t0 SPLIT INTO PARTITIONS 4 BY HOT VALUE (1)")
-	orders := []string{"a, b", "a DESC, b DESC", "b, a", "s, d, b, a", "d DESC, a DESC, b DESC", "s, b, a", "a, b DESC"}
 	nonEmptyCount := 0
 	for queryIndex := range queryCount {
 		// The second half reads through a transaction's write buffer.
@@ -28,10 +27,9 @@ func testAccessPaths(t *testing.T, _ *fixture, c *client) {
 				c.mustRun(fmt.Sprintf("UPDATE t%d SET s = 'b', b = b + 20 * (a = 0) WHERE b %% 3 = 0", index))
 			}
 		}
-		tableName := fmt.Sprint("t", generator.IntN(3))
-		tail := " WHERE " + generator.newCondition(3) + " ORDER BY " + generator.choose(orders...) + generator.choose("", " LIMIT 3", " LIMIT 2, 4")
-		expected := c.mustRun("SELECT * FROM (SELECT * FROM " + tableName + ") derived" + tail)
-		c.expect("SELECT * FROM "+tableName+tail, expected)
+		tableName, query := fmt.Sprint("t", generator.IntN(3)), generator.newQuery()
+		expected := c.mustRun(strings.ReplaceAll(query, "$table", "(SELECT * FROM "+tableName+")"))
+		c.expect(strings.ReplaceAll(query, "$table", tableName), expected)
 		if expected != "no rows" {
 			nonEmptyCount++
 		}
@@ -41,18 +39,32 @@ func testAccessPaths(t *testing.T, _ *fixture, c *client) {
 	}
 }
 
-type conditionGenerator struct{ *rand.Rand }
+type queryGenerator struct{ *rand.Rand }
 
-func (g conditionGenerator) choose(options ...string) string { return options[g.IntN(len(options))] }
+func (g queryGenerator) choose(options ...string) string { return options[g.IntN(len(options))] }
 
-func (g conditionGenerator) newValue(column string) string {
+// newQuery returns a query with a total order, in which $table stands for a table.
+func (g queryGenerator) newQuery() string {
+	condition := g.newCondition(3)
+	switch g.IntN(6) {
+	case 0:
+		return fmt.Sprintf("SELECT %s FROM $table t WHERE %s", g.choose("MIN(b)", "MAX(b)", "MIN(d)", "MAX(d)", "MAX(a)", "COUNT(*)"), condition)
+	case 1:
+		return fmt.Sprintf("SELECT x.a, x.b, y.a, y.b, z.d FROM (SELECT * FROM $table t WHERE %s) x %s $table y ON y.a = x.a AND y.b %s x.b + 1 "+
+			"LEFT JOIN $table z ON z.a = y.a + 1 AND z.b = x.b ORDER BY 1, 2, 3, 4", condition, g.choose("JOIN", "LEFT JOIN"), g.choose("=", ">"))
+	}
+	order := g.choose("a, b", "a DESC, b DESC", "b, a", "s, d, b, a", "d DESC, a DESC, b DESC", "s, b, a", "a, b DESC")
+	return fmt.Sprintf("SELECT * FROM $table t WHERE %s ORDER BY %s%s", condition, order, g.choose("", " LIMIT 3", " LIMIT 2, 4"))
+}
+
+func (g queryGenerator) newValue(column string) string {
 	if column == "s" {
 		return g.choose("'a'", "'A'", "'b '", "''", "'2'", "2", "NULL", "'a' COLLATE utf8mb4_bin")
 	}
 	return g.choose("-2", "-1", "0", "1", "1", "2", "3", "5", "'1'", "1.5", "2e0", "NULL", "4294967296")
 }
 
-func (g conditionGenerator) newCondition(depth int) string {
+func (g queryGenerator) newCondition(depth int) string {
 	column, other := g.choose("a", "a", "b", "s", "d"), g.choose("b", "s", "d")
 	operator := g.choose("=", "=", "<", "<=", ">", ">=", "<>")
 	switch choice := g.IntN(5 + 2*depth); choice {

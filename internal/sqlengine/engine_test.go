@@ -48,6 +48,7 @@ func testExplain(t *testing.T, _ *fixture, c *client) {
 		"SELECT * FROM o WHERE s = 88 AND id = 1":                                            "const | PRIMARY | 1 | ''",
 		"SELECT * FROM o WHERE s = '88' ORDER BY id DESC LIMIT 5":                            "range | PRIMARY | 4 | Filter at stores; Limit at stores; Ordered by key",
 		"SELECT * FROM o WHERE s = 88 AND (status, id) > (1, 7) ORDER BY status, id LIMIT 5": "range | by_status | 4 | Filter at stores; Limit at stores; Ordered by key",
+		"SELECT MAX(id) FROM o WHERE s = 88":                                                 "range | PRIMARY | 4 | Filter at stores; Limit at stores; Ordered by key",
 		"DELETE FROM o WHERE s = 7 AND status = 1":                                           "range | by_status | 1 | Filter at stores",
 		"SELECT * FROM o WHERE status % 2 ORDER BY status LIMIT 1":                           "ALL | PRIMARY | 6 | Filter at router",
 	} {
@@ -78,6 +79,8 @@ func testMemoryLimit(_ *testing.T, _ *fixture, c *client) {
 		"SELECT COUNT(*) FROM t GROUP BY padding",
 		"SELECT COUNT(*) FROM t a JOIN t b ON a.padding = b.padding",
 		"UPDATE t SET padding = 'x'",
+		"SELECT id FROM t WHERE id IN (0" + strings.Repeat(",1", 5000) + ")",
+		"SELECT '" + strings.Repeat("x", 1<<20) + "'",
 	} {
 		c.expect(statement, "error 3170")
 	}

@@ -46,6 +46,7 @@ type execution struct {
 	snapshot   *catalog.Snapshot
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
+	treeMemory scalar.Environment
 
 	result        Result
 	foundRowCount int64
@@ -59,7 +60,7 @@ func (s *Session) Execute(ctx context.Context, text string, parameters []rowcode
 	x, finish := s.startExecution(ctx, text, &err)
 	defer finish()
 	x.parameters, x.sink = parameters, sink
-	statement, err := syntax.Parse(text, s.settings.mode)
+	statement, err := x.parse(text)
 	if err != nil {
 		return Result{}, err
 	}
@@ -94,6 +95,7 @@ func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int,
 func (s *Session) startExecution(ctx context.Context, text string, err *error) (x *execution, finish func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	x = &execution{Session: s, ctx: ctx, startTime: time.Now(), snapshot: s.engine.watcher.Get()}
+	x.treeMemory.Memory = &s.engine.memory
 	s.activity.setStatement(text, cancel)
 	return x, func() {
 		if recovered := recover(); recovered != nil {
@@ -105,13 +107,25 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 			*err = s.FailStatement(*err)
 		}
 		x.releaseMemory()
+		x.treeMemory.ReleaseMemory()
 		s.activity.setStatement("", nil)
 		cancel()
 	}
 }
 
+// parse first reserves memory for the syntax tree of a long statement.
+func (x *execution) parse(text string) (*syntax.Statement, error) {
+	const minReservedLength, treeBytesPerTextByte = 64 << 10, 12
+	if len(text) >= minReservedLength {
+		if err := x.treeMemory.NewReservation("the statement's size").AddEntry(treeBytesPerTextByte * len(text)); err != nil {
+			return nil, err
+		}
+	}
+	return syntax.Parse(text, x.settings.mode)
+}
+
 func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
-	statement, err := syntax.Parse(text, x.settings.mode)
+	statement, err := x.parse(text)
 	if err != nil {
 		return 0, nil, err
 	}

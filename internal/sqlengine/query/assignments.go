@@ -41,7 +41,7 @@ func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*tabl
 			targetIndex, targets = len(targets), append(targets, &target{table: owner})
 		}
 		added := assignment{columnIndex: column.ColumnIndex}
-		if keyword, isDefault := node.Expr.(*ast.Default); isDefault && keyword.ColName == "" {
+		if isDefaultKeyword(node.Expr) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
 			added.value = s.compile(node.Expr).GetUnrounded()

@@ -131,6 +131,20 @@ func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*gro
 	return groups, err
 }
 
+// pushHints lets a lone MIN or MAX of a column read only the first row in index order.
+func (g *grouping) pushHints() {
+	tables := g.scope.from.tables
+	if len(g.keys) > 0 || len(g.aggregates) != 1 || len(tables) != 1 || tables[0].schema == nil {
+		return
+	}
+	only, operand, isMaximum := tables[0], g.aggregates[0].ExtremeOperand, g.aggregates[0].IsMaximum
+	// An index has NULLs first, and enums in the order of their ordinals.
+	if operand != nil && operand.IsStoredColumnOf(only.source) && operand.Kind != rowcodec.KindEnum &&
+		(isMaximum || !only.schema.Columns[operand.ColumnIndex].Nullable) {
+		only.order, only.limit = []sortKey{{Expression: operand, isDescending: isMaximum}}, 1
+	}
+}
+
 // countAtStores answers a query whose only use of one table is COUNT(*).
 func (g *grouping) countAtStores() (bool, error) {
 	tables := g.scope.from.tables

@@ -68,30 +68,33 @@ func (s *scope) refuseExtensions(returning ast.SelectExprs, partitions ast.Parti
 }
 
 func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples ast.Values, allowsEmptyRows bool) func() error {
-	// A nil expression selects the column's default.
-	rows := make([][]*scalar.Expression, len(tuples))
+	// Literals, of which a dump has many, are not compiled ahead.
+	type position struct{ rowIndex, itemIndex int }
+	expressions := map[position]*scalar.Expression{}
 	for rowIndex, tuple := range tuples {
 		if len(tuple) != len(columnIndexes) && (len(tuple) > 0 || !allowsEmptyRows) {
 			s.Fail(newValueCountError(rowIndex + 1))
 			return nil
 		}
-		rows[rowIndex] = make([]*scalar.Expression, len(tuple))
-		for position, node := range tuple {
-			if keyword, isDefault := node.(*ast.Default); !isDefault || keyword.ColName != "" {
-				rows[rowIndex][position] = s.compile(node).GetUnrounded()
+		for itemIndex, node := range tuple {
+			if !scalar.IsLiteral(node) && !isDefaultKeyword(node) {
+				expressions[position{rowIndex, itemIndex}] = s.compile(node).GetUnrounded()
 			}
 		}
 	}
 	return func() (err error) {
 		values, isSet := make([]rowcodec.Value, len(builder.defaults)), make([]bool, len(builder.defaults))
-		for _, row := range rows {
+		for rowIndex, tuple := range tuples {
 			clear(isSet)
-			for position, item := range row {
-				if index := columnIndexes[position]; item != nil {
-					if values[index], err = item.Evaluate(); err != nil {
-						return err
-					}
-					isSet[index] = true
+			for itemIndex, node := range tuple {
+				index := columnIndexes[itemIndex]
+				if isSet[index] = !isDefaultKeyword(node); scalar.IsLiteral(node) {
+					values[index], err = s.getCompiler().EvaluateLiteral(node)
+				} else if isSet[index] {
+					values[index], err = expressions[position{rowIndex, itemIndex}].Evaluate()
+				}
+				if err != nil {
+					return err
 				}
 			}
 			if err := builder.addRow(values, isSet); err != nil {
@@ -100,6 +103,11 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples a
 		}
 		return nil
 	}
+}
+
+func isDefaultKeyword(node ast.Expr) bool {
+	keyword, ok := node.(*ast.Default)
+	return ok && keyword.ColName == ""
 }
 
 func newValueCountError(rowNumber int) error {

@@ -105,12 +105,19 @@ func splitReadyConditions(conditions []*scalar.Expression, pending []*joinMember
 
 // run calls emit for each combination of rows that satisfies the conditions.
 func (g *joinGroup) run(emit func() error) error {
-	next := filterRows(g.conditions, emit)
-	for _, member := range slices.Backward(g.members) {
-		inner := next
-		next = func() error { return member.run(inner) }
+	return runMembers(g.members, filterRows(g.conditions, emit))
+}
+
+func runMembers(members []*joinMember, emit func() error) error {
+	if len(members) == 0 {
+		return emit()
 	}
-	return next()
+	outer, last := members[:len(members)-1], members[len(members)-1]
+	runOuter := func(emit func() error) error { return runMembers(outer, emit) }
+	if len(outer) > 0 && last.getLookupTable() != nil {
+		return last.runInBatches((&joinGroup{members: outer}).listTables(), runOuter, emit)
+	}
+	return runOuter(func() error { return last.run(emit) })
 }
 
 func (m *joinMember) run(emit func() error) error {

@@ -38,28 +38,44 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 	if path.isDescending {
 		slices.Reverse(path.ranges)
 	}
-	var row []rowcodec.Value
-	newConsumer := func(conditions []*scalar.Expression) func([]byte) error {
-		emitMatch := filterRows(conditions, emit)
-		return func(encoded []byte) (err error) {
-			if row, err = t.schema.DecodeRow(row[:0], encoded); err != nil {
-				return err
-			}
-			t.source.Row = row
-			return emitMatch()
-		}
-	}
 	if path.isLookup {
-		return t.getRows(path, newConsumer(path.conditions))
+		return t.getRows(path, t.newConsumer(path.conditions, emit))
 	}
 	scan, residual, err := t.newScan(path)
 	if err != nil {
 		return err
 	}
-	consume := newConsumer(residual)
+	consume := t.newConsumer(residual, emit)
 	for _, current := range path.ranges {
 		scan.Range = current.Range
 		if err := t.scanRange(scan, consume); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newConsumer returns a callback that makes an encoded row current and calls
+// emit if conditions are true.
+func (t *table) newConsumer(conditions []*scalar.Expression, emit func() error) func([]byte) error {
+	var row []rowcodec.Value
+	emit = filterRows(conditions, emit)
+	return func(encoded []byte) (err error) {
+		if row, err = t.schema.DecodeRow(row[:0], encoded); err != nil {
+			return err
+		}
+		t.source.Row = row
+		return emit()
+	}
+}
+
+// consumeRows skips the nil entries of absent rows.
+func consumeRows(rows [][]byte, consume func([]byte) error) error {
+	for _, encoded := range rows {
+		if encoded == nil {
+			continue
+		}
+		if err := consume(encoded); err != nil {
 			return err
 		}
 	}
@@ -107,13 +123,8 @@ func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
 		if err != nil {
 			return err
 		}
-		for _, encoded := range rows {
-			if encoded == nil {
-				continue
-			}
-			if err := consume(encoded); err != nil {
-				return err
-			}
+		if err := consumeRows(rows, consume); err != nil {
+			return err
 		}
 	}
 	return nil

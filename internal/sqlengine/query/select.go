@@ -54,6 +54,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	runRows := s.from.group.run
 	if s.grouping.isNeeded() {
 		runRows = s.grouping.run
+		s.grouping.pushHints()
 	} else if len(s.windows.functions) == 0 {
 		result.pushHints(&s.from.group, len(having) == 0)
 	}

@@ -42,6 +42,8 @@ type table struct {
 
 	runCount int
 	cache    *rowCache
+	// prefetched, if set, holds the rows of the next run.
+	prefetched *prefetchedRows
 }
 
 // rowCache holds the rows that satisfy a table's local conditions, hashed by
@@ -93,6 +95,10 @@ func (t *table) run(emit func() error) error {
 		if err := t.considerCaching(); err != nil {
 			return err
 		}
+	}
+	if prefetched := t.prefetched; prefetched != nil {
+		t.prefetched = nil
+		return consumeRows(prefetched.rows, t.newConsumer(prefetched.conditions, emit))
 	}
 	if t.cache == nil {
 		return t.readRows(slices.Concat(t.localConditions, t.joinConditions), true, emit)

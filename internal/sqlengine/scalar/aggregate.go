@@ -18,6 +18,9 @@ type Aggregate struct {
 	Sources []*Source
 	// CountsRows is set for COUNT(*) and its equivalents.
 	CountsRows bool
+	// ExtremeOperand is the argument of MIN, or of MAX if IsMaximum.
+	ExtremeOperand *Expression
+	IsMaximum      bool
 
 	// operands holds argumentCount arguments, then the sort keys of GROUP_CONCAT.
 	operands      []*Expression
@@ -128,7 +131,7 @@ func (a *Aggregate) defineSum(isAverage bool) {
 
 // defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
 func (a *Aggregate) defineExtreme(isMaximum bool) {
-	a.Type = MergeTypes(a.operands[0].Type)
+	a.Type, a.ExtremeOperand, a.IsMaximum = MergeTypes(a.operands[0].Type), a.operands[0], isMaximum
 	a.add = func(state *accumulator, values []Value) error {
 		if state.rowCount > 1 {
 			if order := rowcodec.CompareValues(values[0], state.value, a.Collation); order == 0 || order > 0 != isMaximum {

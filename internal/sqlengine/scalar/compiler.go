@@ -14,6 +14,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
+const (
+	// compiledNodeBytes estimates the closures of one node of the syntax tree.
+	compiledNodeBytes   = 1024
+	nodesPerReservation = 1024
+)
+
 // Scope resolves what an expression takes from its query block. Its methods
 // report errors through Environment.Fail.
 type Scope interface {
@@ -33,6 +39,35 @@ type Compiler struct {
 
 // Compile never returns nil. The result must not be evaluated if Err is set.
 func (c Compiler) Compile(node ast.Expr) *Expression {
+	if c.nodeCount++; c.nodeCount%nodesPerReservation == 0 {
+		if err := c.NewReservation("the statement's size").AddEntry(nodesPerReservation * compiledNodeBytes); err != nil {
+			c.Fail(err)
+		}
+	}
+	return c.compileNode(node)
+}
+
+// EvaluateLiteral computes a node for which IsLiteral holds, and retains nothing.
+func (c Compiler) EvaluateLiteral(node ast.Expr) (Value, error) {
+	// The operand of a sign is counted, but must not reach a reservation.
+	defer func(nodeCount int) { c.nodeCount = nodeCount }(c.nodeCount)
+	c.nodeCount = 0
+	return c.compileNode(node).Evaluate()
+}
+
+// IsLiteral reports whether node is a literal or parameter, with at most one prefix operator.
+func IsLiteral(node ast.Expr) bool {
+	if prefixed, ok := node.(*ast.UnaryExpr); ok {
+		node = prefixed.Expr
+	}
+	switch node.(type) {
+	case *ast.SQLVal, *ast.NullVal:
+		return true
+	}
+	return false
+}
+
+func (c Compiler) compileNode(node ast.Expr) *Expression {
 	if c.err != nil {
 		return NewFailure(c.err)
 	}

@@ -42,6 +42,7 @@ type Environment struct {
 	err            error
 	reservedBytes  int
 	checkCount     int
+	nodeCount      int
 	libraryContext *sql.Context
 }
 
