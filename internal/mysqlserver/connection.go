@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
 // Command codes.
@@ -51,7 +53,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{packetStream: packetStream{socket: socket}, server: server, tcpSocket: socket}
+	c := &connection{packetStream: packetStream{socket: transport.WrapSocket(socket)}, server: server, tcpSocket: socket}
 	c.writer.connection = c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c

@@ -27,6 +27,15 @@ type rawSocket struct {
 	unwritten           []byte
 }
 
+// WrapSocket gives a plain TCP connection of another protocol the cheaper system
+// calls of rawSocket. It returns any other socket unchanged.
+func WrapSocket(socket net.Conn) net.Conn {
+	if raw := newRawSocket(socket); raw != nil {
+		return raw
+	}
+	return socket
+}
+
 // newRawSocket returns nil unless socket is a plain TCP connection.
 func newRawSocket(socket net.Conn) *rawSocket {
 	tcp, isTCP := socket.(*net.TCPConn)
