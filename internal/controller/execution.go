@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/placement"
@@ -20,12 +19,8 @@ const (
 	scanTimeout = 10 * time.Minute
 	// leaderSearchTimeout is how long a partition may have no reachable leader.
 	leaderSearchTimeout = 10 * time.Second
-	// A move is cancelled after this long without progress. A routine copy gets
-	// longer, because it waits behind others.
-	stallTimeout            = 15 * time.Second
-	routineCopyStallTimeout = 5 * time.Minute
-	minAdminBackoff         = 5 * time.Millisecond
-	maxAdminBackoff         = 200 * time.Millisecond
+	minAdminBackoff     = 5 * time.Millisecond
+	maxAdminBackoff     = 200 * time.Millisecond
 )
 
 var (
@@ -120,7 +115,7 @@ func (s *service) executeMove(running *operator) error {
 	if err != nil {
 		return err
 	}
-	stall := stallDetector{progressTime: time.Now(), lagEntries: math.MaxUint64}
+	var stall stallDetector
 	for {
 		// The move itself advances the generation, so only the span must match.
 		route := s.findRoute(record.Partition.PartitionId)
@@ -133,41 +128,14 @@ func (s *service) executeMove(running *operator) error {
 		switch {
 		case errors.Is(err, errStaleGeneration):
 			sleep(running.ctx, minAdminBackoff)
+			response = &protocol.AdminResponse{Progress: running.progress}
 		case err != nil || response.Done:
 			return err
 		}
-		s.mu.Lock()
-		running.progress = response.GetProgress()
-		s.mu.Unlock()
-
-		timeout := stallTimeout
-		if !record.Urgent && len(response.GetProgress()) > 0 {
-			timeout = routineCopyStallTimeout
-		}
-		if stall.measureStall(route.Partition.Generation, response.GetProgress()) > timeout {
-			return fmt.Errorf("no progress for %v", timeout)
+		if err := s.recordProgress(running, &stall, route.Partition.Generation, response.GetProgress()); err != nil {
+			return err
 		}
 	}
-}
-
-// stallDetector remembers the best state that a move has reached, so that a
-// copy which restarts over and over does not count as progress.
-type stallDetector struct {
-	generation, copiedBytes, lagEntries uint64
-	progressTime                        time.Time
-}
-
-func (d *stallDetector) measureStall(generation uint64, progress []*protocol.CopyProgress) time.Duration {
-	var copiedBytes, lagEntries uint64
-	for _, replica := range progress {
-		copiedBytes, lagEntries = copiedBytes+replica.CopiedBytes, lagEntries+replica.LagEntries
-	}
-	if copiedBytes > d.copiedBytes || generation > d.generation {
-		d.generation, d.copiedBytes, d.lagEntries, d.progressTime = generation, copiedBytes, math.MaxUint64, time.Now()
-	} else if lagEntries < d.lagEntries {
-		d.lagEntries, d.progressTime = lagEntries, time.Now()
-	}
-	return time.Since(d.progressTime)
 }
 
 func (s *service) newReconfigure(record *protocol.OperatorRecord) (*protocol.Reconfigure, error) {

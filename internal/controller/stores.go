@@ -29,6 +29,7 @@ type storeState struct {
 	registrationTime time.Time // Zero if that was before this term.
 	heartbeatTime    time.Time // Zero before the first heartbeat.
 	fullReportTime   time.Time // Zero while a full report is required.
+	copyTime         time.Time // When a copy to the store last advanced.
 	isDead           bool      // As last logged.
 }
 
