@@ -82,8 +82,12 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.store.logger.Warn(fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf must not return. After a failed manifest write Pebble would go on to
+// delete the tables that the manifest on disk still lists.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.store.fail(fmt.Errorf(format, arguments...))
+	err := fmt.Errorf(format, arguments...)
+	l.store.fail(err)
+	panic(err)
 }
 
 // flusher lets concurrent callers share one memtable flush.
