@@ -70,7 +70,7 @@ func getAddress(nodeName string) string { return nodeName + ":7000" }
 // whose clients are not yet running.
 func startCluster(options clusterOptions) *cluster {
 	c := &cluster{options: options, network: simnet.New(), counts: map[string]int{}}
-	c.workloads = newWorkloads(c)
+	c.workloads, logStateAtTimeout = newWorkloads(c), c.logState
 	c.network.SetInterceptor(c.observeFrame)
 	c.controllers = c.createNodes("controller", options.controllerCount, runController)
 	c.stores = c.createNodes("store", options.storeCount, runStore)

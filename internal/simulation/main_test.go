@@ -101,6 +101,9 @@ func requireSuccess(operation string, err error) {
 	}
 }
 
+// logStateAtTimeout describes the running cluster.
+var logStateAtTimeout = func() {}
+
 // waitUntil repeats attempt until it succeeds, and fails the run after timeout.
 func waitUntil(description string, timeout time.Duration, attempt func() error) {
 	deadline := time.Now().Add(timeout)
@@ -110,6 +113,7 @@ func waitUntil(description string, timeout time.Duration, attempt func() error) 
 			return
 		}
 		if time.Now().After(deadline) {
+			logStateAtTimeout()
 			failf("%s: not within %v: %v", description, timeout, err)
 		}
 		time.Sleep(delay)

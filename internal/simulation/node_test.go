@@ -3,9 +3,12 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/controlclient"
@@ -94,8 +97,25 @@ func (n *node) start() {
 	i.stopped, i.stop = context.WithCancel(context.Background())
 	n.current = i
 	exited := make(chan error, 1)
-	i.process.Go(func() { exited <- n.main(i) })
+	// Pebble panics when it cannot write its manifest, or fails in the middle of Open.
+	i.process.HandlePanic = func(value any) bool {
+		err := fmt.Errorf("panic: %v", value)
+		isDiskError := strings.Contains(err.Error(), syscall.EIO.Error()) || strings.Contains(err.Error(), syscall.ENOSPC.Error())
+		isExpected := n.mayFail && (isDiskError || i.isReady == nil)
+		if isExpected {
+			signalExit(exited, err)
+		}
+		return isExpected
+	}
+	i.process.Go(func() { signalExit(exited, n.main(i)) })
 	go func() { i.handleExit(<-exited) }()
+}
+
+func signalExit(exited chan error, err error) {
+	select {
+	case exited <- err:
+	default:
+	}
 }
 
 // handleExit acts as the node's supervisor.

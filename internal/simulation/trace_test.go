@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"errors"
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -29,6 +32,36 @@ func traceRaftBatch(frame simnet.Frame) {
 	for _, notice := range batch.Notices {
 		if notice.PartitionId == *tracedPartition {
 			logf("%s>%s %v", frame.From, frame.To, notice)
+		}
+	}
+}
+
+func formatRoute(route *protocol.Route) string {
+	p := route.GetPartition()
+	text := fmt.Sprintf("p%d generation=%d [%x, %x) leader=%d term=%d", p.GetPartitionId(), p.GetGeneration(), p.GetStart(), p.GetEnd(), route.GetLeaderStoreId(), route.GetLeaderTerm())
+	for _, replica := range p.GetReplicas() {
+		text += fmt.Sprintf(" r%d@%d:%v", replica.ReplicaId, replica.StoreId, replica.Role)
+	}
+	return text
+}
+
+// logState logs the directory and each server's replicas.
+func (c *cluster) logState() {
+	ctx, cancel := newCallContext()
+	defer cancel()
+	partitions, err := c.control.ListPartitions(ctx, 0)
+	logf("STATE directory: error %v", err)
+	for _, partition := range partitions {
+		logf("STATE directory: %s", formatRoute(partition.Route))
+	}
+	for _, n := range c.listServers() {
+		var response protocol.InspectResponse
+		ctx, cancel := newCallContext()
+		err := c.pool.Call(ctx, n.address, protocol.MethodInspect, &protocol.InspectRequest{}, &response)
+		cancel()
+		logf("STATE %s: store id %d, error %v", n.name, response.StoreId, errors.Join(n.checkReady(), err))
+		for _, route := range response.Routes {
+			logf("STATE %s: %s", n.name, formatRoute(route))
 		}
 	}
 }

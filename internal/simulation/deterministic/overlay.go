@@ -37,6 +37,9 @@ var patches = []patch{
 	{"sync/mutex.go", "func (m *Mutex) Lock() {", "// BeforeLock runs before every lock acquisition.\nvar BeforeLock = func() {}\n\nfunc (m *Mutex) Lock() {\n\tBeforeLock()"},
 	{"sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "func (rw *RWMutex) RLock() {\n\tBeforeLock()"},
 
+	// An unrecovered panic can end only its own process.
+	{"runtime/panic.go", "\tpreprintpanics(&p)\n\n\tfatalpanic(&p)", "\tBeforeCrash(e)\n\tpreprintpanics(&p)\n\n\tfatalpanic(&p)"},
+
 	// A context cancels its children in creation order instead of address order.
 	{"context/context.go", "children map[canceler]struct{} ", "childCount int\n\tchildren map[canceler]int "},
 	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
@@ -48,6 +51,8 @@ var patches = []patch{
 var additions = map[string]string{
 	"runtime/rand.go": `
 var SimulationRandomState uint64
+
+var BeforeCrash = func(any) {}
 
 // nextSimulationRandom is SplitMix64.
 //
@@ -88,6 +93,7 @@ func init() {
 	patchedRuntime = &runtimeHooks{
 		randomState: &runtime.SimulationRandomState,
 		beforeLock:  &sync.BeforeLock,
+		beforeCrash: &runtime.BeforeCrash,
 		getProcess:  runtime.GetSimulatedProcess,
 	}
 }

@@ -18,6 +18,10 @@ const (
 //
 // Only one goroutine of a run executes at a time, so Process needs no lock.
 type Process struct {
+	// HandlePanic, if set, sees each unrecovered panic of the goroutines. If it
+	// returns true, the panic kills only this Process instead of the whole run.
+	HandlePanic func(value any) (isExpected bool)
+
 	resumed  chan struct{} // Not nil while paused.
 	isKilled bool
 }
@@ -64,6 +68,13 @@ func yieldToFaults() {
 		<-p.resumed
 	}
 	if p.isKilled {
+		select {}
+	}
+}
+
+func containPanic(value any) {
+	if p, _ := (*patchedRuntime.getProcess()).(*Process); p != nil && p.HandlePanic != nil && p.HandlePanic(value) {
+		p.Kill()
 		select {}
 	}
 }

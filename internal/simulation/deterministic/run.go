@@ -35,6 +35,7 @@ const (
 type runtimeHooks struct {
 	randomState *uint64
 	beforeLock  *func()
+	beforeCrash *func(any)
 	getProcess  func() *any
 }
 
@@ -91,6 +92,7 @@ func runBody(t *testing.T, body func(seed uint64)) {
 	cryptotest.SetGlobalRandom(t, seed)
 	*patchedRuntime.randomState = seed * 0xd1342543de82ef95
 	*patchedRuntime.beforeLock = yieldToFaults
+	*patchedRuntime.beforeCrash = containPanic
 	synctest.Test(t, func(*testing.T) {
 		go func() {
 			for range time.Tick(collectionInterval) {

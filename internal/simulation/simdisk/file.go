@@ -11,6 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// refusalDelay lets simulated time pass while Pebble retries a flush on a full
+// disk, which it does without a backoff.
+const refusalDelay = 20 * time.Millisecond
+
 type file struct {
 	disk   *Disk
 	inode  *inode
@@ -51,11 +55,15 @@ func (f *file) Write(data []byte) (int, error) {
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.mu.Lock()
-	defer f.disk.mu.Unlock()
-	if f.disk.faults.IsFull && int(offset)+len(data) > len(f.inode.data) {
+	isRefused := f.disk.faults.IsFull && int(offset)+len(data) > len(f.inode.data)
+	if !isRefused {
+		f.inode.write(data, int(offset))
+	}
+	f.disk.mu.Unlock()
+	if isRefused {
+		time.Sleep(refusalDelay)
 		return 0, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
 	}
-	f.inode.write(data, int(offset))
 	return len(data), nil
 }
 

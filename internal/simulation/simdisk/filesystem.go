@@ -173,9 +173,9 @@ func (d *Disk) Stat(name string) (vfs.FileInfo, error) {
 	return opened.Stat()
 }
 
-// GetDiskUsage implements vfs.FS.
+// GetDiskUsage implements vfs.FS. The disk is either empty or full.
 func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	usedBytes := d.GetUsedBytes()
+	var usedBytes uint64
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.faults.IsFull {
