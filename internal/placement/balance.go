@@ -30,7 +30,9 @@ var routineDimensions = []int{averageLoadDimension, sizeDimension, leaderCountDi
 // balanceStores evens out average load, size and leaders. On each store it
 // prefers a transfer of leadership, which copies nothing, to a move.
 func (r *round) balanceStores() {
-	if r.now < balanceStartDelay || len(r.activeStores) < 2 {
+	// After a sharp fall in load, the averages describe traffic that has ended.
+	hasLoadFallen := r.totalLoad < r.averageTotalLoad/2 && r.meanUsage[averageLoadDimension] > minBalancedLoad/4
+	if r.now < balanceStartDelay || len(r.activeStores) < 2 || hasLoadFallen {
 		return
 	}
 	o := r.newRoutineObjective()
@@ -244,7 +246,8 @@ func (r *round) addBalancingMove(o *objective, source *store, p *partition, targ
 	getGain := func(dimension int) float64 {
 		return o.weights[dimension] * moved[dimension] * (source.usage[dimension] - receiver.usage[dimension])
 	}
-	dimension := slices.MaxFunc(routineDimensions, func(a, b int) int { return cmp.Compare(getGain(a), getGain(b)) })
+	dimensions := slices.DeleteFunc(slices.Clone(routineDimensions), func(dimension int) bool { return o.weights[dimension] == 0 })
+	dimension := slices.MaxFunc(dimensions, func(a, b int) int { return cmp.Compare(getGain(a), getGain(b)) })
 	name := map[int]string{averageLoadDimension: "load", sizeDimension: "data", leaderCountDimension: "leader count"}[dimension]
 	mean := max(r.meanUsage[dimension], 1e-9)
 	p.history.startCooldown(r.now)

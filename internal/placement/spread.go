@@ -16,6 +16,9 @@ const (
 	// surgeTolerance plus the noise above the mean, and after urgentCooldown.
 	surgeTolerance = 0.06
 	urgentCooldown = time.Second
+	// largeCopyTolerance is added for a copy of largeCopyBytes or more.
+	largeCopyTolerance = 0.1
+	largeCopyBytes     = 32 << 20
 )
 
 // expectPinnedLoad gives the new pieces of a manually split value the load that
@@ -56,8 +59,6 @@ func (r *round) spreadSurgingPartitions() {
 	slices.SortStableFunc(partitions, func(a, b *partition) int {
 		return cmp.Compare(b.plannedLoad.getLeaderCost(), a.plannedLoad.getLeaderCost())
 	})
-	meanLoad := max(minBalancedLoad, r.meanUsage[currentLoadDimension])
-	tolerance := surgeTolerance + 2.5/math.Sqrt(meanLoad)
 	for _, p := range partitions {
 		if !r.canStartOperator(p, urgentClass) || len(p.voters) != p.group.ReplicaCount || r.isManuallyPlaced(p) {
 			continue
@@ -65,24 +66,52 @@ func (r *round) spreadSurgingPartitions() {
 		busiest := slices.MaxFunc(p.voters, func(a, b *store) int {
 			return cmp.Compare(a.usage[currentLoadDimension], b.usage[currentLoadDimension])
 		})
-		loadRatio, margin := busiest.usage[currentLoadDimension]/meanLoad, firstSpreadMargin
-		if !p.history.needsSpreading {
-			if loadRatio < 1+tolerance || r.now < p.history.lastOperatorEndTime+urgentCooldown {
-				continue
-			}
-			margin = tolerance / 2
+		if p.history.needsSpreading {
+			p.history.needsSpreading = false
+			s := r.newUrgentSelector(p, firstSpreadMargin)
+			s.addUrgentMove(busiest, s.selectPlacement(nil))
+		} else if r.now >= p.history.lastOperatorEndTime+urgentCooldown {
+			r.relieveStore(busiest, p)
 		}
-		s := r.newSelector(r.newUrgentObjective(margin), p)
-		s.isUrgent = true
-		target := s.selectPlacement(nil)
-		p.history.needsSpreading = false
-		if !isSafeMove(p, target) || r.getMoveGain(s.objective, p, target) <= 0 {
-			continue
-		}
-		if margin != firstSpreadMargin {
-			busiest.history.delayRefill(r.now)
-		}
-		r.addMove(p, target, Operator{IsUrgent: true,
-			Reason: fmt.Sprintf("piece of a hot value; store %d has %.1f times the mean load", busiest.ID, loadRatio)})
 	}
+}
+
+func (r *round) newUrgentSelector(p *partition, margin float64) selector {
+	s := r.newSelector(r.newUrgentObjective(margin), p)
+	s.isUrgent = true
+	return s
+}
+
+func (r *round) getLoadRatio(s *store) float64 {
+	return s.usage[currentLoadDimension] / max(minBalancedLoad, r.meanUsage[currentLoadDimension])
+}
+
+// relieveStore takes a surging partition's leadership, or else its replica, off
+// source if source is overloaded. A large copy needs a larger overload, because
+// it slows the stores that it is meant to help.
+func (r *round) relieveStore(source *store, p *partition) {
+	tolerance := surgeTolerance + 2.5/math.Sqrt(max(minBalancedLoad, r.meanUsage[currentLoadDimension]))
+	excess := r.getLoadRatio(source) - 1 - tolerance
+	if excess < 0 {
+		return
+	}
+	s := r.newUrgentSelector(p, tolerance/2)
+	isRelieved := source == p.leader && s.addUrgentMove(source, s.selectPlacement(p.voters))
+	if !isRelieved && excess >= largeCopyTolerance*min(1, float64(p.SizeBytes)/largeCopyBytes) {
+		s.excluded = source
+		isRelieved = s.addUrgentMove(source, s.selectPlacement(removeStore(p.voters, source)))
+	}
+	if isRelieved {
+		source.history.delayRefill(r.now)
+	}
+}
+
+// addUrgentMove adds the move to target if it is safe and has a gain.
+func (s selector) addUrgentMove(busiest *store, target placement) bool {
+	if !isSafeMove(s.partition, target) || s.getMoveGain(s.objective, s.partition, target) <= 0 {
+		return false
+	}
+	s.addMove(s.partition, target, Operator{IsUrgent: true,
+		Reason: fmt.Sprintf("piece of a hot value; store %d has %.1f times the mean load", busiest.ID, s.getLoadRatio(busiest))})
+	return true
 }
