@@ -119,3 +119,7 @@ func waitUntil(description string, timeout time.Duration, attempt func() error) 
 		time.Sleep(delay)
 	}
 }
+
+func TestClusterServesWithoutFaults(t *testing.T) {
+	runSeeds(t, 1, func() { startCluster(newDefaultOptions()).verifyAndReport() })
+}

@@ -29,8 +29,12 @@ func drawOptions() clusterOptions {
 	options.settings.MaxPartitionBytes = chooseOne[uint64](32<<10, 1<<30)
 	options.settings.StoreDeadTimeoutNanoseconds = int64(chooseOne(4*time.Second, 30*time.Second))
 	options.storeConfig.LogFlushBytes = chooseOne[uint64](8<<10, 64<<10, 1<<20)
-	options.storeConfig.CatchUpRetentionBytes = chooseOne[uint64](32<<10, 1<<20)
-	options.storeConfig.SnapshotBytesPerSecond = chooseOne(100<<10, 64<<20)
+	// A copy can finish only if the log retains what is written meanwhile.
+	if rand.IntN(2) == 0 {
+		options.storeConfig.CatchUpRetentionBytes = 32 << 10
+	} else {
+		options.storeConfig.CatchUpRetentionBytes, options.storeConfig.SnapshotBytesPerSecond = 4<<20, 100<<10
+	}
 	return options
 }
 

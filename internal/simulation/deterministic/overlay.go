@@ -1,7 +1,9 @@
 package deterministic
 
 import (
+	"cmp"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +11,8 @@ import (
 	"runtime"
 	"strings"
 )
+
+var binaryPath = flag.String("save-binary", "", "absolute `path` at which to keep the child's test binary, for a debugger or a profiler")
 
 // patch replaces the only occurrence of before in a standard library file.
 type patch struct{ file, before, after string }
@@ -122,7 +126,7 @@ func buildTestBinary(directory string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	binary := filepath.Join(directory, "simulation.test")
+	binary := cmp.Or(*binaryPath, filepath.Join(directory, "simulation.test"))
 	build := exec.Command(filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-trimpath", "-overlay", overlayPath, "-o", binary, ".")
 	build.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
