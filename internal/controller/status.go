@@ -26,6 +26,12 @@ func (s *service) ListRoutes(_ context.Context, start, end []byte, limit int) ([
 	return routes, nil
 }
 
+// GetCatalog implements kvclient.Directory.
+func (s *service) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
+	response, err := s.getCatalog(ctx, &protocol.GetCatalogRequest{})
+	return response.GetCatalog(), err
+}
+
 func (s *service) listRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
 	routes, err := s.ListRoutes(ctx, request.Start, request.End, clampLimit(request.Limit, maxPageSize))
 	return &protocol.ListRoutesResponse{Routes: routes}, err

@@ -74,6 +74,8 @@ type Executor interface {
 type Directory interface {
 	// ListRoutes returns the first limit routes that overlap [start, end).
 	ListRoutes(ctx context.Context, start, end []byte, limit int) ([]*protocol.Route, error)
+	// GetCatalog is a linearizable read, used only to confirm that a table group is dropped.
+	GetCatalog(ctx context.Context) (*protocol.Catalog, error)
 }
 
 // Config configures a Client. Only Pool and Directory are required.

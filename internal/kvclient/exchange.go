@@ -139,7 +139,7 @@ func (e *exchange) endRound(elapsed time.Duration) (isDropped bool) {
 	if e.refresh != nil {
 		select {
 		case <-e.refresh.done:
-			isDropped = errors.Is(e.refresh.err, errNoPartition)
+			isDropped = errors.Is(e.refresh.err, errGroupDropped)
 		default:
 		}
 	}

@@ -142,6 +142,10 @@ func (f *fakeStore) ListRoutes(_ context.Context, start, end []byte, limit int) 
 	return routes, nil
 }
 
+func (f *fakeStore) GetCatalog(context.Context) (*protocol.Catalog, error) {
+	return &protocol.Catalog{Groups: []*protocol.TableGroup{{Id: testGroupID}}}, nil
+}
+
 func (f *fakeStore) findPartition(key []byte) int {
 	return slices.IndexFunc(f.partitions, func(partition *protocol.Descriptor) bool { return partition.ContainsKey(key) })
 }

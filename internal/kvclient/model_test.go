@@ -181,11 +181,12 @@ func (r *modelRun) checkScan(executor Executor) {
 }
 
 func (r *modelRun) compareOrders(index *rowcodec.Index, scanOrder protocol.ScanOrder, left, right order) int {
-	if scanOrder == Unordered {
+	switch scanOrder {
+	case Unordered:
 		if result := bytes.Compare(r.table.AppendHashPrefix(nil, toValues(left[:2]...)), r.table.AppendHashPrefix(nil, toValues(right[:2]...))); result != 0 {
 			return result
 		}
-	} else if scanOrder == Descending {
+	case Descending:
 		left, right = right, left
 	}
 	for _, column := range index.KeyColumns {

@@ -92,6 +92,17 @@ func (d directoryFunc) ListRoutes(context.Context, []byte, []byte, int) ([]*prot
 	return d()
 }
 
+func (directoryFunc) GetCatalog(context.Context) (*protocol.Catalog, error) {
+	return &protocol.Catalog{}, nil
+}
+
+// directoryWithGap has the group in its catalog, but no route for it.
+type directoryWithGap struct{ *fakeStore }
+
+func (directoryWithGap) ListRoutes(context.Context, []byte, []byte, int) ([]*protocol.Route, error) {
+	return nil, nil
+}
+
 // newRouteWithLeader returns the store's only route, led by another store at address.
 func (f *fakeStore) newRouteWithLeader(address string) []*protocol.Route {
 	partition := f.partitions[0].CloneVT()
@@ -149,6 +160,8 @@ func TestDirectoryFailures(t *testing.T) {
 	store := newFakeStore(t, 6)
 	down := store.newClient(Config{Timeout: 200 * time.Millisecond, Directory: directoryFunc(func() ([]*protocol.Route, error) { return nil, errors.New("down") })})
 	_, err := down.Mutate(t.Context(), plainTable.newMutation(Insert, order{}))
+	expectCode(t, err, sqlerror.Retryable)
+	_, err = store.newClient(Config{Timeout: 200 * time.Millisecond, Directory: directoryWithGap{store}}).Mutate(t.Context(), plainTable.newMutation(Insert, order{}))
 	expectCode(t, err, sqlerror.Retryable)
 	dropped := store.newClient(Config{Directory: directoryFunc(func() ([]*protocol.Route, error) { return nil, nil })})
 	if _, err := dropped.Get(t.Context(), plainTable.Schema, plainTable.getKey(order{})); !errors.Is(err, ErrStaleSchema) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
@@ -34,7 +35,7 @@ type lookup struct {
 	err  error // Set before done is closed.
 }
 
-var errNoPartition = errors.New("no partition owns the key")
+var errGroupDropped = errors.New("the table group is dropped")
 
 // UpdateRoutes takes pushed route deltas.
 func (c *Client) UpdateRoutes(routes []*protocol.Route) {
@@ -55,8 +56,8 @@ func (c *Client) findRoute(op *operation, key []byte) (*partitionmap.Entry, erro
 		pending := c.startLookup(key, false)
 		select {
 		case <-pending.done:
-			if errors.Is(pending.err, errNoPartition) && bytes.Equal(pending.key, key) {
-				return nil, ErrStaleSchema // The table group is dropped.
+			if errors.Is(pending.err, errGroupDropped) {
+				return nil, ErrStaleSchema
 			} else if pending.err != nil {
 				reason = fmt.Sprintf("look up route: %v", pending.err)
 			}
@@ -104,9 +105,9 @@ func (c *Client) runLookup(id lookupKey, pending *lookup) {
 	c.routes.Insert(routes)
 	isFound := err == nil && c.routes.Find(pending.key) != nil
 	if err == nil && len(routes) == 0 {
-		err = errNoPartition
+		err = c.checkGroupExists(ctx, hashvector.GetGroupID(pending.key))
 	}
-	if id.isRefresh && err == nil || !isFound && !errors.Is(err, errNoPartition) {
+	if id.isRefresh && err == nil || !isFound && !errors.Is(err, errGroupDropped) {
 		select {
 		case <-time.After(lookupInterval):
 		case <-c.background.Done():
@@ -119,6 +120,22 @@ func (c *Client) runLookup(id lookupKey, pending *lookup) {
 	close(pending.done)
 }
 
+// checkGroupExists returns errGroupDropped if the group is gone for good. A
+// missing route does not prove that, because the directory can have gaps, and
+// a wrong answer here would discard the writes of a committed transaction.
+func (c *Client) checkGroupExists(ctx context.Context, groupID uint32) error {
+	catalog, err := c.config.Directory.GetCatalog(ctx)
+	if err != nil || slices.ContainsFunc(catalog.GetGroups(), func(group *protocol.TableGroup) bool { return group.Id == groupID }) {
+		return err
+	}
+	// The routes outlive the catalog entry until DropTable has resolved the group's transactions.
+	start, end := hashvector.GetGroupSpan(groupID)
+	if routes, err := c.config.Directory.ListRoutes(ctx, start, end, 1); err != nil || len(routes) > 0 {
+		return err
+	}
+	return errGroupDropped
+}
+
 // findSpanEnd returns where the cached partition of start ends, or end if that is sooner.
 func (c *Client) findSpanEnd(op *operation, start, end []byte) ([]byte, error) {
 	entry, err := c.findRoute(op, start)
@@ -126,6 +143,19 @@ func (c *Client) findSpanEnd(op *operation, start, end []byte) ([]byte, error) {
 		return end, err
 	}
 	return []byte(entry.End), nil
+}
+
+// DivideSpan cuts [start, end) at the cached partition boundaries. Loading many
+// routes may take longer than one timeout.
+func (c *Client) DivideSpan(ctx context.Context, start, end []byte) (spans []*protocol.KeySpan, err error) {
+	for bytes.Compare(start, end) < 0 {
+		span := &protocol.KeySpan{Start: start}
+		if span.End, err = c.findSpanEnd(new(c.newOperation(ctx)), start, end); err != nil {
+			return nil, err
+		}
+		spans, start = append(spans, span), span.End
+	}
+	return spans, nil
 }
 
 // ListPartitionIDs returns the partitions that have keys with prefix, as far

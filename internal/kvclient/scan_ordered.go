@@ -40,14 +40,9 @@ type round struct {
 }
 
 func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
-	var pieces []*protocol.Selection
-	op := s.client.newOperation(s.ctx)
-	for start := s.selection.Start; !bytes.Equal(start, s.selection.End); {
-		end, err := s.client.findSpanEnd(&op, start, s.selection.End)
-		if err != nil {
-			return nil, false, err
-		}
-		pieces, start = append(pieces, s.selection.WithSpan(start, end)), end
+	pieces, err := s.client.DivideSpan(s.ctx, s.selection.Start, s.selection.End)
+	if err != nil {
+		return nil, false, err
 	}
 	r := &round{order: s.order, rowLimit: min(neededCount, maxRoundRows)}
 	if neededCount == 0 {
@@ -56,7 +51,10 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 	// Hashing spreads the first rows evenly, so twice a partition's share is
 	// nearly always enough. Skew or a filter makes later rounds ask for more.
 	pieceLimit := min(min(r.rowLimit, 2*r.rowLimit/len(pieces)+8)<<min(2*s.shortRoundCount, 12), maxRoundRows)
-	if err := runUntilError(len(pieces), func(index int) error { return s.readPiece(r, pieces[index], pieceLimit) }); err != nil {
+	err = runUntilError(len(pieces), func(index int) error {
+		return s.readPiece(r, s.selection.WithSpan(pieces[index].Start, pieces[index].End), pieceLimit)
+	})
+	if err != nil {
 		return nil, false, err
 	}
 	r.trimRows()

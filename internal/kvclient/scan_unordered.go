@@ -53,7 +53,7 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	}
 	head := s.batches[0]
 	if head.done == nil {
-		s.scanContext.readBatch(head, neededCount, s.countsOnly)
+		s.readBatch(head, neededCount, s.countsOnly)
 	} else {
 		<-head.done
 	}
@@ -93,7 +93,7 @@ func (s *storageOrderSource) startBatches(neededCount int) {
 			next.done = make(chan struct{})
 			go func() {
 				defer close(next.done)
-				s.scanContext.readBatch(next, neededCount, s.countsOnly)
+				s.readBatch(next, neededCount, s.countsOnly)
 			}()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +27,9 @@ func (c *Client) PushSchema(ctx context.Context, table *protocol.Table) error {
 	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, &protocol.WriteRequest{SetSchema: table})
 }
 
-// DropTable makes every partition of the group refuse requests for table.
+// DropTable makes every partition of the group refuse requests for table. It
+// also finishes the transactions whose primary key is in table: their records
+// disappear with the group, but they may have written to other groups.
 func (c *Client) DropTable(ctx context.Context, table *protocol.Table) error {
 	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, &protocol.WriteRequest{DropTableId: table.Id})
 }
@@ -65,16 +68,12 @@ func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.
 		start = resumeKey
 	}
 	var spans []*protocol.KeySpan
-	for bytes.Compare(start, end) < 0 {
-		span := &protocol.KeySpan{Start: start}
-		err := c.retryUntilDone(ctx, func(op *operation) (err error) {
-			span.End, err = c.findSpanEnd(op, span.Start, end)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		spans, start = append(spans, span), span.End
+	err := c.retryUntilDone(ctx, func(*operation) (err error) {
+		spans, err = c.DivideSpan(ctx, start, end)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelRequests)
@@ -90,9 +89,14 @@ func (c *Client) walkSpan(ctx context.Context, tracker *progressTracker, index i
 	for request.Key = span.Start; bytes.Compare(request.Key, span.End) < 0; tracker.advance(index, request.Key) {
 		err := c.retryUntilDone(ctx, func(op *operation) error {
 			response, err := c.writeIdempotent(op, request, table)
-			if err == nil {
-				request.Key, err = getResumeKey(request.Key, response.ResumeKey)
+			if err != nil {
+				return err
 			}
+			if request.DropTableId != 0 && len(response.AbandonedRecords)+len(response.AbandonedLocks) > 0 {
+				// writeIdempotent has started to resolve them.
+				return sqlerror.New(sqlerror.Retryable, "table %d has unfinished transactions", request.DropTableId)
+			}
+			request.Key, err = getResumeKey(request.Key, response.ResumeKey)
 			return err
 		})
 		if err != nil {
@@ -112,7 +116,10 @@ func (c *Client) retryUntilDone(ctx context.Context, attempt func(*operation) er
 		if !sqlerror.HasCode(err, sqlerror.Retryable) {
 			return err
 		}
-		_ = new(c.newOperation(ctx)).waitToRetry("") // The next attempt notices if ctx has ended.
+		select {
+		case <-time.After(maxBackoff):
+		case <-ctx.Done():
+		}
 	}
 }
 

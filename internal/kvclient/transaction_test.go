@@ -227,6 +227,29 @@ func TestReadersResolveTransactionOfDeadRouter(t *testing.T) {
 	}
 }
 
+// A table's partitions may be destroyed once it is dropped, so no other table may depend on its records.
+func TestDropTableFinishesItsTransactions(t *testing.T) {
+	store, first, second := newSplitAccounts(t)
+	dropped, dead := newTestTable(30, 1), store.newClient(Config{})
+	store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		if request.Step.GetAction() > protocol.TransactionStep_COMMIT {
+			return faultDropRequest
+		}
+		return faultNone
+	})
+	must(dead.Mutate(t.Context(), dropped.newMutation(Insert, first), plainTable.newMutation(Update, second)))
+	dead.Close()
+	dead.config.Pool.Close()
+	store.setFaults(nil)
+	client := store.newClient(Config{})
+	must(0, client.DropTable(t.Context(), dropped.Table))
+	if count := store.countMetadata("p"); count != 0 {
+		t.Errorf("%d prepared fragments remain", count)
+	}
+	second[columnAmount] = 20
+	plainTable.expectAmount(t, client, second)
+}
+
 func TestLatePrepareIsFenced(t *testing.T) {
 	store, first, second := newSplitAccounts(t)
 	var late *protocol.WriteRequest

@@ -861,9 +861,10 @@ type WriteRequest struct {
 	// Installs a schema unless the partition has that version or a newer one.
 	SetSchema *Table `protobuf:"bytes,11,opt,name=set_schema,json=setSchema,proto3" json:"set_schema,omitempty"`
 	// Makes the partition refuse all requests for this table.
-	DropTableId   uint32     `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3" json:"drop_table_id,omitempty"`
-	Backfill      *IndexStep `protobuf:"bytes,13,opt,name=backfill,proto3" json:"backfill,omitempty"`
-	Purge         *IndexStep `protobuf:"bytes,14,opt,name=purge,proto3" json:"purge,omitempty"`
+	DropTableId   uint32       `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3" json:"drop_table_id,omitempty"`
+	Backfill      *IndexStep   `protobuf:"bytes,13,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	Purge         *IndexStep   `protobuf:"bytes,14,opt,name=purge,proto3" json:"purge,omitempty"`
+	Barrier       *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +993,13 @@ func (x *WriteRequest) GetBackfill() *IndexStep {
 func (x *WriteRequest) GetPurge() *IndexStep {
 	if x != nil {
 		return x.Purge
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetBarrier() *BarrierStep {
+	if x != nil {
+		return x.Barrier
 	}
 	return nil
 }
@@ -1281,6 +1289,7 @@ type WriteResponse struct {
 	// receiver should resolve them.
 	AbandonedRecords []*TransactionRecord `protobuf:"bytes,8,rep,name=abandoned_records,json=abandonedRecords,proto3" json:"abandoned_records,omitempty"`
 	AbandonedLocks   []*LockHolder        `protobuf:"bytes,9,rep,name=abandoned_locks,json=abandonedLocks,proto3" json:"abandoned_locks,omitempty"`
+	Barrier          *BarrierResult       `protobuf:"bytes,10,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1374,6 +1383,13 @@ func (x *WriteResponse) GetAbandonedRecords() []*TransactionRecord {
 func (x *WriteResponse) GetAbandonedLocks() []*LockHolder {
 	if x != nil {
 		return x.AbandonedLocks
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetBarrier() *BarrierResult {
+	if x != nil {
+		return x.Barrier
 	}
 	return nil
 }
@@ -1804,7 +1820,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\xd4\x01\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\xd4\x01\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -1861,7 +1877,7 @@ const file_command_proto_rawDesc = "" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\xa9\x04\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\xda\x04\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -1879,7 +1895,8 @@ const file_command_proto_rawDesc = "" +
 	"set_schema\x18\v \x01(\v2\x0f.hotsplit.TableR\tsetSchema\x12\"\n" +
 	"\rdrop_table_id\x18\f \x01(\rR\vdropTableId\x12/\n" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepR\bbackfill\x12)\n" +
-	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepR\x05purge\"{\n" +
+	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepR\x05purge\x12/\n" +
+	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepR\abarrier\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x10\n" +
@@ -1902,7 +1919,7 @@ const file_command_proto_rawDesc = "" +
 	"\x11TransactionRecord\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xae\x03\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xe1\x03\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -1914,7 +1931,9 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\a \x01(\fR\tresumeKey\x12H\n" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
-	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\"\xce\x01\n" +
+	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
+	"\abarrier\x18\n" +
+	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\xce\x01\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -2008,7 +2027,9 @@ var file_command_proto_goTypes = []any{
 	(*PreparedWrite)(nil),       // 21: hotsplit.PreparedWrite
 	(*PreparedFragment)(nil),    // 22: hotsplit.PreparedFragment
 	(*Table)(nil),               // 23: hotsplit.Table
-	(*Failure)(nil),             // 24: hotsplit.Failure
+	(*BarrierStep)(nil),         // 24: hotsplit.BarrierStep
+	(*Failure)(nil),             // 25: hotsplit.Failure
+	(*BarrierResult)(nil),       // 26: hotsplit.BarrierResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -2025,31 +2046,33 @@ var file_command_proto_depIdxs = []int32{
 	23, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	11, // 12: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	11, // 13: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	9,  // 14: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	13, // 15: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	14, // 16: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	9,  // 17: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	4,  // 18: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	24, // 19: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	15, // 20: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 21: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	16, // 22: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	13, // 23: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	5,  // 24: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 25: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	18, // 26: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	14, // 27: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	24, // 28: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	15, // 29: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 30: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	9,  // 31: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	21, // 32: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 33: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 14: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	9,  // 15: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	13, // 16: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	14, // 17: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	9,  // 18: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	4,  // 19: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	25, // 20: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	15, // 21: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 22: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	16, // 23: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	13, // 24: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	26, // 25: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	5,  // 26: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 27: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	18, // 28: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	14, // 29: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	25, // 30: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	15, // 31: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 32: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	9,  // 33: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	21, // 34: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 35: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2057,6 +2080,7 @@ func file_command_proto_init() {
 	if File_command_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_catalog_proto_init()
 	file_partition_proto_init()
 	type x struct{}

@@ -19,12 +19,13 @@ type Method uint8
 
 // Methods served by stores. The controller's methods start at 32.
 const (
-	MethodWrite     Method = 1 // WriteRequest, WriteResponse.
-	MethodRead      Method = 2 // ReadRequest, ReadResponse.
-	MethodAdmin     Method = 3 // AdminRequest, AdminResponse.
-	MethodInspect   Method = 4 // InspectRequest, InspectResponse.
-	MethodRaft      Method = 5 // RaftBatch, no response.
-	MethodConfirm   Method = 6 // ConfirmRequest, ConfirmResponse.
-	MethodSnapshot  Method = 7 // SnapshotRequest, SnapshotResponse.
-	MethodMergeStep Method = 8 // MergeStepRequest, MergeStepResponse.
+	MethodWrite     Method = 1  // WriteRequest, WriteResponse.
+	MethodRead      Method = 2  // ReadRequest, ReadResponse.
+	MethodAdmin     Method = 3  // AdminRequest, AdminResponse.
+	MethodInspect   Method = 4  // InspectRequest, InspectResponse.
+	MethodRaft      Method = 5  // RaftBatch, no response.
+	MethodConfirm   Method = 6  // ConfirmRequest, ConfirmResponse.
+	MethodSnapshot  Method = 7  // SnapshotRequest, SnapshotResponse.
+	MethodMergeStep Method = 8  // MergeStepRequest, MergeStepResponse.
+	MethodExport    Method = 16 // ExportRequest, ExportResponse.
 )

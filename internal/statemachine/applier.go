@@ -77,6 +77,9 @@ func (a *Applier) Commit() error {
 func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
 	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes)}
 	a.writeSet.values = a.writeSet.values[:0]
+	if state.barrier != nil && request.Barrier == nil && a.isHeld(state, timestamp) {
+		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_OVERLOADED, "partition %d is paused for a backup", partition.PartitionId)}, 0, nil
+	}
 	hasExpired := a.expireRecords(state, timestamp)
 	if request.Session == 0 {
 		response, err = toWriteResponse(a.evaluate(request))
@@ -92,27 +95,24 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
 		sizeDelta += a.writeSet.Writes[index].Annotation
 	}
-	if hasExpired {
-		state.reportAbandoned(response)
+	if hasExpired && request.DropTableId == 0 {
+		state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool { return transaction.StartedAt < state.expiryFloor })
 	}
 	return response, sizeDelta, nil
 }
 
-// IsCleanup reports whether request only ends a transaction, which frees
-// resources: it is exempt from admission control and the disk-full refusal.
+// IsCleanup reports whether request only ends a transaction or serves a backup:
+// it is exempt from admission control and the disk-full refusal.
 func IsCleanup(request *protocol.WriteRequest) bool {
-	return request.Step.GetAction() >= protocol.TransactionStep_ABORT
+	return request.Step.GetAction() >= protocol.TransactionStep_ABORT || request.Barrier != nil
 }
 
 // toWriteResponse turns a refusal into a response.
 func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.WriteResponse, error) {
-	if err == nil {
-		return response, nil
-	}
 	if refused := toRefusal(err); refused != nil {
 		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail}, nil
 	}
-	return nil, err
+	return response, err
 }
 
 // evaluate changes the State only if it succeeds.
@@ -124,8 +124,9 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 	case request.SetSchema != nil:
 		response.ResumeKey, err = a.current.partition.End, a.setSchema(a.current.state, request.SetSchema)
 	case request.DropTableId != 0:
-		response.ResumeKey = a.current.partition.End
-		err = a.setSchema(a.current.state, &protocol.Table{Id: request.DropTableId, Version: droppedVersion})
+		err = a.dropTable(request.DropTableId, response)
+	case request.Barrier != nil:
+		response.Barrier = a.evaluateBarrier(request.Barrier)
 	case request.Backfill != nil:
 		response.ResumeKey, err = a.backfillPage(request.Key, request.Backfill)
 	case request.Purge != nil:

@@ -119,17 +119,17 @@ func (a *Applier) expireRecords(state *State, timestamp int64) bool {
 	return true
 }
 
-// reportAbandoned adds the commit records and locks that are older than the
-// expiry floor to response. Stores cannot reach other partitions, so the
-// routers clean up.
-func (s *State) reportAbandoned(response *protocol.WriteResponse) {
+// reportAbandoned adds the commit records and locks of the transactions that
+// satisfy isAbandoned to response. Stores cannot reach other partitions, so
+// the routers clean up.
+func (s *State) reportAbandoned(response *protocol.WriteResponse, isAbandoned func(*protocol.TransactionRef) bool) {
 	for _, record := range s.records {
-		if record.Transaction.StartedAt < s.expiryFloor && len(response.AbandonedRecords) < maxReportedTransactions {
+		if record.Committed && isAbandoned(record.Transaction) && len(response.AbandonedRecords) < maxReportedTransactions {
 			response.AbandonedRecords = append(response.AbandonedRecords, record)
 		}
 	}
 	for _, fragment := range s.prepared {
-		if fragment.PreparedAt < s.expiryFloor && len(response.AbandonedLocks) < maxReportedTransactions {
+		if isAbandoned(fragment.Transaction) && len(response.AbandonedLocks) < maxReportedTransactions {
 			response.AbandonedLocks = append(response.AbandonedLocks, newLockHolder(fragment, getAnyKey(fragment)))
 		}
 	}

@@ -5,12 +5,47 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 // Locks are the keys and selections of the prepared fragments: exclusive for
 // writes, shared for reads. Nothing waits for a lock in a store; the request is
 // refused and the router retries it.
+
+// lockFilter rules out most conflicts with one map lookup, instead of a search
+// in each fragment.
+type lockFilter struct {
+	keyCounts  map[uint64]int // The number of locks, by the hash of their key.
+	rangeCount int
+}
+
+// countFragment adds delta, 1 or -1, for each lock of fragment.
+func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta int) {
+	if f.keyCounts == nil {
+		f.keyCounts = map[uint64]int{}
+	}
+	countKey := func(key []byte) {
+		hash := xxh3.Hash(key)
+		if f.keyCounts[hash] += delta; f.keyCounts[hash] == 0 {
+			delete(f.keyCounts, hash)
+		}
+	}
+	for _, prepared := range fragment.Writes {
+		countKey(prepared.Key)
+	}
+	for _, key := range fragment.ReadKeys {
+		countKey(key)
+	}
+	if f.rangeCount += delta * len(fragment.ReadRanges); len(f.keyCounts) == 0 {
+		f.keyCounts = nil // A map never shrinks.
+	}
+}
+
+func (f *lockFilter) mayLock(key []byte) bool {
+	return f.rangeCount > 0 || f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > 0
+}
 
 func compareWriteKey(prepared *protocol.PreparedWrite, key []byte) int {
 	return bytes.Compare(prepared.Key, key)
@@ -69,6 +104,9 @@ func findWriteInSelection(fragment *protocol.PreparedFragment, selection *protoc
 }
 
 func (e *evaluation) checkLocks(key []byte, conflicts func(*protocol.PreparedFragment, []byte) bool) error {
+	if !e.state.locks.mayLock(key) {
+		return nil
+	}
 	for _, fragment := range e.state.prepared {
 		if conflicts(fragment, key) && !bytes.Equal(fragment.Transaction.Id, e.transactionID) {
 			return newLocked(newLockHolder(fragment, key))
@@ -89,6 +127,9 @@ func (e *evaluation) checkSelectionLocks(selection *protocol.Selection) error {
 // checkReadLocks refuses a read that a prepared write may affect: the
 // transaction may already be committed and acknowledged.
 func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol.ReadRequest) error {
+	if request.Scan == nil && len(request.MoreKeys) == 0 && !s.locks.mayLock(request.Key) {
+		return nil
+	}
 	horizon := request.Horizon
 	if horizon == nil || horizon.Generation != partition.Generation {
 		horizon = &protocol.LockHorizon{Generation: partition.Generation, PreparedAt: s.prepared[0].PreparedAt}

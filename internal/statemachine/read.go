@@ -98,11 +98,8 @@ func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, e
 
 // toReadResponse turns a refusal into a response.
 func toReadResponse(response *protocol.ReadResponse, err error) (*protocol.ReadResponse, error) {
-	if err == nil {
-		return response, nil
-	}
 	if refused := toRefusal(err); refused != nil {
 		return &protocol.ReadResponse{Failure: refused.failure, Detail: refused.detail}, nil
 	}
-	return nil, err
+	return response, err
 }

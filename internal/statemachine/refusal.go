@@ -29,7 +29,7 @@ func newSpansPartitions(partition *protocol.Descriptor, key []byte) *refusal {
 		key, partition.PartitionId, partition.Generation)
 }
 
-// toRefusal returns the refusal for a non-nil err, or nil for a storage error.
+// toRefusal returns the refusal for err, or nil if err is nil or a storage error.
 func toRefusal(err error) *refusal {
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return refused

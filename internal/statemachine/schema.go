@@ -93,6 +93,20 @@ func (a *Applier) setSchema(state *State, definition *protocol.Table) error {
 	return nil
 }
 
+// dropTable also reports the transactions whose outcome is recorded under one of the table's keys.
+func (a *Applier) dropTable(tableID uint32, response *protocol.WriteResponse) error {
+	state, partition := a.current.state, a.current.partition
+	response.ResumeKey = partition.End
+	state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool {
+		if partition.Layout == nil || !partition.ContainsKey(transaction.PrimaryKey) {
+			return false
+		}
+		id, _ := rowcodec.GetIndexID(partition.Layout, transaction.PrimaryKey)
+		return id == tableID
+	})
+	return a.setSchema(state, &protocol.Table{Id: tableID, Version: droppedVersion})
+}
+
 // putTable installs t unless the partition has that version or a newer one.
 func (a *Applier) putTable(state *State, t table) {
 	if t.definition.Version > state.tables[t.definition.Id].definition.GetVersion() {

@@ -7,13 +7,14 @@ import (
 )
 
 // Split returns one State for each piece; pieces[0] keeps the partition id of
-// state, which must not be used afterwards. Schemas, deduplication records and
-// abort records are copied. Locks and commit records follow their keys.
+// state, which must not be used afterwards. Schemas, the barrier, deduplication
+// records and abort records are copied. Locks and commit records follow their keys.
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
 	states := []*State{state}
 	for _, piece := range pieces[1:] {
 		child := newState(piece.PartitionId)
 		a.copyMetadata(child, state, piece)
+		a.putBarrier(child, state.barrier)
 		states = append(states, child)
 	}
 	for _, record := range state.records {
@@ -32,6 +33,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 // deletes the metadata of right. Neither may be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
 	a.copyMetadata(left, right, merged)
+	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
 	// Every kind byte is below 0xff.
 	return left, a.metadata.batch.DeleteRange(right.prefix, append(slices.Clone(right.prefix), 0xff), nil)
 }

@@ -20,6 +20,7 @@ import (
 
 // A metadata key is: group 0 | 'm' | partition id | kind | identifier.
 const (
+	kindBarrier       = 'b' // No identifier.
 	kindDeduplication = 'd' // Session and slot.
 	kindExpiryFloor   = 'e' // No identifier.
 	kindPrepared      = 'p' // Transaction id.
@@ -42,6 +43,9 @@ type State struct {
 	outcomes    map[slotID]*outcome
 	records     map[string]*protocol.TransactionRecord // By transaction id.
 	prepared    []*protocol.PreparedFragment           // One for each transaction, sorted by id.
+	locks       lockFilter                             // Summarizes prepared.
+
+	barrier *protocol.BarrierState // Of the newest backup, or nil.
 }
 
 // GetMetadataSpan returns the span of all persisted state of a partition other
@@ -93,7 +97,12 @@ func (s *State) loadEntry(key, value []byte) error {
 	case kind == kindPrepared:
 		fragment := &protocol.PreparedFragment{}
 		s.prepared = append(s.prepared, fragment)
-		return fragment.UnmarshalVT(value)
+		err := fragment.UnmarshalVT(value)
+		s.locks.countFragment(fragment, 1)
+		return err
+	case kind == kindBarrier:
+		s.barrier = &protocol.BarrierState{}
+		return s.barrier.UnmarshalVT(value)
 	case kind == kindRecord:
 		record := &protocol.TransactionRecord{}
 		s.records[string(identifier)] = record

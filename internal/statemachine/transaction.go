@@ -177,20 +177,18 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 	if getAnyKey(fragment) == nil {
 		return
 	}
-	index, found := state.findFragment(fragment.Transaction.Id)
-	if found {
-		existing := state.prepared[index]
+	if existing := a.removeFragment(state, fragment.Transaction.Id); existing != nil {
 		fragment.PreparedAt = existing.PreparedAt
 		fragment.Writes = append(fragment.Writes, existing.Writes...)
 		fragment.ReadKeys = append(fragment.ReadKeys, existing.ReadKeys...)
 		fragment.ReadRanges = append(fragment.ReadRanges, existing.ReadRanges...)
-		state.prepared[index] = fragment
-	} else {
-		state.prepared = slices.Insert(state.prepared, index, fragment)
 	}
 	slices.SortStableFunc(fragment.Writes, func(left, right *protocol.PreparedWrite) int { return bytes.Compare(left.Key, right.Key) })
 	slices.SortFunc(fragment.ReadKeys, bytes.Compare)
 	fragment.ReadKeys = slices.CompactFunc(fragment.ReadKeys, bytes.Equal)
+	index, _ := state.findFragment(fragment.Transaction.Id)
+	state.prepared = slices.Insert(state.prepared, index, fragment)
+	state.locks.countFragment(fragment, 1)
 	a.metadata.set(state, kindPrepared, fragment.Transaction.Id, encodeMessage(fragment))
 }
 
@@ -202,6 +200,7 @@ func (a *Applier) removeFragment(state *State, transactionID []byte) *protocol.P
 	}
 	fragment := state.prepared[index]
 	state.prepared = slices.Delete(state.prepared, index, index+1)
+	state.locks.countFragment(fragment, -1)
 	a.metadata.delete(state, kindPrepared, transactionID)
 	return fragment
 }

@@ -69,6 +69,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 	if err != nil {
 		return err
 	}
+	r.pinForBackup()
 	next := responses
 	for index := range entries {
 		for _, proposal := range entries[index].Proposals {

@@ -63,6 +63,7 @@ func (m *maintainer) tick() error {
 		}
 	}
 	m.sources.closeIdle(snapshotIdleTimeout)
+	m.exports.closeIdle(exportIdleTimeout)
 	m.resumeOperations()
 
 	logBytes, _ := m.log.GetUsage()

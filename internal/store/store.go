@@ -52,6 +52,7 @@ type Store struct {
 	flusher   flusher
 	sources   snapshotSources
 	pulls     snapshotPulls
+	exports   exports
 	destroyer destroyer
 	admission admission
 	metrics   metrics
@@ -148,6 +149,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 		return s.Admin(ctx, request), nil
 	})
 	handleTask(s, server, protocol.MethodInspect, s.inspect)
+	handleTask(s, server, protocol.MethodExport, s.serveExport)
 	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)
 	handleTask(s, server, protocol.MethodMergeStep, s.serveMergeStep)
 }
@@ -233,6 +235,7 @@ func (s *Store) Close() error {
 	s.tasksMu.Unlock()
 	s.tasks.Wait()
 	s.sources.closeIdle(0)
+	s.exports.closeIdle(0)
 	if isHealthy {
 		if flushed, err := s.db.AsyncFlush(); err == nil {
 			select {
