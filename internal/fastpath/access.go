@@ -59,19 +59,10 @@ func findEquality(conjuncts []*term, columnIndex int) int {
 	})
 }
 
-// getKeyColumns returns the columns that order the entries of index. The keys of
-// a unique index do not end with the primary key.
-func getKeyColumns(index *rowcodec.Index) []int {
-	if index.Unique {
-		return index.Columns
-	}
-	return index.KeyColumns
-}
-
 func newAccessPath(index *rowcodec.Index, conjuncts []*term) *accessPath {
 	path := &accessPath{index: index}
 	remaining := slices.Clone(conjuncts)
-	for _, columnIndex := range getKeyColumns(index) {
+	for _, columnIndex := range index.GetRangeColumns() {
 		position := findEquality(remaining, columnIndex)
 		if position < 0 {
 			path.findBounds(remaining, columnIndex)
@@ -106,7 +97,7 @@ func (a *accessPath) findBounds(conjuncts []*term, columnIndex int) {
 
 // providesOrder reports whether the index order is also the order of orderColumns.
 func (a *accessPath) providesOrder(orderColumns []int) bool {
-	keyColumns := getKeyColumns(a.index)
+	keyColumns := a.index.GetRangeColumns()
 	fixed, free := keyColumns[:len(a.equalValueIndexes)], keyColumns[len(a.equalValueIndexes):]
 	for _, columnIndex := range orderColumns {
 		switch {
