@@ -47,6 +47,15 @@ func testAutoIncrementAcrossEngines(t *testing.T, f *fixture, c *client) {
 	c.mustRun("INSERT INTO t (id) VALUES (1000000)")
 	c.expect("INSERT INTO t () VALUES ()", "affected 1, id 1000001")
 
+	// The other engine stores values from the block that this one holds.
+	f.connect(t, 1, "root").mustRun("INSERT INTO " + c.GetDatabase() + ".t VALUES (1000002, 7), (1000003, 7), (1000004, 7), (1000005, 7)")
+	c.expect("REPLACE INTO t (n) VALUES (0)", "error 1062")
+	c.expect("INSERT IGNORE INTO t (n) VALUES (0)", "error 1062")
+	c.expect("INSERT INTO t (n) VALUES (0) ON DUPLICATE KEY UPDATE n = 0", "error 1062")
+	c.expect("INSERT INTO t (n) VALUES (0) ON DUPLICATE KEY UPDATE n = ABS(n - 7)", "error 1062")
+	c.expect("REPLACE INTO t (n) VALUES (0)", "affected 1, id 1000006")
+	c.expect("SELECT SUM(n) FROM t WHERE id > 1000001", "28")
+
 	c.mustRun("CREATE TABLE narrow (id TINYINT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 127")
 	c.expect("INSERT INTO narrow VALUES (NULL)", "affected 1, id 127")
 	c.expect("INSERT INTO narrow VALUES (NULL)", "error 1467")

@@ -208,8 +208,12 @@ func (u *upsert) applyRows(builder *rowBuilder) (total kvclient.Result, err erro
 	if err != nil {
 		return total, err
 	}
+	assertionCount := len(mutations) - len(rows)
+	if err := u.applyChanges(mutations[:assertionCount]); err != nil {
+		return total, err
+	}
 	for index, row := range rows {
-		counts, err := u.Transaction.Mutate(u.Context, mutations[index])
+		counts, err := u.Transaction.Mutate(u.Context, mutations[assertionCount+index])
 		if err == nil && counts.AffectedRows == 0 {
 			counts, err = u.updateDuplicate(row, index+1)
 		}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -21,9 +22,11 @@ type rowBuilder struct {
 	defaults           []*scalar.Expression
 	autoIncrementIndex int
 	rows               [][]rowcodec.Value
-	rowCount           int
-	reservation        *scalar.Reservation
-	result             WriteResult
+	// generatedRows are those of rows that got an AUTO_INCREMENT value.
+	generatedRows [][]rowcodec.Value
+	rowCount      int
+	reservation   *scalar.Reservation
+	result        WriteResult
 }
 
 func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
@@ -105,20 +108,29 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 	return err
 }
 
-// takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows.
+// takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows. The
+// result ends with one mutation for each row, after any assertions.
 func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
 	if err := b.assignAutoIncrement(); err != nil {
 		return nil, err
 	}
-	mutations := make([]kvclient.Mutation, len(b.rows))
-	for index, row := range b.rows {
+	// Another router may have stored a generated value explicitly. That row must
+	// not be taken for the duplicate to replace, update or keep.
+	if kind == kvclient.Insert || !slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
+		b.generatedRows = nil
+	}
+	mutations := make([]kvclient.Mutation, len(b.generatedRows)+len(b.rows))
+	for index, row := range slices.Concat(b.generatedRows, b.rows) {
 		encoded, err := b.schema.AppendRow(nil, row)
 		if err != nil {
 			return nil, err
 		}
 		mutations[index] = kvclient.Mutation{Kind: kind, Schema: b.schema, Key: b.schema.AppendKey(nil, row), Row: encoded, Assignments: assignments}
+		if index < len(b.generatedRows) {
+			mutations[index].Kind, mutations[index].Assignments = protocol.MutationKind_MUTATION_ASSERT_ABSENT, nil
+		}
 	}
-	b.rows = nil
+	b.rows, b.generatedRows = nil, nil
 	return mutations, nil
 }
 
@@ -172,6 +184,7 @@ func (b *rowBuilder) generateValues(rows [][]rowcodec.Value) error {
 	if b.result.GeneratedID == 0 {
 		b.result.GeneratedID = first
 	}
+	b.generatedRows = append(b.generatedRows, rows...)
 	for offset, row := range rows {
 		if row[b.autoIncrementIndex], err = b.schema.Columns[b.autoIncrementIndex].Convert(rowcodec.NewUint(first+uint64(offset)), offset+1); err != nil {
 			return err

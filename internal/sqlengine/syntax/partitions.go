@@ -7,7 +7,7 @@ import (
 )
 
 // MaxPartitionCount limits the PARTITIONS clauses.
-const MaxPartitionCount = 8192
+const MaxPartitionCount = 65536
 
 // CreateTable is CREATE TABLE with its partitioning.
 type CreateTable struct {
