@@ -39,7 +39,7 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 	statement := x.newStatement()
 	relation, err := statement.CompileSelect(node)
 	if err == nil && statement.ReadsStoredTables() {
-		if statement.Transaction = x.getReadTransaction(statement.IsLocking); statement.Transaction == nil && statement.IsLocking {
+		if statement.Transaction = x.GetReadTransaction(statement.IsLocking); statement.Transaction == nil && statement.IsLocking {
 			statement, relation, err = x.readSerializably(node)
 		}
 	}

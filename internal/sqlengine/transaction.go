@@ -57,10 +57,10 @@ func (s *Session) getCharacteristics() characteristics {
 	return s.settings.characteristics
 }
 
-// getReadTransaction returns the transaction that validates a query's reads, or
+// GetReadTransaction returns the transaction that validates a query's reads, or
 // nil. Under READ COMMITTED a plain query is not validated, unless it has to see
 // the transaction's own writes.
-func (s *Session) getReadTransaction(isLocking bool) *kvclient.Transaction {
+func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 	transaction := s.GetTransaction()
 	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 {
 		return nil
