@@ -117,10 +117,26 @@ func TestDeposedLeaderServesNoStaleCatalog(t *testing.T) {
 		}
 		defer c.network.Cut([]string{leader.name}, otherNames)()
 		defer c.network.Cut(otherNames, []string{leader.name})()
+		// It has not noticed the cut yet, and cannot know that it is still current.
+		reply := &protocol.ControllerReply{}
+		require.NoError(c.t, c.pool.Call(c.ctx, leader.address, protocol.MethodGetCatalog, &protocol.GetCatalogRequest{}, reply))
+		require.NotEmpty(c.t, reply.RetryReason)
+
 		require.NoError(c.t, controlclient.New(c.pool, otherAddresses).ChangeSchema(c.ctx, newCreateDatabase("shop")))
 		definition, err := controlclient.New(c.pool, []string{leader.address}).GetCatalog(c.ctx)
 		require.NoError(c.t, err)
 		require.Len(c.t, definition.Databases, 1)
+	})
+}
+
+func TestIsolatedControllersDeclareNoStoreDead(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		c.createTable("orders", "", 4)
+		heal := c.network.Cut([]string{"store0", "store1", "store2", "store3"}, []string{"controller0", "controller1", "controller2"})
+		time.Sleep(4 * deadTimeout)
+		heal()
+		time.Sleep(2 * deadTimeout)
+		require.Zero(c.t, c.countEvents("is dead"))
 	})
 }
 
