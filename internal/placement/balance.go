@@ -60,7 +60,7 @@ func (r *round) recordImbalances(o *objective) {
 	for _, s := range r.activeStores {
 		for _, dimension := range routineDimensions {
 			deviation, sign := s.usage[dimension]-r.meanUsage[dimension], 0.0
-			if math.Abs(deviation) > o.tolerances[dimension] {
+			if math.Abs(deviation) > o.tolerances[dimension] || deviation*s.history.imbalanceSigns[dimension] > o.goals[dimension] {
 				sign = math.Copysign(1, deviation)
 			}
 			if sign != s.history.imbalanceSigns[dimension] {

@@ -62,10 +62,11 @@ type objective struct {
 	weights usage
 	// margins is the gap between two stores that is not worth a move.
 	margins usage
-	// tolerances is the distance from the mean at which a store is out of balance.
-	tolerances usage
-	means      usage
-	// sizePenalty multiplies the square of the size deviation beyond the tolerance,
+	// tolerances is the distance from the mean at which a store is out of balance,
+	// and goals the distance at which it is in balance again.
+	tolerances, goals usage
+	means             usage
+	// sizePenalty multiplies the square of the size deviation beyond the goal,
 	// so that small differences in load do not keep a store half empty.
 	sizePenalty float64
 }
@@ -86,11 +87,12 @@ func (r *round) newObjective(weights, margins usage) *objective {
 // newRoutineObjective balances average load first and then size. The leader count
 // stands in for the load of an idle cluster.
 func (r *round) newRoutineObjective() *objective {
-	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1}, usage{0, 0.06, 0.06, 0.1, 0.06})
+	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1}, usage{0, 0.06, 0.08, 0.1, 0.06})
 	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
 	// Sizes have no noise, so a store that is out of balance may take small gains.
-	o.tolerances = o.margins
-	o.margins[sizeDimension] /= 6
+	o.tolerances, o.goals = o.margins, o.margins
+	o.goals[sizeDimension] *= 0.7
+	o.margins[sizeDimension] /= 8
 	o.sizePenalty = 16
 	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
 		o.weights[leaderCountDimension] = 0
@@ -128,7 +130,7 @@ func (o *objective) getStoreGain(s *store, dimension int, amount float64) float6
 	deviation := s.usage[dimension] - o.means[dimension]
 	gain := -amount * (deviation + amount/2)
 	if dimension == sizeDimension {
-		before, after := max(0, math.Abs(deviation)-o.tolerances[dimension]), max(0, math.Abs(deviation+amount)-o.tolerances[dimension])
+		before, after := max(0, math.Abs(deviation)-o.goals[dimension]), max(0, math.Abs(deviation+amount)-o.goals[dimension])
 		gain += o.sizePenalty * (before*before - after*after) / 2
 	}
 	return gain
