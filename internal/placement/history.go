@@ -42,7 +42,7 @@ type partitionHistory struct {
 	// holdEndTime keeps balancing away from the pieces of a value that was hot
 	// until recently, so that they are still spread if its load returns.
 	holdEndTime time.Duration
-	// needsSpreading is set from a hot split until the piece is first placed.
+	// needsSpreading is set from a hot split until the piece has been placed.
 	needsSpreading bool
 	// isManualPiece is set from a split that the planner did not plan until the
 	// piece is found inside a Pin.
@@ -165,7 +165,7 @@ func (h *partitionHistory) recordOperatorEnd(route *protocol.Route, now time.Dur
 	h.hasPendingResult, h.pieces, h.lastOperatorEndTime = false, nil, now
 	failureCount := &h.failureCounts[h.pendingClass]
 	if route.Partition.Generation != h.pendingGeneration || route.LeaderStoreId != h.pendingLeaderID {
-		*failureCount = 0
+		*failureCount, h.needsSpreading = 0, false
 		return
 	}
 	h.retryTimes[h.pendingClass] = now + min(maxRetryDelays[h.pendingClass], minRetryDelay<<*failureCount-minRetryDelay)

@@ -83,6 +83,17 @@ func TestReplicasLeaveUnusableStores(t *testing.T) {
 	}
 }
 
+func TestSingleReplicasAreSpreadAndDrained(t *testing.T) {
+	w := &workload{writesPerSecond: 2000}
+	m := startSteadyModel(t, modelOptions{storeCount: 4, replicaCount: 1}, w)
+	startSale(m, w)
+	m.runFor(2 * time.Second)
+	checkLoadRatio(m, 3*time.Second)
+	m.getStore(1).IsDraining = true
+	m.runFor(10 * time.Second)
+	m.checkMembership(1, 1)
+}
+
 func TestUnavailableStoreKeepsItsReplicas(t *testing.T) {
 	m := newModel(t, modelOptions{storeCount: 6})
 	m.getStore(2).State = StoreUnavailable

@@ -302,6 +302,9 @@ func TestPreSplitSurvivesUntilItsSale(t *testing.T) {
 	m.splitPartition(m.findPartitionIndex(sellerSpan.start),
 		slices.Concat([][]byte{sellerSpan.start}, hashvector.DividePrefix(m.layout, m.makeKey(saleSeller), 1, 16), [][]byte{sellerSpan.end}))
 	m.cluster.Pins = []Pin{{sellerSpan.start, sellerSpan.end}}
+	// The controller refuses operators until it has finished the statement.
+	statementEndTime := m.cluster.Now.Add(2 * roundInterval)
+	m.shouldFail = func(Operator) bool { return !m.cluster.Now.After(statementEndTime) }
 	m.runFor(time.Second)
 	if count, _ := countStores(m.listValuePartitions(saleSeller)); count < 10 {
 		t.Errorf("seller is on %d stores after its split, expected at least 10", count)

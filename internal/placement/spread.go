@@ -67,9 +67,8 @@ func (r *round) spreadSurgingPartitions() {
 			return cmp.Compare(a.usage[currentLoadDimension], b.usage[currentLoadDimension])
 		})
 		if p.history.needsSpreading {
-			p.history.needsSpreading = false
 			s := r.newUrgentSelector(p, firstSpreadMargin)
-			s.addUrgentMove(busiest, s.selectPlacement(nil))
+			p.history.needsSpreading = s.addUrgentMove(busiest, s.selectPlacement(nil))
 		} else if r.now >= p.history.lastOperatorEndTime+urgentCooldown {
 			r.relieveStore(busiest, p)
 		}
