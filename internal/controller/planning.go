@@ -12,9 +12,9 @@ import (
 const (
 	planInterval = 100 * time.Millisecond
 	// After a round, the planner rests for a multiple of its duration. That limits
-	// it to a tenth of a core on a large map, and to a third while load surges.
+	// it to a tenth of a core on a large map, and to a quarter while load surges.
 	routinePauseFactor = 9
-	urgentPauseFactor  = 2
+	urgentPauseFactor  = 3
 	maxPlanInterval    = time.Second
 	// reportGracePeriod is how long a new leader waits for every store's report.
 	reportGracePeriod = 3 * time.Second

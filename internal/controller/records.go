@@ -64,7 +64,11 @@ func (s *service) writeRecords(writes []recordWrite) error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
 	defer cancel()
-	if failure := s.store.Write(ctx, request).Failure; failure != nil {
+	failure := s.store.Write(ctx, request).Failure
+	for failure.GetCode() == protocol.FailureCode_OVERLOADED && sleep(ctx, busyRetryInterval) {
+		failure = s.store.Write(ctx, request).Failure
+	}
+	if failure != nil {
 		err := fmt.Errorf("write the controller's records: %s: %s", failure.Code, failure.Message)
 		s.cancel(err)
 		return err
