@@ -194,9 +194,8 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 // key order, because that decides in MySQL whether a key update meets a duplicate.
 func (c *change) collectMatches() (rows [][]rowcodec.Value, err error) {
 	reservation := c.NewReservation("UPDATE or DELETE")
-	err = c.matches.run(func(row []rowcodec.Value) error {
-		retained, err := reservation.RetainRow(row, 16*len(row))
-		rows = append(rows, retained)
+	err = c.matches.run(func(row []rowcodec.Value) (err error) {
+		rows, err = retainForWrite(reservation, rows, row)
 		return err
 	})
 	if first := c.from.tables[0]; err == nil && len(c.matches.order) == 0 && first.schema != nil {

@@ -30,6 +30,7 @@ type Load struct {
 	// columnIndexes maps each field to a column, or to -1 for a user variable.
 	columnIndexes []int
 	names         []string
+	hasColumnList bool
 	// current holds the row that the assignments of the SET clause read and change.
 	current   *target
 	variables *table
@@ -96,7 +97,7 @@ func (l *Load) compileColumns(block *scope, node *ast.Load) {
 		}
 		l.columnIndexes, l.names = append(l.columnIndexes, index), append(l.names, name.String())
 	}
-	if len(node.Columns) == 0 {
+	if l.hasColumnList = len(node.Columns) > 0; !l.hasColumnList {
 		for _, index := range columnIndexes {
 			l.columnIndexes, l.names = append(l.columnIndexes, index), append(l.names, l.schema.Columns[index].Name)
 		}
@@ -183,10 +184,12 @@ func (l *Load) explainError(err error) error {
 }
 
 func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {
-	hasText := func(field loaddata.Field) bool { return field.Text != "" }
+	hasText := func(field loaddata.Field) bool { return strings.TrimSpace(field.Text) != "" }
 	switch {
 	case isIgnored && len(fields) > len(l.names) && containsText(fields, "\r"):
 		return l.newFieldCountError(fields)
+	case isIgnored && !l.hasColumnList && len(fields) == len(l.names) && l.isHeader(fields):
+		return l.checkHeaderOrder(fields)
 	case isIgnored || len(l.names) > 1 && !slices.ContainsFunc(fields, hasText):
 		return nil
 	case len(fields) < len(l.names) || slices.ContainsFunc(fields[len(l.names):], hasText):
@@ -218,6 +221,18 @@ func (l *Load) isHeader(fields []loaddata.Field) bool {
 	return !slices.ContainsFunc(fields[:len(l.names)], func(field loaddata.Field) bool {
 		return l.schema.FindColumn(strings.TrimSpace(field.Text)) < 0
 	}) && len(l.names) > 1
+}
+
+// checkHeaderOrder refuses a file that would be loaded into the wrong columns.
+func (l *Load) checkHeaderOrder(fields []loaddata.Field) error {
+	names := make([]string, len(fields))
+	for position, field := range fields {
+		names[position] = strings.TrimSpace(field.Text)
+	}
+	if slices.EqualFunc(names, l.names, strings.EqualFold) {
+		return nil
+	}
+	return sqlerror.New(sqlerror.IncorrectValue, "the header has the columns in another order than the table; add the column list (%s)", strings.Join(names, ", "))
 }
 
 // convertField reads an empty field as NULL unless its column is a string.

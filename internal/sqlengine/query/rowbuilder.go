@@ -102,9 +102,7 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 			return err
 		}
 	}
-	// The extra bytes stand for the encoded key and row.
-	row, err := b.reservation.RetainRow(values, 16*len(values))
-	b.rows = append(b.rows, row)
+	b.rows, err = retainForWrite(b.reservation, b.rows, values)
 	return err
 }
 

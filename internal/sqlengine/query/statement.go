@@ -22,6 +22,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // Tables resolves table names for one session and checks its privileges.
@@ -125,6 +126,17 @@ func (s *Statement) getExecutor() kvclient.Executor {
 		return s.Client
 	}
 	return s.Transaction
+}
+
+// retainForWrite appends a copy of row to rows. It refuses early a number of rows
+// that no transaction could hold.
+func retainForWrite(reservation *scalar.Reservation, rows [][]rowcodec.Value, row []rowcodec.Value) ([][]rowcodec.Value, error) {
+	const encodedBytesPerValue = 16
+	if len(rows) == kvclient.MaxScannedKeys {
+		return nil, sqlerror.New(sqlerror.TransactionTooLarge, "statement writes more than %d rows; not applied, use smaller statements", len(rows))
+	}
+	retained, err := reservation.RetainRow(row, encodedBytesPerValue*len(row))
+	return append(rows, retained), err
 }
 
 // mutateBlindly applies mutations that do not depend on a read. In autocommit
