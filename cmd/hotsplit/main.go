@@ -48,6 +48,8 @@ func newRootCommand() *cobra.Command {
 		newHotCommand(),
 		newEventsCommand(),
 		newCheckCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newSettingsCommand(),
 		newCertCommand(),
 		newBenchCommand(),

@@ -204,10 +204,12 @@ type BarrierResult struct {
 	Partition *Descriptor            `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// While the barrier is held: the ids of the transactions that have prepared
 	// writes here, and of those that have a commit record here.
-	PreparedIds   [][]byte `protobuf:"bytes,3,rep,name=prepared_ids,json=preparedIds,proto3" json:"prepared_ids,omitempty"`
-	CommittedIds  [][]byte `protobuf:"bytes,4,rep,name=committed_ids,json=committedIds,proto3" json:"committed_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PreparedIds  [][]byte `protobuf:"bytes,3,rep,name=prepared_ids,json=preparedIds,proto3" json:"prepared_ids,omitempty"`
+	CommittedIds [][]byte `protobuf:"bytes,4,rep,name=committed_ids,json=committedIds,proto3" json:"committed_ids,omitempty"`
+	// The table groups that hold the records of the prepared transactions.
+	PrimaryGroupIds []uint32 `protobuf:"varint,5,rep,packed,name=primary_group_ids,json=primaryGroupIds,proto3" json:"primary_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BarrierResult) Reset() {
@@ -264,6 +266,13 @@ func (x *BarrierResult) GetPreparedIds() [][]byte {
 func (x *BarrierResult) GetCommittedIds() [][]byte {
 	if x != nil {
 		return x.CommittedIds
+	}
+	return nil
+}
+
+func (x *BarrierResult) GetPrimaryGroupIds() []uint32 {
+	if x != nil {
+		return x.PrimaryGroupIds
 	}
 	return nil
 }
@@ -593,12 +602,13 @@ const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x06BROKEN\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\f\n" +
-	"\bRELEASED\x10\x02\"\xb9\x01\n" +
+	"\bRELEASED\x10\x02\"\xe5\x01\n" +
 	"\rBarrierResult\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.hotsplit.BarrierStateR\x05state\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12!\n" +
 	"\fprepared_ids\x18\x03 \x03(\fR\vpreparedIds\x12#\n" +
-	"\rcommitted_ids\x18\x04 \x03(\fR\fcommittedIds\"\xfa\x01\n" +
+	"\rcommitted_ids\x18\x04 \x03(\fR\fcommittedIds\x12*\n" +
+	"\x11primary_group_ids\x18\x05 \x03(\rR\x0fprimaryGroupIds\"\xfa\x01\n" +
 	"\rExportRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1e\n" +

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
@@ -59,6 +60,7 @@ func (a *Applier) evaluateBarrier(step *protocol.BarrierStep) *protocol.BarrierR
 	for _, fragment := range state.prepared {
 		if len(fragment.Writes) > 0 {
 			result.PreparedIds = append(result.PreparedIds, fragment.Transaction.Id)
+			result.PrimaryGroupIds = append(result.PrimaryGroupIds, hashvector.GetGroupID(fragment.Transaction.PrimaryKey))
 		}
 	}
 	for _, record := range state.records {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -77,8 +78,8 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 
 func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
 	state, action, transaction := a.current.state, request.Step.Action, request.Step.Transaction
-	if len(transaction.GetId()) != TransactionIDLength {
-		return newInvalidRequest("transaction id has %d bytes, expected %d", len(transaction.GetId()), TransactionIDLength)
+	if len(transaction.GetId()) != TransactionIDLength || len(transaction.PrimaryKey) < hashvector.GroupPrefixLength {
+		return newInvalidRequest("transaction has id %x and primary key %x, expected %d bytes and a table group id", transaction.GetId(), transaction.GetPrimaryKey(), TransactionIDLength)
 	}
 	isDecision := action == protocol.TransactionStep_COMMIT || action == protocol.TransactionStep_ABORT
 	if isDecision && !a.current.partition.ContainsKey(transaction.PrimaryKey) {

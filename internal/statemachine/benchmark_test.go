@@ -1,0 +1,98 @@
+package statemachine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+const benchmarkMemTable = 64 << 20
+
+func (f *fixture) newOrder(seller, id int64) *protocol.WriteRequest {
+	request := newRequest(newInsert(f.orders, seller, id, 0), newInsert(f.items, seller, id, 0), newInsert(f.items, seller, id, 1))
+	if id%2 == 0 {
+		request.Mutations = append(request.Mutations, newInsert(f.items, seller, id, 2))
+	}
+	return request
+}
+
+// applyAll decodes and applies payloads as a follower does, and commits every runLength requests.
+func (f *fixture) applyAll(payloads [][]byte, runLength int) {
+	for index, payload := range payloads {
+		request := &protocol.WriteRequest{}
+		err := request.UnmarshalVTUnsafe(payload)
+		response, _, applyErr := f.applier.Apply(f.state, f.partition, f.timestamp, request)
+		if err != nil || applyErr != nil || response.Failure != nil {
+			f.Fatal(err, applyErr, response)
+		}
+		if (index+1)%runLength == 0 || index == len(payloads)-1 {
+			if err := f.applier.Commit(); err != nil {
+				f.Fatal(err)
+			}
+		}
+	}
+}
+
+func encodeRequests(count int, firstSequence uint64, newRequest func(index int64) *protocol.WriteRequest) (payloads [][]byte) {
+	for index := range count {
+		request := newRequest(int64(index))
+		request.Session, request.Slot, request.Sequence, request.IssuedAt = 1, uint32(index%128), firstSequence+uint64(index), startTime
+		payloads = append(payloads, encodeMessage(request))
+	}
+	return payloads
+}
+
+// BenchmarkApply measures one replica's cost for one request, after 200,000 orders.
+func BenchmarkApply(b *testing.B) {
+	const preloadCount, sellerCount = 200_000, 10_000
+	for _, workload := range []string{"insert", "order", "update", "hot-row"} {
+		for _, runLength := range []int{1, 64} {
+			b.Run(fmt.Sprintf("%s/run=%d", workload, runLength), func(b *testing.B) {
+				f := newFixture(b, benchmarkMemTable)
+				f.applyAll(encodeRequests(preloadCount, 1, func(id int64) *protocol.WriteRequest { return f.newOrder(id%sellerCount, id) }), 64)
+				random := rand.New(rand.NewPCG(1, 1))
+				payloads := encodeRequests(b.N, preloadCount+1, func(index int64) *protocol.WriteRequest {
+					switch id := random.Int64N(preloadCount); workload {
+					case "insert":
+						return newRequest(newInsert(f.orders, id%sellerCount, preloadCount+index, 0))
+					case "order":
+						return f.newOrder(id%sellerCount, preloadCount+index)
+					case "update":
+						return newRequest(f.newIncrement(id%sellerCount, id))
+					}
+					return newRequest(f.newIncrement(0, 0))
+				})
+				b.ReportAllocs()
+				b.ResetTimer()
+				f.applyAll(payloads, runLength)
+			})
+		}
+	}
+}
+
+// BenchmarkNewestOrders reads a seller's newest 50 orders from one partition.
+func BenchmarkNewestOrders(b *testing.B) {
+	f := newFixture(b, benchmarkMemTable)
+	orderCounts := []int64{20, 200, 2000, 200_000}
+	var sellers []int64
+	for _, orderCount := range orderCounts {
+		for range orderCount {
+			sellers = append(sellers, orderCount)
+		}
+	}
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(sellers), func(i, j int) { sellers[i], sellers[j] = sellers[j], sellers[i] })
+	f.applyAll(encodeRequests(len(sellers), 1, func(id int64) *protocol.WriteRequest { return f.newOrder(sellers[id], id) }), 64)
+	for _, orderCount := range orderCounts {
+		b.Run(fmt.Sprint("orders=", orderCount), func(b *testing.B) {
+			request := f.newSellerScan(orderCount, protocol.ScanOrder_ORDER_DESCENDING, 50)
+			b.ReportAllocs()
+			for b.Loop() {
+				if response := f.read(request); response.RowCount != uint64(min(50, orderCount)) {
+					b.Fatal(response)
+				}
+			}
+		})
+	}
+}
