@@ -137,7 +137,7 @@ func describeChange(previous, next *protocol.Descriptor) *raftpb.ConfChangeV2 {
 		}
 	}
 	for _, replica := range previous.Replicas {
-		if kept := next.FindReplica(replica.ReplicaId); kept == nil || kept.Role == protocol.ReplicaRole_ROLE_OUTGOING {
+		if next.FindReplica(replica.ReplicaId) == nil {
 			add(raftpb.ConfChangeRemoveNode, replica)
 		}
 	}

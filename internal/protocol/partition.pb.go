@@ -28,8 +28,6 @@ const (
 	ReplicaRole_ROLE_LEARNER ReplicaRole = 1
 	// Votes only in the new half of a joint configuration.
 	ReplicaRole_ROLE_INCOMING ReplicaRole = 2
-	// Votes only in the old half of a joint configuration, then is removed.
-	ReplicaRole_ROLE_OUTGOING ReplicaRole = 3
 	// Votes only in the old half of a joint configuration, then is a learner.
 	ReplicaRole_ROLE_DEMOTING ReplicaRole = 4
 )
@@ -40,14 +38,12 @@ var (
 		0: "ROLE_VOTER",
 		1: "ROLE_LEARNER",
 		2: "ROLE_INCOMING",
-		3: "ROLE_OUTGOING",
 		4: "ROLE_DEMOTING",
 	}
 	ReplicaRole_value = map[string]int32{
 		"ROLE_VOTER":    0,
 		"ROLE_LEARNER":  1,
 		"ROLE_INCOMING": 2,
-		"ROLE_OUTGOING": 3,
 		"ROLE_DEMOTING": 4,
 	}
 )
@@ -569,14 +565,13 @@ const file_partition_proto_rawDesc = "" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.hotsplit.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
-	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes*h\n" +
+	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes*[\n" +
 	"\vReplicaRole\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_OUTGOING\x10\x03\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04*\xb4\x02\n" +
+	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xb4\x02\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +

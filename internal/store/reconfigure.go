@@ -150,7 +150,6 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 }
 
 func leaveJoint(next *protocol.Descriptor) {
-	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *protocol.Replica) bool { return member.Role == protocol.ReplicaRole_ROLE_OUTGOING })
 	for _, member := range next.Replicas {
 		switch member.Role {
 		case protocol.ReplicaRole_ROLE_INCOMING:
@@ -170,12 +169,16 @@ func (s *reconfigureStep) enterJoint(next *protocol.Descriptor) bool {
 		switch {
 		case member == nil:
 			return false
-		case expected == nil:
-			member.Role = protocol.ReplicaRole_ROLE_OUTGOING
-		case expected.IsNewVoter() && !member.IsOldVoter():
+		case expected != nil && expected.IsNewVoter():
+			if member.IsOldVoter() {
+				break
+			}
 			member.Role = protocol.ReplicaRole_ROLE_INCOMING
 			isReady = s.hasCaughtUp(progress) && isReady
-		case !expected.IsNewVoter() && member.IsOldVoter():
+		case member.IsOldVoter():
+			// A voter is removed only after it has become a learner. Until a later entry
+			// makes the commit index durable, a restarted member is back in the joint
+			// configuration and needs this one's vote.
 			member.Role = protocol.ReplicaRole_ROLE_DEMOTING
 		}
 		if member.IsNewVoter() && progress.Live {
