@@ -218,7 +218,7 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 		g.forgetLeader(notice.From)
 		// A voter of a new group is about to be created by its own store.
 		isDue := sender.Role == protocol.ReplicaRole_ROLE_LEARNER || g.node.lastTick.Sub(g.startTime) > earlyMessageTimeout
-		if isDue && sender != g.newcomer && notice.Partition.GetGeneration() < g.partition.Generation {
+		if isDue && sender != g.newcomer && notice.Partition.GetGeneration() <= g.partition.Generation {
 			g.requestPull(sender)
 			g.wake()
 		}

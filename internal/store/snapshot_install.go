@@ -25,7 +25,8 @@ var errSpanBusy = errors.New("an obsolete replica still holds the span")
 // Invariant: local replicas never overlap. A child's snapshot therefore waits
 // until the local parent has applied the split, been replaced, or been destroyed.
 func (s *Store) checkSpan(partition *protocol.Descriptor, index uint64) error {
-	if tombstone := s.getTombstone(partition.PartitionId); tombstone.GetGeneration() >= partition.Generation {
+	// The descriptor that ended the last replica may be the one that adds the next.
+	if tombstone := s.getTombstone(partition.PartitionId); tombstone.GetGeneration() > partition.Generation {
 		return fmt.Errorf("the replica was removed at generation %d", tombstone.GetGeneration())
 	}
 	for _, reserved := range s.replicas.listReserved() {
