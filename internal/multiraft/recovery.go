@@ -129,10 +129,19 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		report.Partition = n.config.Host.GetTombstone(probe.PartitionId)
 		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
 		report.LogTerm, report.Index = stored.LastTerm, stored.LastIndex
-	} else if report.Partition = n.config.Host.GetTombstone(probe.PartitionId); report.Partition == nil {
+	} else if report.Partition = n.config.Host.GetTombstone(probe.PartitionId); !isRemovedBy(report.Partition, probe) {
 		report.From = probe.To // The replica has never run.
 	}
 	n.sendNotice(p, report)
+}
+
+// isRemovedBy reports whether tombstone, which may be nil, ended the probed
+// replica and not just an earlier one on the same store.
+func isRemovedBy(tombstone *protocol.Descriptor, probe *protocol.RaftNotice) bool {
+	if tombstone.GetPartitionId() != probe.PartitionId {
+		return tombstone != nil // Merged away.
+	}
+	return probe.To < tombstone.NextReplicaId && tombstone.FindReplica(probe.To) == nil
 }
 
 func (g *Group) receiveReport(p *peer, report *protocol.RaftNotice) {
@@ -174,18 +183,27 @@ func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
 // of partition that satisfy isVoter, and whether a voter that may hold this
 // replica's vote is silent.
 func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*protocol.Replica) bool) (isSufficient, hasSilentVoter bool) {
-	voterCount, silentCount, includesSelf := 0, 0, false
+	voterCount, silentCount, unfencedCount, includesSelf := 0, 0, 0, false
 	for _, replica := range partition.Replicas {
 		if !isVoter(replica) {
 			continue
 		}
 		voterCount++
 		report := g.recovery.reports[replica.StoreId]
-		if replica.ReplicaId == g.replicaID {
+		switch {
+		case replica.ReplicaId == g.replicaID:
 			includesSelf = true
-		} else if !g.node.forgotten[replica.StoreId] && (report.GetFrom() != replica.ReplicaId || report.Term < g.recovery.fenceTerm) {
+		case g.node.forgotten[replica.StoreId]:
+		case report.GetFrom() != replica.ReplicaId:
 			silentCount++
+		case report.Term < g.recovery.fenceTerm:
+			unfencedCount++
 		}
+	}
+	// A replica that has never run cannot be fenced, so the fence must stop
+	// mattering once every voter has reported.
+	if silentCount > 0 {
+		silentCount += unfencedCount
 	}
 	if includesSelf {
 		// No quorum may consist of this replica and silent voters only.
@@ -208,9 +226,10 @@ func (g *Group) evaluateReports(now time.Time) {
 		}
 	}
 	var term, logTerm, logIndex, maxIndex uint64
-	for _, report := range r.reports {
+	for storeID, report := range r.reports {
 		term, maxIndex = max(term, report.Term), max(maxIndex, report.Index)
-		if report.LogTerm > logTerm || (report.LogTerm == logTerm && report.Index > logIndex) {
+		// Entries that only a forgotten store had will never reach another log.
+		if !g.node.forgotten[storeID] && (report.LogTerm > logTerm || (report.LogTerm == logTerm && report.Index > logIndex)) {
 			logTerm, logIndex = report.LogTerm, report.Index
 		}
 	}
