@@ -28,6 +28,8 @@ type StoreIdentity struct {
 	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	StoreId       uint64                 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// Of the other fields; set only in the identity file.
+	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *StoreIdentity) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *StoreIdentity) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // RegisterStoreRequest obtains an id for an empty data directory. An earlier
@@ -729,13 +738,14 @@ var File_heartbeat_proto protoreflect.FileDescriptor
 
 const file_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\x8a\x01\n" +
+	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xa6\x01\n" +
 	"\rStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"F\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"F\n" +
 	"\x14RegisterStoreRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +

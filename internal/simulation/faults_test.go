@@ -70,12 +70,20 @@ func (j *injector) withNode(candidates []*node, inject func(*node)) {
 func (j *injector) withDataLoss(inject func(*node)) {
 	j.withNode(j.listWeightedServers(), func(n *node) {
 		role := strings.TrimRight(n.name, "0123456789")
-		if !j.hasLostData[role] && (role != "controller" || len(j.controllers) > 1) {
+		isTolerated := role == "store" && !j.mayDemoteVoters() || role == "controller" && len(j.controllers) > 1
+		if isTolerated && !j.hasLostData[role] {
 			j.hasLostData[role] = true
 			j.counts["data-losses"]++
 			inject(n)
 		}
 	})
+}
+
+// mayDemoteVoters reports whether the controller may reduce a partition's
+// voters, which it does for a dead store when there is no spare one. Losing a
+// disk would then be the second failure of that partition.
+func (j *injector) mayDemoteVoters() bool {
+	return len(j.stores) <= int(j.options.settings.ReplicationFactor) && time.Duration(j.options.settings.StoreDeadTimeoutNanoseconds) < faultPeriod
 }
 
 func (j *injector) listWeightedServers() []*node { return slices.Concat(j.listServers(), j.stores) }

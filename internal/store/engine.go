@@ -87,7 +87,9 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	err := fmt.Errorf(format, arguments...)
 	l.store.fail(err)
-	panic(err)
+	// A panic on this goroutine would release Pebble's locks while it unwinds.
+	go func() { panic(err) }()
+	select {}
 }
 
 // flusher lets concurrent callers share one memtable flush.

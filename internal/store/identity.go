@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -64,13 +65,23 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 	if identity.FormatVersion != protocol.FormatVersion {
 		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", path, identity.FormatVersion, protocol.FormatVersion)
 	}
+	if expected := computeIdentityChecksum(identity); identity.Checksum != expected {
+		return nil, fmt.Errorf("%s has checksum %d, expected %d: restore that file or empty the directory", path, identity.Checksum, expected)
+	}
+	identity.Checksum = 0
 	return identity, nil
+}
+
+func computeIdentityChecksum(identity *protocol.StoreIdentity) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, identity.ClusterId, identity.StoreId, identity.Address))
 }
 
 // SaveIdentity creates directory and durably writes identity to it.
 func SaveIdentity(fileSystem vfs.FS, directory string, identity *protocol.StoreIdentity) error {
 	identity.FormatVersion = protocol.FormatVersion
-	data, err := protojson.Marshal(identity)
+	stored := identity.CloneVT()
+	stored.Checksum = computeIdentityChecksum(identity)
+	data, err := protojson.Marshal(stored)
 	if err != nil {
 		return err
 	}
