@@ -24,15 +24,16 @@ import (
 var ErrUnsupported = errors.New("statement has no cached plan")
 
 const (
-	// maxCacheWeight bounds the cache. A plan weighs the length of its key plus
-	// entryWeight, and takes roughly 20 bytes of memory for each unit.
-	maxCacheWeight = 512 << 10
-	entryWeight    = 64
-	// maxKeyLength is the longest key that is cached. Longer statements, such as
+	// maxCacheBytes bounds the estimated memory of all cached plans.
+	maxCacheBytes = 8 << 20
+	// maxPlanBytes is the largest plan that is kept. Larger statements, such as
 	// the bulk inserts of a dump, are planned at each execution.
-	maxKeyLength = 16 << 10
-	// maxValueCount bounds the values of one INSERT, omitted columns included.
-	maxValueCount = 1 << 21
+	maxPlanBytes = 128 << 10
+
+	// Statements with more values, omitted columns included, or with more names,
+	// operands and result columns, are left to the engine and its memory limit.
+	maxValueCount = 1 << 19
+	maxNodeCount  = 4096
 )
 
 // Cache holds the plans of all sessions of a router. It is safe for concurrent use.
@@ -42,9 +43,9 @@ type Cache struct {
 	watcher    *controlclient.Watcher
 	executions sync.Pool
 
-	mu     sync.RWMutex
-	plans  map[string]*plan // Guarded by mu. See appendKeyPrefix.
-	weight int              // Guarded by mu.
+	mu         sync.RWMutex
+	plans      map[string]*plan // Guarded by mu. See appendKeyPrefix.
+	totalBytes int              // Guarded by mu.
 }
 
 // NewCache returns an empty Cache.
@@ -75,7 +76,7 @@ func (c *Cache) getPlan(key, statement []byte, database string, snapshot *catalo
 		return cached
 	}
 	built := buildPlan(statement, tokenKind(key[0]), database, snapshot)
-	if len(key) <= maxKeyLength {
+	if built.estimatedBytes += len(key); built.estimatedBytes <= maxPlanBytes {
 		c.addPlan(string(key), built)
 	}
 	return built
@@ -86,15 +87,17 @@ func (c *Cache) getPlan(key, statement []byte, database string, snapshot *catalo
 func (c *Cache) addPlan(key string, added *plan) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.plans[key] == nil {
-		c.weight += entryWeight + len(key)
-		for evictedKey := range c.plans {
-			if c.weight <= maxCacheWeight {
-				break
-			}
-			c.weight -= entryWeight + len(evictedKey)
-			delete(c.plans, evictedKey)
+	if replaced := c.plans[key]; replaced != nil {
+		c.totalBytes -= replaced.estimatedBytes
+		delete(c.plans, key)
+	}
+	c.totalBytes += added.estimatedBytes
+	for evictedKey, evicted := range c.plans {
+		if c.totalBytes <= maxCacheBytes {
+			break
 		}
+		c.totalBytes -= evicted.estimatedBytes
+		delete(c.plans, evictedKey)
 	}
 	c.plans[key] = added
 }

@@ -87,6 +87,7 @@ func (p *parser) parseRows(columnIndexes []int) (rows [][]int) {
 			}
 		}
 		rows = append(rows, row)
+		p.plan.estimatedBytes += (3 + len(row)) * valueIndexBytes
 		p.require(len(rows)*len(columns) <= maxValueCount)
 	})
 	return rows

@@ -263,7 +263,7 @@ func appendEscaped(text []byte, character byte) []byte {
 // plan. isSupported is false if the fast path cannot run the statement.
 func (l *lexer) normalizeStatement(statement, shape []byte, values []rowcodec.Value) (_ []byte, _ []rowcodec.Value, isSupported bool) {
 	l.reset(statement)
-	for {
+	for len(values) <= maxValueCount {
 		switch l.scanToken(); l.kind {
 		case tokenEnd:
 			return shape, values, true
@@ -275,4 +275,5 @@ func (l *lexer) normalizeStatement(statement, shape []byte, values []rowcodec.Va
 			shape = append(append(shape, l.text...), ' ')
 		}
 	}
+	return shape, values, false
 }

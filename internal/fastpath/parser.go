@@ -27,13 +27,13 @@ type parser struct {
 	tableAlias string
 	// allowsInsertedValues is set in ON DUPLICATE KEY UPDATE.
 	allowsInsertedValues bool
-	depth                int
+	depth, nodeCount     int
 }
 
 // buildPlan plans statement. The plan has no operation if the statement is left
 // to the engine. The plan of a prepared statement aliases its literals.
 func buildPlan(statement []byte, parameterKind tokenKind, database string, snapshot *catalog.Snapshot) *plan {
-	p := parser{plan: &plan{catalogVersion: snapshot.GetVersion()}, snapshot: snapshot, database: database, parameterKind: parameterKind}
+	p := parser{plan: &plan{catalogVersion: snapshot.GetVersion(), estimatedBytes: planBytes}, snapshot: snapshot, database: database, parameterKind: parameterKind}
 	p.reset(statement)
 	for p.scanToken(); p.kind != tokenEnd && p.kind != tokenUnsupported; p.scanToken() {
 		if p.kind == parameterKind {
@@ -46,7 +46,7 @@ func buildPlan(statement []byte, parameterKind tokenKind, database string, snaps
 		p.plan.operation = p.parseStatement()
 	}
 	if p.kind != tokenEnd || p.plan.operation == nil {
-		return &plan{catalogVersion: snapshot.GetVersion()}
+		return &plan{catalogVersion: snapshot.GetVersion(), estimatedBytes: planBytes}
 	}
 	return p.plan
 }
@@ -85,6 +85,13 @@ func (p *parser) require(condition bool) {
 	if !condition {
 		p.reject()
 	}
+}
+
+// countNode accounts for a name, an operand or a result column.
+func (p *parser) countNode() {
+	p.nodeCount++
+	p.plan.estimatedBytes += nodeBytes
+	p.require(p.nodeCount <= maxNodeCount)
 }
 
 // acceptKeywords consumes the first keyword, if it is next, and then requires the others.
@@ -126,7 +133,7 @@ func (p *parser) isAtName() bool {
 }
 
 func (p *parser) parseName() string {
-	if !p.isAtName() {
+	if p.countNode(); !p.isAtName() {
 		p.reject()
 		return ""
 	}

@@ -81,6 +81,7 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 		"SELECT current_date" + byKey, "SELECT DISTINCT id" + byKey, "SELECT COUNT(*)" + byKey, "SELECT missing" + byKey, "SELECT other.id" + byKey,
 		"SELECT *" + byKey + " OR id = 3", "SELECT *" + byKey + " = 3", "SELECT *" + byKey + " GROUP BY id", "SELECT *" + byKey + " FOR UPDATE NOWAIT",
 		"SELECT *" + byKey + " AND " + strings.Repeat("(", 100_000) + "1" + strings.Repeat(")", 100_000),
+		"SELECT *" + byKey + " AND id" + strings.Repeat(" + id", maxNodeCount), "SELECT id" + strings.Repeat(", orders.*", maxNodeCount/4) + byKey,
 		"SELECT * FROM orders", "SELECT * FROM orders WHERE id = 1", "SELECT * FROM other.orders WHERE seller = 1",
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY created", // Its index is not public.
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY status, created DESC", "SELECT * FROM orders WHERE seller = 1 ORDER BY 1",
@@ -109,12 +110,16 @@ func TestCacheIsBoundedAndFollowsTheCatalog(t *testing.T) {
 	for index := range 20_000 {
 		getPlan(fmt.Sprintf("SELECT id AS alias%d FROM orders WHERE seller = ?", index), snapshot)
 	}
-	weight := 0
-	for key := range cache.plans {
-		weight += entryWeight + len(key)
+	totalBytes := 0
+	for _, plan := range cache.plans {
+		totalBytes += plan.estimatedBytes
 	}
-	if weight != cache.weight || weight > maxCacheWeight {
-		t.Errorf("plans weigh %d, recorded %d, limit %d", weight, cache.weight, maxCacheWeight)
+	if totalBytes != cache.totalBytes || totalBytes > maxCacheBytes {
+		t.Errorf("plans take %d bytes, recorded %d, limit %d", totalBytes, cache.totalBytes, maxCacheBytes)
+	}
+	bulkInsert := "INSERT INTO orders (seller, id) VALUES (?, ?)" + strings.Repeat(", (?, ?)", 5000)
+	if first := getPlan(bulkInsert, snapshot); first.operation == nil || getPlan(bulkInsert, snapshot) == first {
+		t.Error("expected a bulk insert to be planned at each execution")
 	}
 }
 

@@ -25,7 +25,17 @@ type plan struct {
 
 	parameterCount int
 	derivedValues  []derivedValue
+
+	estimatedBytes int
 }
+
+// Approximate sizes for plan.estimatedBytes.
+const (
+	planBytes         = 256
+	nodeBytes         = 256
+	derivedValueBytes = 48
+	valueIndexBytes   = 8
+)
 
 // operation runs one kind of statement and records a success in the session. If
 // it returns ErrUnsupported, it has changed no row.
@@ -51,6 +61,7 @@ func (p *plan) addClock(scaleIndex int) (valueIndex int) {
 
 func (p *plan) addDerivedValue(value derivedValue) (valueIndex int) {
 	p.derivedValues = append(p.derivedValues, value)
+	p.estimatedBytes += derivedValueBytes + len(value.constant.Text())
 	return p.parameterCount + len(p.derivedValues) - 1
 }
 

@@ -97,6 +97,9 @@ func (p *parser) parseLimit(s *selectOperation) {
 
 func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
 	addColumn := func(columnIndex int, name string) {
+		if p.countNode(); p.isRejected() {
+			return
+		}
 		column := mysqlserver.Column(sqlengine.DescribeColumn(p.plan.schema.Table, columnIndex))
 		column.Table, column.Name = p.tableAlias, cmp.Or(name, column.Name)
 		s.columnIndexes, p.plan.columns = append(s.columnIndexes, columnIndex), append(p.plan.columns, column)

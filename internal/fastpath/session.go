@@ -62,11 +62,16 @@ func (s *Session) Prepare(text string) *Statement {
 
 func (s *Statement) getPlan() *plan {
 	cache := s.session.cache
-	if snapshot := cache.watcher.Get(); s.plan == nil || s.plan.catalogVersion != snapshot.GetVersion() {
-		key := append(appendKeyPrefix(nil, tokenPlaceholder, s.database), s.text...)
-		s.plan = cache.getPlan(key, key[len(key)-len(s.text):], s.database, snapshot)
+	snapshot := cache.watcher.Get()
+	if s.plan != nil && s.plan.catalogVersion == snapshot.GetVersion() {
+		return s.plan
 	}
-	return s.plan
+	key := append(appendKeyPrefix(nil, tokenPlaceholder, s.database), s.text...)
+	plan := cache.getPlan(key, key[len(key)-len(s.text):], s.database, snapshot)
+	if plan.estimatedBytes <= maxPlanBytes {
+		s.plan = plan
+	}
+	return plan
 }
 
 // Describe returns the statement's metadata or ErrUnsupported.

@@ -171,6 +171,7 @@ func (p *parser) parseProduct(product *term) *term {
 }
 
 func (p *parser) parseUnary() *term {
+	p.countNode()
 	if p.acceptSymbol("-") {
 		return newCall(expression.Negate, p.parseNested(p.parseUnary))
 	}
