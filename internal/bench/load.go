@@ -32,6 +32,9 @@ func (r *Run) OfferLoad(ctx context.Context) error {
 	monitors.Go(func() { observer.pollEvents(monitorCtx) })
 	monitors.Go(func() { r.measureCPU(monitorCtx) })
 	monitors.Go(func() { r.reportTimeline(monitorCtx) })
+	for _, scanner := range r.workers[r.config.ConnectionCount:] {
+		monitors.Go(func() { scanner.scanRepeatedly(monitorCtx) })
+	}
 
 	stopAbort := context.AfterFunc(ctx, func() { r.isAborted.Store(true) })
 	defer stopAbort()
@@ -65,9 +68,9 @@ func (r *Run) startWorkers(group *sync.WaitGroup) (writeQueue, readQueue chan re
 	workload := &r.config.Workload
 	queueLength := min(int(float64(workload.Rate/r.config.Shard.Count+100)*r.config.RequestTimeout.Seconds()), maxQueueLength)
 	writeQueue, readQueue = make(chan request, queueLength), make(chan request, queueLength)
-	for index, w := range r.workers {
+	for index, w := range r.workers[:r.config.ConnectionCount] {
 		queue := readQueue
-		if workload.Mix.sumReads() == 0 || workload.Mix.sumWrites() > 0 && 3*index < 2*(len(r.workers)-1) {
+		if workload.Mix.sumReads() == 0 || workload.Mix.sumWrites() > 0 && 3*index < 2*(r.config.ConnectionCount-1) {
 			queue = writeQueue
 		}
 		group.Go(func() {
@@ -133,13 +136,17 @@ func (r *Run) finishRequest(finished *request, end time.Duration, hasRow bool, r
 		if errors.Is(err, ErrUnknown) {
 			traffic.Unknown.Add(1)
 		}
-		r.mu.Lock()
-		r.result.Errors.Add(err)
-		r.mu.Unlock()
+		r.countError(err)
 	case !finished.kind.isWrite():
 		traffic.AcknowledgedReads.Add(1)
 	case hasRow:
 		traffic.AcknowledgedWrites.Add(1)
 	}
 	second.unfinishedCount.Add(-1)
+}
+
+func (r *Run) countError(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.Errors.Add(err)
 }

@@ -16,11 +16,12 @@ type memoryDriver struct {
 	defect  string
 	latency time.Duration
 
-	mu       sync.Mutex
-	random   *rand.Rand
-	orders   map[int64]map[int64]Order // By seller id and order id.
-	previous map[OrderKey]Order
-	items    map[OrderKey][]Item
+	mu        sync.Mutex
+	random    *rand.Rand
+	scanCount int
+	orders    map[int64]map[int64]Order // By seller id and order id.
+	previous  map[OrderKey]Order
+	items     map[OrderKey][]Item
 }
 
 func newMemoryDriver(defect string) *memoryDriver {
@@ -148,8 +149,12 @@ func (d *memoryDriver) ListNewestOrders(sellerID int64, limit int, visit func(*O
 
 func (d *memoryDriver) ScanOrders(_ Shard, visit func(*Order)) error {
 	defer d.lockForCall()()
+	d.scanCount++
 	for _, orders := range d.orders {
 		for _, order := range orders {
+			if d.scanCount == 1 && d.hasDefect("skips a row in its first scan") {
+				continue
+			}
 			if d.hasDefect("scans a row twice") {
 				visit(&order)
 			}

@@ -37,6 +37,9 @@ type Config struct {
 	Settle time.Duration
 	// StartAt, if set, is the time at which the load starts.
 	StartAt time.Time
+	// ScanInterval, if set, adds a connection for full scans during the load,
+	// with this pause between them. They are checked but not measured.
+	ScanInterval time.Duration
 	// StopAtFailedGate ends the load as soon as a gate has failed.
 	StopAtFailedGate bool
 	// ServerPIDs lists, under any group names, local processes whose CPU time is reported.
@@ -110,6 +113,9 @@ func (r *Run) Prepare(ctx context.Context) error {
 		}
 	}
 	r.workers = make([]*worker, r.config.ConnectionCount)
+	if r.config.ScanInterval > 0 {
+		r.workers = append(r.workers, nil)
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(connectParallelism)
 	for index := 0; index < len(r.workers) && groupCtx.Err() == nil; index++ {

@@ -21,7 +21,7 @@ func newTestConfig() Config {
 	workload := NewSaleWorkload()
 	workload.Rate, workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 1000, 200, 2000, 100
 	workload.Warmup, workload.Before, workload.Ramp, workload.Hold = time.Second, time.Second, 2*time.Second, 10*time.Second
-	return Config{Workload: workload}
+	return Config{Workload: workload, ScanInterval: 4 * time.Second}
 }
 
 func executeRun(t *testing.T, driver Driver, config Config) *Result {
@@ -78,6 +78,7 @@ func TestDefectsAreFound(t *testing.T) {
 		"skips a row in a list":         history.StaleRead,
 		"returns an empty list":         history.StaleRead,
 		"reorders a list":               history.WrongValue,
+		"skips a row in its first scan": history.StaleRead,
 		"scans a row twice":             history.Doubled,
 		"scans a row under another key": history.Misplaced,
 	} {

@@ -95,7 +95,7 @@ func (s *session) buildSaleConfig() bench.Config {
 	workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 1000, 10_000, 5000
 	workload.Warmup, workload.Before, workload.Ramp = 0, 0, (s.config.Duration / 4).Truncate(time.Second)
 	workload.Hold = s.config.Duration - workload.Ramp
-	return bench.Config{Workload: workload, ConnectionCount: min(max(s.config.Rate/10, 64), 1024)}
+	return bench.Config{Workload: workload, ScanInterval: 3 * time.Second, ConnectionCount: min(max(s.config.Rate/10, 64), 1024)}
 }
 
 // run calls injectFaults during the load. That function returns once its context

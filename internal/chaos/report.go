@@ -71,6 +71,7 @@ func (s *session) writeHistory(orders *history.Orders, workloads *transactionWor
 	err = json.NewEncoder(compressor).Encode(map[string]any{
 		"start": s.start, "faults": s.report.Faults, "orders": orders,
 		"accounts": workloads.accounts.history, "doctors": workloads.doctors.history, "bookings": workloads.bookings,
+		"tickets": workloads.catalog.tickets, "tables": workloads.catalog.tables,
 	})
 	return errors.Join(err, compressor.Close(), file.Close())
 }

@@ -35,6 +35,7 @@ type transactionWorkloads struct {
 	accounts versionedTable
 	doctors  versionedTable
 	lastID   atomic.Int64
+	catalog  catalogWorkload // Used by one goroutine.
 
 	mu       sync.Mutex // Guards the histories.
 	bookings history.Bookings
@@ -53,7 +54,7 @@ func (s *session) createWorkloads() (*transactionWorkloads, error) {
 		accounts: versionedTable{name: "accounts", rowCount: accountCount, history: history.Transactions{InitialValue: initialBalance}},
 		doctors:  versionedTable{name: "doctors", rowCount: doctorCount, history: history.Transactions{InitialValue: 1}},
 	}
-	statements := []string{"CREATE TABLE bookings (room BIGINT NOT NULL, id BIGINT NOT NULL, PRIMARY KEY (room, id)) PARTITION BY KEY (id) PARTITIONS 4"}
+	statements := []string{createTickets, "CREATE TABLE bookings (room BIGINT NOT NULL, id BIGINT NOT NULL, PRIMARY KEY (room, id)) PARTITION BY KEY (id) PARTITIONS 4"}
 	for _, table := range []*versionedTable{&w.accounts, &w.doctors} {
 		var rows []string
 		for row := range table.rowCount {
@@ -76,6 +77,7 @@ func (s *session) createWorkloads() (*transactionWorkloads, error) {
 
 // start runs closed-loop clients until ctx ends.
 func (w *transactionWorkloads) start(ctx context.Context, group *sync.WaitGroup) {
+	group.Go(func() { w.runCatalogClient(ctx) })
 	steps := []func(*mysqlclient.Connection, *rand.Rand){w.runBankStep, w.runOnCallStep, w.runBookingStep}
 	for index := range len(steps) * clientsPerWorkload {
 		group.Go(func() {
@@ -184,19 +186,20 @@ func (w *transactionWorkloads) readFinalState(ctx context.Context) error {
 			t.End = w.session.getElapsed()
 			table.history.Final = t.Transaction
 		}
-		w.bookings.Final = nil
-		return connection.Query("SELECT room, id FROM bookings", func(_ []string, row []driver.Value) error {
-			decoder := mysqlclient.RowDecoder{Row: row}
-			w.bookings.Final = append(w.bookings.Final, history.Booking{Room: decoder.DecodeInteger(), ID: decoder.DecodeInteger()})
-			return decoder.Err
-		})
+		var err error
+		if w.bookings.Final, err = readBookings(connection, "SELECT room, id FROM bookings"); err != nil {
+			return err
+		}
+		return w.catalog.readFinalState(connection)
 	})
 }
 
 func (w *transactionWorkloads) check() history.Report {
 	report := w.accounts.history.Check(checkTotalBalance)
 	report.Merge(w.doctors.history.Check(checkShiftsCovered))
-	report.Merge(w.bookings.Check())
+	for name, h := range map[string]*history.Bookings{"bookings": &w.bookings, "tickets": &w.catalog.tickets, "created tables": &w.catalog.tables} {
+		report.Merge(h.Check(name))
+	}
 	return report
 }
 

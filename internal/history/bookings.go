@@ -20,8 +20,8 @@ type Bookings struct {
 	Final []Booking
 }
 
-// Check returns the violations in the history.
-func (h *Bookings) Check() Report {
+// Check returns the violations in the history. Their descriptions start with name.
+func (h *Bookings) Check(name string) Report {
 	var report Report
 	outcomes := make(map[Booking]Outcome)
 	for _, attempt := range h.Attempts {
@@ -34,19 +34,19 @@ func (h *Bookings) Check() Report {
 		other, isTaken := byRoom[booking.Room]
 		switch {
 		case isPresent[booking]:
-			report.Addf(Doubled, "the final scan returned booking %+v twice", booking)
+			report.Addf(Doubled, "%s: the final scan returned %+v twice", name, booking)
 		case !wasAttempted:
-			report.Addf(WrongValue, "the final scan returned booking %+v, which was never written", booking)
+			report.Addf(WrongValue, "%s: the final scan returned %+v, which was never written", name, booking)
 		case outcome == Refused:
-			report.Addf(RefusedButPresent, "the final scan returned the refused booking %+v", booking)
+			report.Addf(RefusedButPresent, "%s: the final scan returned the refused %+v", name, booking)
 		case isTaken:
-			report.Addf(NotSerializable, "bookings %+v and %+v both found the room empty", other, booking)
+			report.Addf(NotSerializable, "%s: %+v and %+v both found the room empty", name, other, booking)
 		}
 		byRoom[booking.Room], isPresent[booking] = booking, true
 	}
 	for _, attempt := range h.Attempts {
 		if attempt.Outcome == Acknowledged && !isPresent[attempt.Booking] {
-			report.Addf(Lost, "the final scan lacks the acknowledged booking %+v", attempt.Booking)
+			report.Addf(Lost, "%s: the final scan lacks the acknowledged %+v", name, attempt.Booking)
 		}
 	}
 	return report

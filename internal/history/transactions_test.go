@@ -72,6 +72,6 @@ func TestBookingHistories(t *testing.T) {
 		"refused":       {Bookings{[]BookingAttempt{{first, Refused}}, []Booking{first}}, RefusedButPresent},
 		"never written": {Bookings{nil, []Booking{first}}, WrongValue},
 	} {
-		t.Run(name, func(t *testing.T) { expectCategories(t, test.history.Check(), test.expected) })
+		t.Run(name, func(t *testing.T) { expectCategories(t, test.history.Check("bookings"), test.expected) })
 	}
 }

@@ -77,16 +77,20 @@ func (d *Driver) CreateSchema(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	keyType := "BIGINT"
-	if d.StringKeys {
-		keyType = "VARCHAR(32)"
-	}
 	for _, format := range []string{createOrdersFormat, createItemsFormat} {
-		if err := errors.Join(ctx.Err(), connection.ExecuteText(fmt.Sprintf(format, "`"+d.Database+"`", keyType)+partitionClause)); err != nil {
+		if err := errors.Join(ctx.Err(), connection.ExecuteText(fmt.Sprintf(format, "`"+d.Database+"`", d.GetKeyType())+partitionClause)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// GetKeyType returns the SQL type of seller_id and order_id.
+func (d *Driver) GetKeyType() string {
+	if d.StringKeys {
+		return "VARCHAR(32)"
+	}
+	return "BIGINT"
 }
 
 // Connect implements bench.Driver.
