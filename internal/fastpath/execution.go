@@ -115,9 +115,9 @@ func (e *execution) keepEncoded(buffer []byte, err error) ([]byte, error) {
 	return e.keepAppended(buffer), nil
 }
 
-// getExecutor returns the session's transaction, or the client in autocommit.
-func (e *execution) getExecutor() kvclient.Executor {
-	if transaction := e.session.GetTransaction(); transaction != nil {
+// getReader returns the transaction that validates a query, or else the client.
+func (e *execution) getReader(isForUpdate bool) kvclient.Executor {
+	if transaction := e.session.GetReadTransaction(isForUpdate); transaction != nil {
 		return transaction
 	}
 	return e.kv

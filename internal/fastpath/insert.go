@@ -171,10 +171,12 @@ func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (generat
 			return 0, 0, ErrUnsupported
 		}
 	}
-	switch generatedCount {
-	case 0:
+	switch {
+	case generatedCount == 0:
 		return 0, reportedID, e.engine.ObserveAutoIncrement(ctx, e.schema.Table, maxID)
-	case len(i.rows):
+	// Another router may have stored a generated id explicitly. INSERT then fails,
+	// but REPLACE would overwrite that row; the engine guards against it.
+	case generatedCount == len(i.rows) && i.kind == kvclient.Insert:
 		generatedID, err = e.engine.AllocateAutoIncrement(ctx, e.schema.Table, generatedCount)
 		return generatedID, generatedID, err
 	default:

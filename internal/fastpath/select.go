@@ -164,7 +164,7 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []by
 	if err != nil {
 		return err
 	}
-	row, err := e.getExecutor().Get(ctx, e.schema, key)
+	row, err := e.getReader(s.isForUpdate).Get(ctx, e.schema, key)
 	if err != nil {
 		return err
 	}
@@ -182,7 +182,7 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []by
 }
 
 func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvclient.Scan, offset int) error {
-	scanner := e.getExecutor().Scan(ctx, scan)
+	scanner := e.getReader(s.isForUpdate).Scan(ctx, scan)
 	defer scanner.Close()
 	e.writer.WriteColumns(s.columns)
 	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {

@@ -66,6 +66,8 @@ INSERT INTO events (id, day, at) VALUES (NULL, '2024-02-29', '2024-02-29 01:02:0
 /* engine */ SELECT LAST_INSERT_ID();
 INSERT INTO events (id, kind) VALUES (50, 1);
 /* engine */ SELECT LAST_INSERT_ID();
+REPLACE INTO events (id, kind) VALUES (50, 2);
+/* engine */ REPLACE INTO events (kind) VALUES (2);
 SELECT * FROM events WHERE id = 1;
 SELECT * FROM events WHERE id = 2;
 /* engine */ SELECT * FROM events ORDER BY id;
