@@ -41,6 +41,7 @@ func Start(t testing.TB) string {
 	server := exec.Command(program, "--no-defaults", "--datadir="+directory, "--socket="+socket, "--log-error="+logFile,
 		"--user="+account.Username, "--skip-networking", "--skip-grant-tables", "--sql-mode="+sqlMode,
 		"--character-set-server=utf8mb4", "--default-time-zone=+00:00", "--use-stat-tables=NEVER",
+		"--optimizer-switch=subquery_cache=off", // The cache confuses parameters that differ only in case.
 		"--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=8M", "--innodb-stats-persistent=0", "--debug-no-sync")
 	if err := server.Start(); err != nil {
 		t.Fatal(err)

@@ -181,10 +181,11 @@ func (g *generator) generateGrouping(table *table) statement {
 	return statement{text: text, isQuery: true, isOrdered: true}
 }
 
-// generateJoinCondition joins a and b on the key columns that they share, or on quantity.
+// generateJoinCondition joins a and b on the key columns that they share, or on
+// any column of a and an indexed one of b.
 func (g *generator) generateJoinCondition(left, right *table) string {
-	if g.hasChance(15) {
-		return "a.quantity = b.quantity"
+	if source, target := pick(g, left.columns), g.pickIndex(right)[0]; g.hasChance(50) && canJoin(source.columnType, target.columnType) {
+		return fmt.Sprintf("{a.%s %s b.%s}", source.name, g.pickFrom("=|=|=|<=>|<"), target.name)
 	}
 	return joinGenerated(min(left.keyCount, right.keyCount), " AND ", func(index int) string {
 		return fmt.Sprintf("a.%[1]s = b.%[1]s", left.columns[index].name)

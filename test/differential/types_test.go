@@ -74,6 +74,12 @@ var allTypes = append([]columnType{
 func (t columnType) isExact() bool  { return t.class == classInteger || t.class == classDecimal }
 func (t columnType) isNumber() bool { return t.isExact() || t.class == classFloat }
 
+func canJoin(left, right columnType) bool {
+	isString := func(t columnType) bool { return t.class == classText || t.class == classBinary }
+	return left.class == right.class || left.isNumber() && right.isNumber() || isString(left) && isString(right) ||
+		left.isExact() && right.class == classText || left.class == classText && right.isExact()
+}
+
 // hasEqualSpellings reports whether different stored values can compare equal,
 // in which case SQL does not define which of them represents a group.
 func (t columnType) hasEqualSpellings() bool { return t.class == classText }

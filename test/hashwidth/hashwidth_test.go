@@ -47,6 +47,7 @@ func BenchmarkLastHashWidth(b *testing.B) {
 				PARTITION BY KEY (seller_id, order_id) PARTITIONS 1 LAST_HASH_BITS = %d`, bitCount))
 			f.insertOrders(b, *orderCount, 1000, 4)
 			f.Execute(f.database, fmt.Sprintf("ALTER TABLE orders SPLIT INTO PARTITIONS %d BY HOT VALUE (88)", min(partitionCount, 1<<min(bitCount, 30))))
+			f.waitUntilIdle(b)
 			b.Run("newest", func(b *testing.B) { f.measureQuery(b, "", 1) })
 			b.Run("newest-by-index", func(b *testing.B) { f.measureQuery(b, " AND status = 0", 4) })
 			b.Run("insert", f.measureInserts)
@@ -82,6 +83,19 @@ func (f *fixture) readStoreCPUTime(b *testing.B) (total time.Duration) {
 		total += used
 	}
 	return total
+}
+
+// waitUntilIdle keeps the compactions that follow the load out of the measurements.
+func (f *fixture) waitUntilIdle(b *testing.B) {
+	const interval = 500 * time.Millisecond
+	clustertest.WaitUntil(b, time.Minute, func() error {
+		before := f.readStoreCPUTime(b)
+		time.Sleep(interval)
+		if used := f.readStoreCPUTime(b) - before; used > interval/5 {
+			return fmt.Errorf("the stores used %s of CPU time in %s", used, interval)
+		}
+		return nil
+	})
 }
 
 func (f *fixture) measureInserts(b *testing.B) {
