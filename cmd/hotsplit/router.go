@@ -28,7 +28,7 @@ func newRouterCommand() *cobra.Command {
 		Short: "Run a router, which serves the MySQL protocol",
 		Long: `Run a router. It has no data of its own. $HOTSPLIT_ROOT_PASSWORD sets the initial
 password of root. Off loopback that password is required, and SQL clients must use
-TLS, unless --insecure is set. Without a password root can log in from loopback only.`,
+TLS, unless --insecure is set: then anyone can log in as a root without a password.`,
 		Example: "  hotsplit router --cert-dir /etc/hotsplit/certs --join 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runRouter(command) },
@@ -58,7 +58,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	running, err := router.Open(ctx, router.Config{
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
 		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed,
-		RootPassword: rootPassword, MaxConnections: f.maxConnectionCount,
+		RootPassword: rootPassword, AllowsRemoteRoot: f.isInsecure, MaxConnections: f.maxConnectionCount,
 		Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {

@@ -16,7 +16,11 @@ import (
 )
 
 const (
-	createConcurrency = 512
+	// A store flushes once for all the replicas that it is creating, so it gets
+	// many at a time.
+	creationsPerStore = 32
+	maxCreationCount  = 10000
+	createTimeout     = 10 * time.Second
 	// dropNoticeTimeout bounds the wait for partitions that are about to be
 	// deleted, so that a table that has lost its quorum can still be dropped.
 	dropNoticeTimeout    = 20 * time.Second
@@ -61,6 +65,7 @@ func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint6
 func (s *service) createReplicas(groupID uint32) error {
 	var routes []*protocol.Route
 	s.mu.Lock()
+	concurrency := min(creationsPerStore*(1+len(s.stores)), maxCreationCount)
 	isCreating := s.groups[groupID].GetCreating()
 	if isCreating {
 		for _, entry := range s.directory.listSpan(hashvector.GetGroupSpan(groupID)) {
@@ -76,7 +81,7 @@ func (s *service) createReplicas(groupID uint32) error {
 	}
 	err := s.runStep(s.ctx, func() bool { return s.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
 		var creations errgroup.Group
-		creations.SetLimit(createConcurrency)
+		creations.SetLimit(concurrency)
 		for _, route := range routes {
 			creations.Go(func() error { return s.createMajority(ctx, route) })
 		}
@@ -98,22 +103,24 @@ func (s *service) createReplicas(groupID uint32) error {
 // it. The leader sends the others a snapshot when they return.
 func (s *service) createMajority(ctx context.Context, route *protocol.Route) error {
 	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
-	// The first leader goes last, so that the others can vote for it at once.
 	missing := slices.Clone(route.Partition.Replicas)
-	if index := slices.Index(missing, route.Partition.FindReplicaOnStore(route.LeaderStoreId)); index >= 0 {
-		missing[index], missing[len(missing)-1] = missing[len(missing)-1], missing[index]
-	}
 	for ctx.Err() == nil {
-		missing = slices.DeleteFunc(missing, func(replica *protocol.Replica) bool {
+		// In parallel, or the first two would elect a leader and copy to the third.
+		var calls sync.WaitGroup
+		for index, replica := range missing {
 			s.mu.Lock()
 			isUp := s.getLiveness(s.stores[replica.StoreId]) == protocol.StoreState_STORE_UP
 			s.mu.Unlock()
-			if !isUp {
-				return false
+			if isUp {
+				calls.Go(func() {
+					if _, err := s.callStore(ctx, replica, createTimeout, request); err == nil {
+						missing[index] = nil
+					}
+				})
 			}
-			_, err := s.callStore(ctx, replica, adminTimeout, request)
-			return err == nil
-		})
+		}
+		calls.Wait()
+		missing = slices.DeleteFunc(missing, func(replica *protocol.Replica) bool { return replica == nil })
 		if 2*len(missing) < len(route.Partition.Replicas) {
 			return nil
 		}

@@ -117,15 +117,29 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	}
 	view := &placement.Cluster{}
 	s.fillView(view)
-	storeCount, err := selectInitialStores(view.Stores, int(s.cluster.Settings.ReplicationFactor))
-	if err != nil {
-		return err
+	upCount, memberCount := 0, 0
+	for _, candidate := range view.Stores {
+		if !candidate.IsDraining && candidate.State != placement.StoreLost {
+			memberCount++
+			if candidate.State == placement.StoreUp {
+				upCount++
+			}
+		}
+	}
+	// During an outage a majority suffices; the planner adds the rest later.
+	if factor := int(s.cluster.Settings.ReplicationFactor); memberCount < factor || 2*upCount <= factor {
+		return sqlerror.New(sqlerror.CapacityExceeded, "Can't create table: %d stores are up and the replication factor is %d; start more stores", upCount, factor)
 	}
 	groupRecord := &protocol.GroupRecord{
 		GroupId: group.Id, Creating: true,
-		InitialPartitionCount: uint32(cmp.Or(partitionCount, placement.GetDefaultPartitionCount(storeCount))),
+		InitialPartitionCount: uint32(cmp.Or(partitionCount, placement.GetDefaultPartitionCount(upCount))),
 	}
-	placed, err := placement.PlaceGroup(view, group.Id, group.Layout, s.getPlacementGroup(groupRecord))
+	settings := s.getPlacementGroup(groupRecord)
+	// Placing 60,000 partitions takes seconds, and heartbeats need mu. The update
+	// lock keeps the persisted state, which is all that is used below, unchanged.
+	s.mu.Unlock()
+	placed, err := placement.PlaceGroup(view, group.Id, group.Layout, settings)
+	s.mu.Lock()
 	if err != nil {
 		return sqlerror.From(err)
 	}
@@ -134,17 +148,12 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	routes := make([]*protocol.Route, len(placed))
 	for index, initial := range placed {
 		partition := &protocol.Descriptor{PartitionId: firstID + uint64(index), Generation: 1, Start: initial.Start, End: initial.End, Layout: group.Layout, NextReplicaId: 1}
-		route := &protocol.Route{Partition: partition}
 		for _, storeID := range initial.StoreIDs {
-			state := s.stores[storeID]
-			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: state.record.Address})
+			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: s.stores[storeID].record.Address})
 			partition.NextReplicaId++
-			if route.LeaderStoreId == 0 && state.isRunning() {
-				route.LeaderStoreId = storeID
-			}
 		}
-		routes[index] = route
-		u.putRecord(newKey(routeTag, partition.Start...), route)
+		routes[index] = &protocol.Route{Partition: partition, LeaderStoreId: initial.StoreIDs[0]}
+		u.putRecord(newKey(routeTag, partition.Start...), routes[index])
 	}
 	u.afterCommit(func() {
 		for _, route := range routes {
@@ -152,29 +161,6 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 		}
 	})
 	return nil
-}
-
-// selectInitialStores returns the number of stores that can take new replicas.
-// If those are fewer than replicaCount but a majority, it marks stores that may
-// return as up, so that one outage does not block CREATE TABLE.
-func selectInitialStores(stores []placement.Store, replicaCount int) (int, error) {
-	upCount := 0
-	for _, candidate := range stores {
-		if candidate.State == placement.StoreUp && !candidate.IsDraining {
-			upCount++
-		}
-	}
-	usableCount := upCount
-	for index := range stores {
-		if candidate := &stores[index]; usableCount < replicaCount && candidate.State != placement.StoreUp && candidate.State != placement.StoreLost && !candidate.IsDraining {
-			candidate.State = placement.StoreUp
-			usableCount++
-		}
-	}
-	if usableCount < replicaCount || 2*upCount <= replicaCount {
-		return 0, sqlerror.New(sqlerror.CapacityExceeded, "Can't create table: %d stores are up and the replication factor is %d; start more stores", upCount, replicaCount)
-	}
-	return usableCount, nil
 }
 
 func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
