@@ -110,7 +110,7 @@ func IsCleanup(request *protocol.WriteRequest) bool {
 // toWriteResponse turns a refusal into a response.
 func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.WriteResponse, error) {
 	if refused := toRefusal(err); refused != nil {
-		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail}, nil
+		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail}, nil //nolint:nilerr // A refusal is a response.
 	}
 	return response, err
 }

@@ -99,7 +99,7 @@ func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, e
 // toReadResponse turns a refusal into a response.
 func toReadResponse(response *protocol.ReadResponse, err error) (*protocol.ReadResponse, error) {
 	if refused := toRefusal(err); refused != nil {
-		return &protocol.ReadResponse{Failure: refused.failure, Detail: refused.detail}, nil
+		return &protocol.ReadResponse{Failure: refused.failure, Detail: refused.detail}, nil //nolint:nilerr // A refusal is a response.
 	}
 	return response, err
 }

@@ -31,6 +31,9 @@ func newSpansPartitions(partition *protocol.Descriptor, key []byte) *refusal {
 
 // toRefusal returns the refusal for err, or nil if err is nil or a storage error.
 func toRefusal(err error) *refusal {
+	if err == nil {
+		return nil
+	}
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return refused
 	}
