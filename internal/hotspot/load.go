@@ -12,17 +12,24 @@ const (
 	LeaderWriteOverhead = 0.5
 	// bytesPerUnit is the request size that costs as much as one more request.
 	bytesPerUnit = 4096
+	// maxCountedBytes caps the size of a request. Larger ones belong to scans and
+	// bulk loads, which move on before a split or move could help.
+	maxCountedBytes = 2 * bytesPerUnit
 )
+
+func getUnitCount(requestCount, byteCount float64) float64 {
+	return requestCount + min(byteCount, requestCount*maxCountedBytes)/bytesPerUnit
+}
 
 // GetWriteLoad returns the load that every replica of a partition carries, in
 // load units per second. load may be nil.
 func GetWriteLoad(load *protocol.PartitionLoad) float64 {
-	return load.GetWritesPerSecond() + load.GetWriteBytesPerSecond()/bytesPerUnit
+	return getUnitCount(load.GetWritesPerSecond(), load.GetWriteBytesPerSecond())
 }
 
 // GetReadLoad returns the load of a partition's reads. load may be nil.
 func GetReadLoad(load *protocol.PartitionLoad) float64 {
-	return ReadCost * (load.GetReadsPerSecond() + load.GetReadBytesPerSecond()/bytesPerUnit)
+	return ReadCost * getUnitCount(load.GetReadsPerSecond(), load.GetReadBytesPerSecond())
 }
 
 // GetLoad returns a partition's whole load, in the unit of HotPrefix.Load.

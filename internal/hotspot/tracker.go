@@ -64,7 +64,7 @@ func NewTracker(layout *protocol.KeyLayout) *Tracker {
 // Record counts one request. key may be shorter than a hash vector and is not
 // retained.
 func (t *Tracker) Record(key []byte, isWrite bool, byteCount int) {
-	weight := 1 + float64(byteCount)/bytesPerUnit
+	weight := getUnitCount(1, float64(byteCount))
 	t.mu.Lock()
 	if isWrite {
 		t.writeCount++

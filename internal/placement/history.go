@@ -42,8 +42,9 @@ type partitionHistory struct {
 	// holdEndTime keeps balancing away from the pieces of a value that was hot
 	// until recently, so that they are still spread if its load returns.
 	holdEndTime time.Duration
-	// needsSpreading is set from a hot split until the piece has been placed.
-	needsSpreading bool
+	// isHotPiece is set by a hot split, and needsSpreading too until the piece
+	// has been placed.
+	isHotPiece, needsSpreading bool
 	// isManualPiece is set from a split that the planner did not plan until the
 	// piece is found inside a Pin.
 	isManualPiece bool
@@ -129,7 +130,7 @@ func (p *Planner) inheritHistory(parent *partitionHistory, reports []Partition, 
 		}
 		history := p.createHistory(report.Route.Partition, now)
 		history.averageLoad, history.expectedLoad = estimate.currentLoad, estimate.projectedLoad
-		history.needsSpreading = estimate.isHot
+		history.isHotPiece, history.needsSpreading = estimate.isHot, estimate.isHot
 		history.isManualPiece = !isMerge && !parent.hasPendingResult
 		if isMerge {
 			history.lastWarmTime = parent.lastWarmTime

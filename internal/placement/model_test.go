@@ -40,6 +40,7 @@ type model struct {
 	// sendRequests records one round of traffic. If nil, the reported loads are
 	// left as the test set them.
 	sendRequests func()
+	requestBytes int
 	// shouldFail makes an operator end without effect. It may be nil.
 	shouldFail func(Operator) bool
 
@@ -137,7 +138,7 @@ func (m *model) findPartitionIndex(key []byte) int {
 
 func (m *model) sendRequest(key []byte, isWrite bool) {
 	p := m.partitions[m.findPartitionIndex(key)]
-	p.tracker.Record(key, isWrite, 0)
+	p.tracker.Record(key, isWrite, m.requestBytes)
 	if isWrite {
 		p.offeredLoad.write += 1 / roundInterval.Seconds()
 	} else {

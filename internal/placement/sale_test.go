@@ -192,6 +192,37 @@ func TestLoadSplitsFallBetweenValues(t *testing.T) {
 	checkLoadRatio(m, 3*time.Second)
 }
 
+// A dump or a restore spends up to 4 s on each large seller.
+func TestScanAndBulkLoadCauseNoHotSplit(t *testing.T) {
+	for _, isWrite := range []bool{false, true} {
+		m := newModel(t, modelOptions{storeCount: 12})
+		m.requestBytes = 256 << 10
+		seller := uint64(0)
+		m.sendRequests = func() {
+			for range 100 {
+				m.sendRequest(m.makeKey(seller, m.random.Uint64()), isWrite)
+			}
+		}
+		for ; seller < 30; seller++ {
+			m.runFor(time.Duration(1+seller%4) * time.Second)
+		}
+		if operators := m.takeOperators(); countOperators(operators, Split) > 0 {
+			t.Errorf("isWrite %v: expected no split, got:%s", isWrite, formatOperators(operators))
+		}
+		m.runUntil(2*bulkConfirmationTime, "a lasting bulk load is split", func() bool { return len(m.listValuePartitions(seller)) > 1 })
+	}
+}
+
+func TestPiecesOfALargeSellerAreCutAtOnce(t *testing.T) {
+	w := &workload{writesPerSecond: 4000}
+	m := startSteadyModel(t, modelOptions{storeCount: 12}, w)
+	m.splitPartition(m.findPartitionIndex(m.makeKey(saleSeller)), hashvector.DividePrefix(m.layout, m.makeKey(saleSeller), 1, 2))
+	m.runFor(10 * time.Second)
+	startSale(m, w)
+	m.runFor(2 * time.Second)
+	checkLoadRatio(m, 3*time.Second)
+}
+
 func TestDisableLoadSplits(t *testing.T) {
 	w := &workload{writesPerSecond: 4000}
 	m := startSteadyModel(t, modelOptions{storeCount: 12, config: Config{DisableLoadSplits: true}}, w)

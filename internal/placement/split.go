@@ -69,7 +69,8 @@ func (r *round) splitHotValues() {
 				ownLoad = ownLoad.subtract(inner.totalLoad)
 			}
 		}
-		if r.now-v.history.hotStartTime < confirmationTime || ownLoad.getCertainLeaderCost() < v.hotCost {
+		hotDuration := r.now - v.history.hotStartTime
+		if hotDuration < confirmationTime || (v.isBulk && hotDuration < bulkConfirmationTime) || ownLoad.getCertainLeaderCost() < v.hotCost {
 			continue
 		}
 		for index := range v.partitions {
@@ -101,8 +102,13 @@ func (r *round) needsCut(v *value, index int) bool {
 	if len(v.partitions) == 1 {
 		return true
 	}
-	return r.now-v.partitions[index].history.creationTime >= settlingTime &&
-		v.loads[index].getCertainLeaderCost() > max(minHotCost, maxPieceFraction*r.meanUsage[currentLoadDimension])
+	history, cost := v.partitions[index].history, v.loads[index].getCertainLeaderCost()
+	// The pieces of a seller that was split by size are cut at once. Those of a hot
+	// split are small, so a burst or a passing scan must not cut them again.
+	if history.isHotPiece || v.isBulk {
+		cost = min(cost, history.averageLoad.getCertainLeaderCost())
+	}
+	return r.now-history.creationTime >= 2*settlingTime && cost > max(minHotCost, maxPieceFraction*r.meanUsage[currentLoadDimension])
 }
 
 func (r *round) canSplit(p *partition, class operatorClass) bool {
@@ -223,7 +229,7 @@ func (r *round) splitByLoad(p *partition, maxFraction float64) bool {
 	if dominant != nil {
 		// A value that has just become hot is left to splitHotValues.
 		c := r.planCut(dominant, dominantIndex, dominant.loads[dominantIndex], 1, rangeFraction)
-		if len(c.keys) == 0 || r.now < dominant.history.surgeEndTime {
+		if len(c.keys) == 0 || dominant.isBulk || r.now < dominant.history.surgeEndTime {
 			return false
 		}
 		r.addValueSplit(p, []cut{c}, false)

@@ -41,6 +41,13 @@ const (
 	// saleDuration is how long a value is hot before its pins are released.
 	saleDuration = 10 * time.Second
 
+	// Requests of more than minBulkBytes are a scan or a bulk load, which must stay
+	// on one value for bulkConfirmationTime to split it. The size rises in proportion
+	// above bulkRate requests/s, so that a backup does not hide a sale.
+	minBulkBytes         = 16 << 10
+	bulkRate             = 1000
+	bulkConfirmationTime = 10 * time.Second
+
 	maxReportedValueCount = 100
 )
 
@@ -68,6 +75,7 @@ type value struct {
 	totalLoad  load
 	// hotCost is the leader cost from which this value is hot.
 	hotCost float64
+	isBulk  bool
 }
 
 // getHotCost returns the leader cost from which a value is hot.
@@ -130,6 +138,7 @@ func isValidPrefix(descriptor *protocol.Descriptor, hot *protocol.HotPrefix) boo
 func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCount int) *value {
 	v := &value{prefix: prefix, columnCount: columnCount, span: getPrefixSpan(layout, prefix, columnCount)}
 	v.partitions = r.findPartitions(v.span)
+	var requestRate, byteRate float64
 	for index := range v.partitions {
 		p := &v.partitions[index]
 		share := 0.0
@@ -140,7 +149,10 @@ func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCo
 		}
 		v.loads = append(v.loads, p.measuredLoad.scale(share))
 		v.totalLoad = v.totalLoad.add(p.measuredLoad.scale(share))
+		requestRate += share * (p.Load.GetWritesPerSecond() + p.Load.GetReadsPerSecond())
+		byteRate += share * (p.Load.GetWriteBytesPerSecond() + p.Load.GetReadBytesPerSecond())
 	}
+	v.isBulk = byteRate > requestRate*minBulkBytes*max(1, requestRate/bulkRate)
 	return v
 }
 
@@ -172,10 +184,10 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 		history.hotStartTime, history.hotStartCost = r.now, v.totalLoad.getLeaderCost()
 	}
 	history.isHot = cost >= v.hotCost
-	if history.isHot && cost > surgeFactor*history.averageLoad.getLeaderCost() {
+	if history.isHot && !v.isBulk && cost > surgeFactor*history.averageLoad.getLeaderCost() {
 		history.surgeEndTime = r.now + surgeDuration
 	}
-	if history.isHot && r.now-history.hotStartTime >= saleDuration {
+	if history.isHot && !v.isBulk && r.now-history.hotStartTime >= saleDuration {
 		r.releasePins(v.span)
 	}
 	for index := range v.partitions {
