@@ -27,7 +27,7 @@ func (x *execution) alterTable(node *ast.AlterTable) error {
 	}
 	trial := schema.Table.CloneVT()
 	for _, clause := range node.Statements {
-		if _, err := ddl.ApplyClause(trial, clause, x.evaluate); err != nil {
+		if _, err := ddl.ApplyClause(trial, clause, x.evaluateForColumn); err != nil {
 			return err
 		}
 	}
@@ -59,7 +59,7 @@ func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
 		}
 		return x.engine.ObserveAutoIncrement(x.ctx, table, max(next.Uint(), 1)-1)
 	}
-	request, err := ddl.ApplyClause(table, clause, x.evaluate)
+	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn)
 	if err != nil || request == nil {
 		return err
 	}

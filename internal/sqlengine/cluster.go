@@ -68,12 +68,13 @@ func (x *execution) encodeHashPrefix(schema *rowcodec.Schema, nodes []ast.Expr) 
 	if len(nodes) > len(schema.PartitionColumns) {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "%d values were given, but table '%s' has %d partition columns", len(nodes), schema.Table.Name, len(schema.PartitionColumns))
 	}
-	values, err := x.evaluateAll(nodes)
-	for index := 0; err == nil && index < len(values); index++ {
-		values[index], err = x.newStatement().ConvertForStorage(schema.Columns[schema.PartitionColumns[index]], values[index], 1)
-	}
-	if err != nil {
-		return nil, err
+	var values []rowcodec.Value
+	for index, node := range nodes {
+		value, err := x.evaluateForColumn(node, schema.Columns[schema.PartitionColumns[index]])
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
 	}
 	return schema.AppendHashPrefix(nil, values), nil
 }

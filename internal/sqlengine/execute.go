@@ -165,8 +165,7 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	case *ast.Load:
 		return x.loadData(node)
 	case *syntax.Do:
-		_, err := x.evaluateAll(node.Expressions)
-		return err
+		return x.evaluateAndDiscard(node.Expressions)
 	case *syntax.Begin:
 		return x.begin(node)
 	case *syntax.EndTransaction:
@@ -258,14 +257,23 @@ func (x *execution) evaluate(node ast.Expr) (rowcodec.Value, error) {
 	return x.newStatement().Evaluate(node)
 }
 
-func (x *execution) evaluateAll(nodes []ast.Expr) (values []rowcodec.Value, err error) {
-	values = make([]rowcodec.Value, len(nodes))
-	for index, node := range nodes {
-		if values[index], err = x.evaluate(node); err != nil {
-			return nil, err
+func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error) {
+	statement := x.newStatement()
+	value, err := statement.Evaluate(node)
+	if err != nil {
+		return value, err
+	}
+	return statement.ConvertForStorage(column, value, 1)
+}
+
+func (x *execution) evaluateAndDiscard(nodes []ast.Expr) error {
+	statement := x.newStatement()
+	for _, node := range nodes {
+		if _, err := statement.Evaluate(node); err != nil {
+			return err
 		}
 	}
-	return values, nil
+	return nil
 }
 
 func (x *execution) addWarning(message string) {

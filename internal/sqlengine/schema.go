@@ -178,7 +178,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Definition.OptLike == nil {
-		return ddl.NewTable(node, database, x.evaluate)
+		return ddl.NewTable(node, database, x.evaluateForColumn)
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

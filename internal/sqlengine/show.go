@@ -58,7 +58,7 @@ func (x *execution) buildShowResult(node *ast.Show, database string) (*scalar.Re
 			return nil, err
 		}
 		if table := schema.Table; kind == ast.CreateTableStr {
-			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), x.engine.peekAutoIncrement(x.ctx, table))
+			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), x.engine.peekAutoIncrement(x.ctx, table), x.settings.location)
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}
 	}

@@ -79,7 +79,7 @@ func addColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) (*pro
 		err = applyConstraints(table, []*ast.ConstraintDefinition{node.Type.Constraint})
 	}
 	if err == nil {
-		err = setMissingValue(column, evaluate)
+		err = setMissingValue(column, node.Type.Default, evaluate)
 	}
 	operation := &protocol.AddColumn{TableId: table.Id, Column: column}
 	if order := clause.ColumnOrder; order != nil && order.First {
@@ -95,17 +95,13 @@ func addColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) (*pro
 }
 
 // setMissingValue sets the value that an added column has in the existing rows.
-func setMissingValue(column *protocol.Column, evaluate Evaluator) error {
+func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Evaluator) (err error) {
 	var value rowcodec.Value
 	switch {
 	case strings.HasPrefix(column.DefaultSql, "("):
 		return syntax.NewUnsupportedError("adding a column with an expression as default; add it, then ALTER COLUMN ... SET DEFAULT")
 	case column.DefaultSql != "":
-		node, err := syntax.ParseExpression(column.DefaultSql)
-		if err == nil {
-			value, err = evaluateDefault(column, node, evaluate)
-		}
-		if err != nil {
+		if value, err = evaluateDefault(column, defaultNode, evaluate); err != nil {
 			return err
 		}
 	case !column.Nullable:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -33,8 +34,8 @@ var typeSynonyms = map[string]string{
 	"national char varying": "varchar", "national character varying": "varchar",
 }
 
-// Evaluator computes a constant expression.
-type Evaluator func(ast.Expr) (rowcodec.Value, error)
+// Evaluator computes a constant expression as the session would store it in column.
+type Evaluator func(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error)
 
 func newColumn(node *ast.ColumnDefinition, tableCollation string, evaluate Evaluator) (*protocol.Column, error) {
 	name, attributes := node.Name.String(), &node.Type
@@ -186,7 +187,7 @@ func formatCurrentTimestamp(node ast.Expr, columnType *protocol.ColumnType) stri
 }
 
 // setDefault stores the default as a literal, as CURRENT_TIMESTAMP, or as an
-// expression in parentheses.
+// expression in parentheses. A TIMESTAMP literal is in UTC.
 func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) error {
 	column.DefaultSql = ""
 	if node == nil {
@@ -216,6 +217,19 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 	return nil
 }
 
+// LocalizeDefault returns the default of column for a session in location.
+func LocalizeDefault(column *protocol.Column, location *time.Location) string {
+	if column.Type.Kind != protocol.TypeKind_TYPE_TIMESTAMP || location == time.UTC {
+		return column.DefaultSql
+	}
+	instant, isLiteral := rowcodec.ParseDateTime(strings.Trim(column.DefaultSql, "'"))
+	if !isLiteral {
+		return column.DefaultSql
+	}
+	_, offset := instant.Time().In(location).Zone()
+	return syntax.QuoteString(rowcodec.NewDateTime(instant.Time().Add(time.Duration(offset)*time.Second), instant.Scale()).String())
+}
+
 func classifyDefault(node ast.Expr) (isLiteral bool, err error) {
 	isLiteral = true
 	err = ast.Walk(func(part ast.SQLNode) (bool, error) {
@@ -240,11 +254,7 @@ func evaluateDefault(definition *protocol.Column, node ast.Expr, evaluate Evalua
 	if err != nil {
 		return rowcodec.Value{}, err
 	}
-	value, err := evaluate(node)
-	if err == nil {
-		column := rowcodec.Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable}
-		value, err = column.Convert(value, 1)
-	}
+	value, err := evaluate(node, &rowcodec.Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable})
 	if err != nil || definition.AutoIncrement {
 		return value, sqlerror.New(sqlerror.InvalidDefault, "Invalid default value for '%s'", definition.Name)
 	}

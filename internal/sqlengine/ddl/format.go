@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -64,12 +65,12 @@ func splitCollation(name string) (characterSet, collation string) {
 
 // FormatCreateTable returns the text of SHOW CREATE TABLE, which MySQL and
 // MariaDB also accept. It omits a nextAutoIncrement below 2.
-func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, nextAutoIncrement uint64) string {
+func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, nextAutoIncrement uint64, location *time.Location) string {
 	table := schema.Table
 	characterSet, collation := splitCollation(table.Collation)
 	var lines []string
 	for _, column := range schema.Columns {
-		lines = append(lines, formatColumn(column, collation))
+		lines = append(lines, formatColumn(column, collation, location))
 	}
 	lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
 	for _, index := range schema.Indexes {
@@ -107,7 +108,7 @@ func formatColumnList(schema *rowcodec.Schema, columnIndexes []int) string {
 	return "(" + strings.Join(names, ",") + ")"
 }
 
-func formatColumn(column *rowcodec.Column, tableCollation string) string {
+func formatColumn(column *rowcodec.Column, tableCollation string, location *time.Location) string {
 	definition := column.Definition
 	text := syntax.QuoteName(column.Name) + " " + FormatType(column.Type)
 	if definition.Type.Collation != "" && column.Collation.Name != tableCollation {
@@ -120,7 +121,7 @@ func formatColumn(column *rowcodec.Column, tableCollation string) string {
 		text += " NULL"
 	}
 	if definition.DefaultSql != "" || column.Nullable {
-		text += " DEFAULT " + cmp.Or(definition.DefaultSql, "NULL")
+		text += " DEFAULT " + cmp.Or(LocalizeDefault(definition, location), "NULL")
 	}
 	if definition.OnUpdateSql != "" {
 		text += " ON UPDATE " + definition.OnUpdateSql

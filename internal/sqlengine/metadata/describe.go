@@ -14,17 +14,24 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 )
 
-// tableDescribers return the rows that one stored table adds to an information_schema table.
-var tableDescribers = map[string]func(*rowcodec.Schema) []Row{
-	"tables":     describeTable,
-	"columns":    describeColumns,
-	"statistics": describeIndexColumns,
-	"key_column_usage": func(schema *rowcodec.Schema) []Row {
-		return slices.DeleteFunc(describeIndexColumns(schema), func(row Row) bool { return row["NON_UNIQUE"] == true })
-	},
-	"table_constraints": func(schema *rowcodec.Schema) []Row {
-		return slices.DeleteFunc(describeIndexColumns(schema), func(row Row) bool { return row["NON_UNIQUE"] == true || row["SEQ_IN_INDEX"] != 1 })
-	},
+// getTableDescriber returns the function that gives the rows which one stored
+// table adds to an information_schema table, or nil.
+func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row {
+	switch tableName {
+	case "tables":
+		return describeTable
+	case "columns":
+		return v.describeColumns
+	case "statistics":
+		return describeIndexColumns
+	case "key_column_usage", "table_constraints":
+		return func(schema *rowcodec.Schema) []Row {
+			return slices.DeleteFunc(describeIndexColumns(schema), func(row Row) bool {
+				return row["NON_UNIQUE"] == true || tableName == "table_constraints" && row["SEQ_IN_INDEX"] != 1
+			})
+		}
+	}
+	return nil
 }
 
 func describeTable(schema *rowcodec.Schema) []Row {
@@ -34,11 +41,11 @@ func describeTable(schema *rowcodec.Schema) []Row {
 	}}
 }
 
-func describeColumns(schema *rowcodec.Schema) []Row {
+func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
 	rows := make([]Row, len(schema.Columns))
 	for index, column := range schema.Columns {
 		row := Row{
-			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(column.Definition),
+			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(ddl.LocalizeDefault(column.Definition, v.Location)),
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
 			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index), "EXTRA": describeExtra(column.Definition),
 			"PRIVILEGES": "select,insert,update,references", "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
@@ -77,8 +84,7 @@ func describeSize(row Row, column *rowcodec.Column) {
 }
 
 // describeDefault returns a default as MySQL 8 does: a string without its quotes.
-func describeDefault(column *protocol.Column) any {
-	text := column.DefaultSql
+func describeDefault(text string) any {
 	switch {
 	case text == "":
 		return nil

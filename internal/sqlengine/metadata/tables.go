@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
@@ -31,6 +32,8 @@ type Row map[string]any
 type View struct {
 	Snapshot *catalog.Snapshot
 	Grants   *accounts.Grants
+	// Location is the time zone in which TIMESTAMP defaults are shown.
+	Location *time.Location
 	// ListProcesses returns the rows of PROCESSLIST.
 	ListProcesses func() []Row
 }
@@ -101,7 +104,7 @@ func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) []Row {
 	case "engines":
 		return []Row{{"ENGINE": "InnoDB", "SUPPORT": "DEFAULT", "COMMENT": "Every table is stored by hotsplit", "TRANSACTIONS": "YES", "XA": "NO", "SAVEPOINTS": "YES"}}
 	}
-	describe := tableDescribers[tableName]
+	describe := v.getTableDescriber(tableName)
 	if describe == nil {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -69,7 +70,7 @@ func (s *scope) resolveColumnList(schema *rowcodec.Schema, names ast.Columns) []
 func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
 	switch {
 	case column.Definition.DefaultSql != "":
-		node, err := syntax.ParseExpression(column.Definition.DefaultSql)
+		node, err := syntax.ParseExpression(ddl.LocalizeDefault(column.Definition, s.Location))
 		if err != nil {
 			return scalar.NewFailure(err)
 		}
