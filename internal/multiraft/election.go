@@ -116,7 +116,7 @@ func (g *Group) getElectionRank() int {
 	voterCount, position := 0, 0
 	for _, m := range g.members {
 		if m.Role != protocol.ReplicaRole_ROLE_LEARNER && m.isLive() {
-			if m.peer == nil {
+			if m.ReplicaId == g.replicaID {
 				position = voterCount
 			}
 			voterCount++

@@ -65,7 +65,7 @@ type Status struct {
 // member is a replica of a group, as seen by this store.
 type member struct {
 	*protocol.Replica
-	peer *peer // Nil for the local replica.
+	peer *peer // Nil for the local replica, and for one that it answers for; see isProxied.
 
 	// Guarded by Node.mu.
 	applied     uint64 // Last reported to this leader.

@@ -42,7 +42,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
 			m.applied = previous.applied
 		}
-		if replica.ReplicaId != g.replicaID {
+		if replica.ReplicaId != g.replicaID && !g.isProxied(partition, replica) {
 			m.peer = g.node.getPeer(replica.StoreId, replica.Address)
 			m.peer.groupCount++
 		}
@@ -168,7 +168,9 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 	g.sendHeartbeats()
 	for _, m := range g.members {
 		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes}
-		if m.peer == nil {
+		if m.peer == nil && m.ReplicaId != g.replicaID {
+			progress.Live = false
+		} else if m.peer == nil {
 			progress.AppliedIndex = g.applied
 		}
 		members = append(members, progress)

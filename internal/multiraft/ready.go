@@ -92,7 +92,11 @@ func (g *Group) deliverResponses(responses []*raftpb.Message) {
 
 func (g *Group) sendMessage(m *raftpb.Message) {
 	to := g.findMember(m.GetTo())
-	if to == nil || to.peer == nil {
+	if to == nil {
+		return
+	}
+	if to.peer == nil {
+		g.answerAsProxy(m)
 		return
 	}
 	wire := g.node.appendMessage(to.peer, g.id, m)

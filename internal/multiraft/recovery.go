@@ -70,7 +70,16 @@ func (n *Node) ForgetStores(storeIDs []uint64) {
 	n.mu.Lock()
 	defer n.unlock()
 	for _, storeID := range storeIDs {
+		if n.forgotten[storeID] {
+			continue
+		}
 		n.forgotten[storeID] = true
+		for _, g := range n.listGroups() {
+			if g.partition.FindReplicaOnStore(storeID) != nil {
+				g.setMembers(g.partition)
+				g.wake()
+			}
+		}
 	}
 }
 

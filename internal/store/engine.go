@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
 
@@ -21,14 +22,16 @@ const (
 	// also takes the memtables.
 	cachePercent = 50
 	// bloomBitsPerKey gives about 1% false positives.
-	bloomBitsPerKey = 10
+	bloomBitsPerKey       = 10
+	diskFullRetryInterval = 500 * time.Millisecond
 )
 
 func (s *Store) buildPebbleOptions() *pebble.Options {
 	memTableBytes := min(s.config.MemoryBytes/12, maxMemTableBytes)
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
-		FS:                          s.config.FS,
+		// Pebble retries a failed flush at once, which would spin on a full disk.
+		FS:                          vfs.OnDiskFull(s.config.FS, func() { _ = sleep(s.ctx, diskFullRetryInterval) }),
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.MemoryBytes * cachePercent / 100,

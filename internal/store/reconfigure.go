@@ -269,12 +269,20 @@ func (r *replica) finishJoint(ctx context.Context) {
 func (s *Store) Drain(ctx context.Context) {
 	s.stopping.Store(true)
 	s.node.StartDraining()
-	for isLeading := true; isLeading && sleep(ctx, maxProgressPoll) == nil; {
-		isLeading = false
+	previousCount, lastProgress := 0, time.Now()
+	// The other voters refuse leadership if they are stopping too.
+	for time.Since(lastProgress) < reconfigureTimeout && sleep(ctx, maxProgressPoll) == nil {
+		leaderCount := 0
 		for _, r := range s.replicas.list() {
 			if r.group.GetStatus().Leading && r.handOver() {
-				isLeading = true
+				leaderCount++
 			}
+		}
+		if leaderCount == 0 {
+			return
+		}
+		if leaderCount != previousCount {
+			previousCount, lastProgress = leaderCount, time.Now()
 		}
 	}
 }

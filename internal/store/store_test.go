@@ -183,6 +183,17 @@ func TestForgottenStoreUnblocksRestart(t *testing.T) {
 	c.expectValue(makeKey(1), "value")
 }
 
+func TestForgottenStoreUnblocksTwoVoters(t *testing.T) {
+	c := startTestCluster(t, 4, 2, nil)
+	c.move(makeKey(1), 1, 0)
+	c.put(makeKey(1), "value")
+	c.stop(1)
+	c.stores[0].ForgetStores([]uint64{2})
+	c.move(makeKey(1), 0, 2, 3)
+	c.stop(0)
+	c.expectValue(makeKey(1), "value")
+}
+
 func TestFiveReplicasRecoverWhileOneIsDown(t *testing.T) {
 	c := startTestCluster(t, 5, 5, nil)
 	c.put(makeKey(1), "value")
