@@ -109,3 +109,20 @@ func (i *injector) overlapFaults(ctx context.Context) (err error) {
 	}
 	return err
 }
+
+// resumeDeposedLeader pauses a store and a router while the others elect new
+// leaders and write. Both resume cut off from the rest, so the router sends fresh
+// reads to leaders that have seen no sign of being deposed.
+func (i *injector) resumeDeposedLeader(ctx context.Context) error {
+	nodes := slices.Concat(i.selectStore(ctx), i.selectRouter(ctx))
+	i.describef("SIGSTOP and cut off %s", formatNames(nodes))
+	for _, node := range nodes {
+		node.Pause()
+	}
+	i.network.startCut(isolateNodes(nodes))
+	i.holdFault(ctx)
+	for _, node := range nodes {
+		node.Resume()
+	}
+	return i.holdCut(ctx, isolateNodes(nodes))
+}

@@ -50,6 +50,7 @@ var allFaults = []fault{
 	{name: "drop-replies", inject: (*injector).dropReplies, needsProxy: true, isDelayAllowed: true},
 	{name: "rollback-in-cut", inject: forgetAcknowledgedWrites(false), needsProxy: true, isDelayAllowed: true},
 	{name: "empty-in-cut", inject: forgetAcknowledgedWrites(true), needsProxy: true, isDelayAllowed: true},
+	{name: "pause-in-cut", inject: (*injector).resumeDeposedLeader, needsProxy: true, isDelayAllowed: true},
 	{name: "overlap", inject: (*injector).overlapFaults, needsProxy: true, isDelayAllowed: true},
 }
 
