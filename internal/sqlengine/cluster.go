@@ -81,7 +81,7 @@ func (x *execution) encodeHashPrefix(schema *rowcodec.Schema, nodes []ast.Expr) 
 
 // showCluster runs the SHOW statements that ask the controller.
 func (x *execution) showCluster(statement any) (err error) {
-	x.snapshot = x.engine.tryRefresh(x.ctx)
+	x.refreshCatalog()
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
 	defer cancel()
 	var relation *scalar.Relation

@@ -134,11 +134,12 @@ func (e *Engine) GetCredential(user, host string) (passwordHash []byte, found bo
 }
 
 // tryRefresh returns the current catalog, or the cached one without a controller.
-func (e *Engine) tryRefresh(ctx context.Context) *catalog.Snapshot {
+func (e *Engine) tryRefresh(ctx context.Context) (snapshot *catalog.Snapshot, isCurrent bool) {
 	ctx, cancel := context.WithTimeout(ctx, optionalRefreshTimeout)
 	defer cancel()
-	if _, err := e.watcher.Refresh(ctx); err != nil {
+	_, err := e.watcher.Refresh(ctx)
+	if err != nil {
 		e.logger.Debug("cannot refresh the catalog", "error", err)
 	}
-	return e.watcher.Get()
+	return e.watcher.Get(), err == nil
 }

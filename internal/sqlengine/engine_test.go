@@ -28,6 +28,7 @@ func TestEngine(t *testing.T) {
 		{"OnlineSchemaChange", testOnlineSchemaChange},
 		{"Prepare", testPrepare},
 		{"ShowCreateTable", testShowCreateTableRoundTrip},
+		{"WithoutController", testWithoutController},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, f, f.connectToNewDatabase(t, "Test"+test.name)) })
 	}
@@ -124,6 +125,19 @@ func testShowCreateTableRoundTrip(t *testing.T, _ *fixture, c *client) {
 		t.Errorf("the definition lacks the hash width:\n%s", original)
 	}
 	c.expect("INSERT INTO `a``b` () VALUES ()", "affected 1, id 50")
+}
+
+func testWithoutController(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
+	c.mustRun("INSERT INTO t VALUES (NULL)")
+	controller := f.processes.Controllers[0]
+	controller.Pause()
+	defer controller.Resume()
+	c.expect("INSERT INTO t VALUES (NULL)", "affected 1, id 2")
+	c.expect("SHOW TABLES", "t")
+	// Another router may have created these.
+	c.expect("SELECT * FROM missing", "error 1213")
+	c.expect("USE missing", "error 1213")
 }
 
 func testKill(t *testing.T, f *fixture, c *client) {

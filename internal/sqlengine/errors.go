@@ -47,14 +47,28 @@ func newStaleSchemaError(table *protocol.Table) error {
 	return fmt.Errorf("table '%s': %w", table.Name, kvclient.ErrStaleSchema)
 }
 
-// mayBeStale reports whether a newer catalog could make the failed statement succeed.
-func mayBeStale(err error) bool {
+// isDefinitionError reports whether err states that a name or column is missing.
+func isDefinitionError(err error) bool {
 	switch sqlerror.From(err).Code {
-	case sqlerror.UnknownTable, sqlerror.UnknownDatabase, sqlerror.UnknownColumn, sqlerror.ValueCountMismatch,
-		sqlerror.TableAccessDenied, sqlerror.DatabaseAccessDenied, sqlerror.NoDefault:
+	case sqlerror.UnknownTable, sqlerror.UnknownDatabase, sqlerror.UnknownColumn, sqlerror.ValueCountMismatch, sqlerror.NoDefault:
 		return true
 	}
-	return errors.Is(err, kvclient.ErrStaleSchema)
+	return false
+}
+
+// mayBeStale reports whether a newer catalog could make the failed statement succeed.
+func mayBeStale(err error) bool {
+	return isDefinitionError(err) || errors.Is(err, kvclient.ErrStaleSchema) ||
+		sqlerror.HasCode(err, sqlerror.TableAccessDenied) || sqlerror.HasCode(err, sqlerror.DatabaseAccessDenied)
+}
+
+// convertUnconfirmedError replaces an error that rests on a catalog which could
+// not be refreshed. Applications take "does not exist" for a fact.
+func convertUnconfirmedError(err error) error {
+	if !isDefinitionError(err) {
+		return err
+	}
+	return sqlerror.New(sqlerror.Retryable, "the controller is unavailable to confirm this error: %v; not applied, retry", err)
 }
 
 type condition struct {

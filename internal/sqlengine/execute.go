@@ -44,6 +44,8 @@ type execution struct {
 	parameters []rowcodec.Value
 	sink       RowSink
 	snapshot   *catalog.Snapshot
+	// isCatalogUnconfirmed says that the latest refresh of snapshot failed.
+	isCatalogUnconfirmed bool
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment
@@ -102,6 +104,9 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 			s.engine.logger.Error("statement panicked", "panic", recovered, "stack", string(debug.Stack()))
 			s.Rollback()
 			*err = sqlerror.New(sqlerror.OutcomeUnknown, "internal error: %v; outcome unknown, the transaction is rolled back", recovered)
+		}
+		if *err != nil && x.isCatalogUnconfirmed {
+			*err = convertUnconfirmedError(*err)
 		}
 		if *err != nil {
 			*err = s.FailStatement(*err)
@@ -208,6 +213,15 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
 }
 
+// refreshCatalog continues with the cached catalog if no controller answers.
+func (x *execution) refreshCatalog() {
+	var isCurrent bool
+	if x.snapshot, isCurrent = x.engine.tryRefresh(x.ctx); !isCurrent && !x.isCatalogUnconfirmed {
+		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the catalog may lack recent changes"))
+	}
+	x.isCatalogUnconfirmed = !isCurrent
+}
+
 // retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
 func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
@@ -216,7 +230,9 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 		if err == nil || !mayBeStale(err) {
 			return err
 		}
-		isNewer := x.engine.tryRefresh(x.ctx).GetVersion() > x.snapshot.GetVersion()
+		plannedVersion := x.snapshot.GetVersion()
+		x.refreshCatalog()
+		isNewer := x.snapshot.GetVersion() > plannedVersion
 		isRefused := errors.Is(err, kvclient.ErrStaleSchema)
 		switch {
 		case x.result.HasRows && isRefused:

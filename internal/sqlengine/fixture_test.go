@@ -22,13 +22,14 @@ const testStatementMemoryBytes = 4 << 20
 
 // fixture is a cluster of real processes and two engines in the test's process.
 type fixture struct {
+	processes    *clustertest.Cluster
 	engines      [2]*Engine
 	connectionID atomic.Uint32
 }
 
 func startFixture(t *testing.T) *fixture {
 	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
-	f := &fixture{}
+	f := &fixture{processes: processes}
 	for index := range f.engines {
 		pool := transport.NewPool(transport.TCP{})
 		t.Cleanup(pool.Close)

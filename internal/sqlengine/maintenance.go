@@ -38,7 +38,7 @@ func (x *execution) runMaintenance(statement any) error {
 	if err := x.Commit(x.ctx); err != nil {
 		return err
 	}
-	x.snapshot = x.engine.tryRefresh(x.ctx)
+	x.refreshCatalog()
 	var rows [][]any
 	for _, name := range names {
 		schema, err := x.ResolveTable(name, 0)

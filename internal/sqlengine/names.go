@@ -101,6 +101,6 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 
 // newMetadataView shows the changes made through other routers too.
 func (x *execution) newMetadataView() *metadata.View {
-	x.snapshot = x.engine.tryRefresh(x.ctx)
+	x.refreshCatalog()
 	return &metadata.View{Snapshot: x.snapshot, Grants: x.getGrants(), Location: x.settings.location, ListProcesses: x.listProcesses}
 }

@@ -194,7 +194,7 @@ func (x *execution) loadData(node *ast.Load) error {
 		return sqlerror.New(sqlerror.LocalFileDisabled, "LOAD DATA LOCAL is disabled; enable local files in the client")
 	}
 	// The file can be read only once, so the catalog must be current beforehand.
-	x.snapshot = x.engine.tryRefresh(x.ctx)
+	x.refreshCatalog()
 	return x.writeAtomically(false, func(statement *query.Statement) (query.WriteResult, error) {
 		load, err := statement.CompileLoad(node)
 		if err != nil {

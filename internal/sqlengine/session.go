@@ -92,7 +92,10 @@ func (s *Session) GetDatabase() string { return s.database }
 func (s *Session) UseDatabase(ctx context.Context, name string) error {
 	database, err := s.resolveDatabase(s.engine.watcher.Get(), name)
 	if err != nil {
-		database, err = s.resolveDatabase(s.engine.tryRefresh(ctx), name)
+		snapshot, isCurrent := s.engine.tryRefresh(ctx)
+		if database, err = s.resolveDatabase(snapshot, name); err != nil && !isCurrent {
+			return s.FailStatement(convertUnconfirmedError(err))
+		}
 	}
 	if err == nil {
 		s.setDatabase(database.Name)

@@ -34,7 +34,8 @@ func (x *execution) runAccountStatement(statement ast.Statement) error {
 }
 
 func (x *execution) showGrants(statement *ast.ShowGrants) error {
-	outcome, err := accounts.Run(x.ctx, x.engine.tryRefresh(x.ctx).Catalog.Privileges, x.account, x.database, statement)
+	x.refreshCatalog()
+	outcome, err := accounts.Run(x.ctx, x.snapshot.Catalog.Privileges, x.account, x.database, statement)
 	if err != nil {
 		return err
 	}
