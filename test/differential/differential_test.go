@@ -237,3 +237,15 @@ func (s *scenario) saveScript(seed int) {
 		}
 	}
 }
+
+// TestWritesRefuseTextAsNumber follows MySQL. MariaDB would delete every row.
+func TestWritesRefuseTextAsNumber(t *testing.T) {
+	s := connect(t, "strict", clustertest.Start(t, cluster.Options{}).FormatDSN(0, ""))
+	s.execute("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(5))")
+	s.execute("INSERT INTO t VALUES (1, 'a')")
+	for _, text := range []string{"DELETE FROM t WHERE name = 0", "DELETE FROM t WHERE id = 1 AND name IN (0, 1)", "UPDATE t SET name = 'b' WHERE id = '1x'"} {
+		if err := s.run(statement{text: text}).err; err == nil || err.Number != 1292 {
+			t.Errorf("%s gives %v, expected error 1292", text, err)
+		}
+	}
+}

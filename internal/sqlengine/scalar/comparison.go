@@ -79,12 +79,26 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 			}
 			return Value{}, nil
 		}
-		return newBoolean(satisfies(operator, rowcodec.CompareValues(values[0], values[1], collation))), nil
+		return newBoolean(satisfies(operator, rowcodec.CompareValues(values[0], values[1], collation))), c.checkNumericText(values)
 	})
 	if keepsColumnCollations(collation, operands) {
 		comparison.Operator = operator
 	}
 	return comparison
+}
+
+// checkNumericText warns if one of two compared values is a number and the other
+// is text that is not. In a write that is an error, so that
+// "DELETE ... WHERE name = 0" does not delete every row.
+func (c Compiler) checkNumericText(values []Value) error {
+	for index, value := range values {
+		if value.Kind() == rowcodec.KindString && value.Text() != "" && values[1-index].Kind().IsNumber() {
+			if _, isComplete := value.ToNumber(); !isComplete {
+				return c.warn(sqlerror.IncorrectTemporalValue, "Truncated incorrect DOUBLE value: '%.60s'", value.Text())
+			}
+		}
+	}
+	return nil
 }
 
 func satisfies(operator expression.Operator, order int) bool {

@@ -31,8 +31,6 @@ UPDATE t SET missing = 1 WHERE id = 1;
 UPDATE t SET name = NULL WHERE id = 1;
 UPDATE t SET name = NULL WHERE id = 404;
 UPDATE t SET score = 1 WHERE missing = 1;
-UPDATE t SET score = 1 WHERE id = '1x';
-DELETE FROM t WHERE name = 0;
 SELECT id FROM t WHERE id = '1x';
 SELECT id FROM t WHERE name = 0;
 SELECT missing FROM t WHERE id = 1;
