@@ -18,13 +18,13 @@ const outputSeparator = "----"
 // followed by "----" must instead produce the lines up to the next empty line.
 // The prefix "user> " runs a statement as that user on the second engine.
 func TestScripts(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.test")
+	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no scripts: %v", err)
 	}
 	f := startFixture(t)
 	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), ".test")
+		name := strings.TrimSuffix(filepath.Base(path), ".txt")
 		t.Run(name, func(t *testing.T) { runScript(t, f, path, "test_"+name) })
 	}
 }

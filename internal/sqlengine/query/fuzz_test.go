@@ -41,7 +41,7 @@ func (memorySession) AddWarnings(int, *sqlerror.Error)             {}
 // FuzzSelect checks that no query panics and that values have their fields' kinds.
 func FuzzSelect(f *testing.F) {
 	for _, name := range []string{"expressions", "queries"} {
-		content, err := os.ReadFile("../testdata/" + name + ".test")
+		content, err := os.ReadFile("../testdata/" + name + ".txt")
 		if err != nil {
 			f.Fatal(err)
 		}
