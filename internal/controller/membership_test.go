@@ -60,6 +60,25 @@ func TestEmptyControllerRejoins(t *testing.T) {
 	}
 }
 
+func TestRolledBackControllerCannotUndoACommit(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		rolledBack, witness, lagging := c.controllers[0], c.controllers[1], c.controllers[2]
+		oldDisk := rolledBack.disk.CloneAfterPowerLoss(0)
+		lagging.kill()
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+		witness.kill()
+		rolledBack.kill()
+
+		// These two are a majority, but neither has the database.
+		rolledBack.disk = oldDisk
+		c.startController(rolledBack)
+		c.startController(lagging)
+		c.assertUnavailable()
+		c.startController(witness)
+		require.True(c.t, sqlerror.HasCode(c.changeSchema(newCreateDatabase("shop")), sqlerror.DatabaseExists))
+	})
+}
+
 func TestEveryControllerIsReplacedOnline(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.createTable("orders", "", 0)
