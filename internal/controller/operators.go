@@ -120,7 +120,12 @@ func (s *service) endOperator(running *operator, pieceCount int, err error) {
 // checkRequiredStores fails if a store that the operator cannot finish without is
 // lost, or has been silent for maxSilence. The caller holds mu.
 func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilence time.Duration) error {
-	_, storeIDs := getMembershipChange(record)
+	// The membership may have changed since the operator was planned.
+	partition := record.Partition
+	if entry := s.directory.byID[partition.PartitionId]; entry != nil {
+		partition = entry.route.Partition
+	}
+	storeIDs := subtractIDs(record.Voters, listVoters(partition))
 	if record.Right != nil {
 		storeIDs = listVoters(record.Right)
 	} else if record.LeaderStoreId != 0 {
