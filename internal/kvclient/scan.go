@@ -135,7 +135,7 @@ func (s *Scanner) copyWrites(base *scanContext) error {
 			s.writtenKeys = map[string]bool{}
 		}
 		s.writtenKeys[string(write.Key)] = true
-		if write.Value == nil {
+		if base.transaction.observeWrite(write) == nil {
 			continue
 		}
 		scannedKey := write.Key

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -35,13 +34,6 @@ type Transaction struct {
 	ctx           context.Context
 	isBlindInsert bool
 	isFinished    bool
-}
-
-type writeAnnotation struct {
-	schema *rowcodec.Schema
-	// isUnchecked marks an insert whose key was not read: the commit checks
-	// that it is absent. That saves placing an order a round trip for each row.
-	isUnchecked bool
 }
 
 type rowRead struct {
@@ -85,7 +77,9 @@ func (t *Transaction) GetSavepoint() Savepoint {
 // RollbackTo undoes the writes after savepoint. The reads are still validated.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	count := min(int(savepoint), len(t.writes.Writes))
-	for _, undone := range t.writes.Writes[count:] {
+	for index := count; index < len(t.writes.Writes); index++ {
+		undone := &t.writes.Writes[index]
+		t.observeWrite(undone)
 		t.size.byteCount -= len(undone.Key) + len(undone.Value) + keyOverheadBytes
 	}
 	t.writes.Truncate(count)
@@ -94,7 +88,7 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 // findLocal returns the value at key if the transaction has written or cached it.
 func (t *Transaction) findLocal(key []byte) (value []byte, found bool) {
 	if index := t.writes.Find(key); index >= 0 {
-		return t.writes.Writes[index].Value, true
+		return t.observeWrite(&t.writes.Writes[index]), true
 	}
 	read := t.reads[string(key)]
 	return read.value, read.isCached
@@ -171,113 +165,6 @@ func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.Range
 	t.rangeChecks, t.schemas = append(t.rangeChecks, check), t.schemas.add(schema)
 }
 
-// canInsertUnchecked reports whether m needs no read. With a unique index, later
-// statements of the transaction would depend on which entries exist.
-func canInsertUnchecked(m *Mutation) bool {
-	return m.Kind == Insert && !mutation.HasUniqueIndex(m.Schema)
-}
-
-// Mutate implements Executor. It retains the Key and the Row of each mutation.
-// An insert of a key that is already stored may fail only in Commit.
-func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total Result, err error) {
-	if len(mutations) > 1 {
-		if err := t.prefetchRows(ctx, mutations); err != nil {
-			return Result{}, err
-		}
-	}
-	savepoint := t.GetSavepoint()
-	t.ctx = ctx
-	for index := range mutations {
-		m := &mutations[index]
-		t.isBlindInsert, t.schemas = canInsertUnchecked(m), t.schemas.add(m.Schema)
-		result, err := t.evaluator.Apply((*transactionStorage)(t), m)
-		if err == nil {
-			err = t.size.check()
-		}
-		if err != nil {
-			t.RollbackTo(savepoint)
-			return Result{}, err
-		}
-		total.Add(result)
-	}
-	return total, nil
-}
-
-// prefetchRows reads in parallel the rows and unique index entries that mutations will need.
-func (t *Transaction) prefetchRows(ctx context.Context, mutations []Mutation) error {
-	var keysBySchema map[*rowcodec.Schema][][]byte
-	for index := range mutations {
-		if m := &mutations[index]; !canInsertUnchecked(m) {
-			if keysBySchema == nil {
-				keysBySchema = map[*rowcodec.Schema][][]byte{}
-			}
-			keysBySchema[m.Schema] = t.evaluator.AppendUniqueKeys(append(keysBySchema[m.Schema], m.Key), m)
-		}
-	}
-	for schema, keys := range keysBySchema {
-		if _, err := t.GetMany(ctx, schema, keys); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// transactionStorage is the mutation.Storage of a Transaction.
-type transactionStorage Transaction
-
-func (s *transactionStorage) Get(schema *rowcodec.Schema, key []byte) ([]byte, error) {
-	t := (*Transaction)(s)
-	if t.isBlindInsert {
-		value, found := t.findLocal(key)
-		if _, wasRead := t.reads[string(key)]; found || !wasRead {
-			t.isBlindInsert = !found
-			return value, nil
-		}
-		t.isBlindInsert = false
-	}
-	return t.Get(t.ctx, schema, key)
-}
-
-func (s *transactionStorage) Set(schema *rowcodec.Schema, key, _, value []byte) error {
-	s.size.addKey(len(key) + len(value))
-	s.writes.Add(key, value, writeAnnotation{schema: schema, isUnchecked: s.isBlindInsert})
-	return nil
-}
-
-// CheckInserts reads the keys of the inserts that were buffered without a read,
-// and reports a duplicate now instead of in Commit. The caller should then roll
-// back to a savepoint before that insert.
-func (t *Transaction) CheckInserts(ctx context.Context) error {
-	var unchecked []*mutation.Write[writeAnnotation]
-	for index := range t.writes.Writes {
-		if write := &t.writes.Writes[index]; write.Annotation.isUnchecked {
-			unchecked = append(unchecked, write)
-		}
-	}
-	for len(unchecked) > 0 {
-		schema := unchecked[0].Annotation.schema
-		var keys [][]byte
-		for len(keys) < len(unchecked) && unchecked[len(keys)].Annotation.schema == schema {
-			keys = append(keys, unchecked[len(keys)].Key)
-		}
-		values, err := t.client.GetMany(ctx, schema, keys)
-		if err != nil {
-			return err
-		}
-		for index, value := range values {
-			if err := t.recordRead(schema, keys[index], value); err != nil {
-				return err
-			}
-			if value != nil {
-				return mutation.NewDuplicateError(schema, unchecked[index].Value)
-			}
-			unchecked[index].Annotation.isUnchecked = false
-		}
-		unchecked = unchecked[len(keys):]
-	}
-	return nil
-}
-
 // Commit validates the reads and applies the writes atomically. Whatever it
 // returns, the transaction is over.
 func (t *Transaction) Commit(ctx context.Context) error {
@@ -294,51 +181,4 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	_, err := t.client.commit(ctx, &work, t.schemas, t.size)
 	return err
-}
-
-// buildWorkload turns the last write of each row into mutations. The stores
-// derive the index entries. Rows of a table with a unique index are all deleted
-// before any is inserted, because the transaction may have swapped their values.
-func (t *Transaction) buildWorkload() workload {
-	mutationCount := len(t.writes.Writes)
-	if slices.ContainsFunc(t.schemas, mutation.HasUniqueIndex) {
-		mutationCount *= 2
-	}
-	work := newWorkload(mutationCount)
-	work.rowChecks, work.rangeChecks = t.rowChecks, t.rangeChecks
-	var inserts []Mutation
-	for index := range t.writes.Writes {
-		last := &t.writes.Writes[index]
-		if last.IsSuperseded || !isRowWrite(last) {
-			continue
-		}
-		first := last
-		for first.Previous >= 0 {
-			first = &t.writes.Writes[first.Previous]
-		}
-		m := Mutation{Kind: Put, Schema: last.Annotation.schema, Key: last.Key, Row: last.Value}
-		switch {
-		case first.Annotation.isUnchecked && last.Value == nil:
-			m.Kind, m.Row = protocol.MutationKind_MUTATION_ASSERT_ABSENT, first.Value
-		case first.Annotation.isUnchecked:
-			m.Kind = Insert
-		case last.Value == nil:
-			m.Kind = Delete
-		case mutation.HasUniqueIndex(m.Schema):
-			inserts = append(inserts, m)
-			m.Kind, m.Row = Delete, nil
-		}
-		work.addMutation(&m)
-	}
-	for index := range inserts {
-		work.addMutation(&inserts[index])
-	}
-	return work
-}
-
-// isRowWrite distinguishes rows from the entries of unique indexes.
-func isRowWrite(write *mutation.Write[writeAnnotation]) bool {
-	table := write.Annotation.schema.Table
-	id, _ := rowcodec.GetIndexID(table.Layout, write.Key)
-	return id == table.Id
 }

@@ -298,6 +298,44 @@ func TestCommitReportsDeferredDuplicate(t *testing.T) {
 	}
 }
 
+// Transactions that only decrement a stock count conflict only when it runs out.
+func TestUnobservedUpdatesDoNotConflict(t *testing.T) {
+	store, stock, _ := newSplitAccounts(t)
+	client := store.newClient(Config{})
+	decrement := plainTable.newMutation(Update, order{0, 1, 0, 0, -4})
+	decrement.Filter = plainTable.newFilter(columnAmount, 4)
+	observers := []func(*Transaction){
+		func(*Transaction) {},
+		func(transaction *Transaction) { must(transaction.Get(t.Context(), plainTable.Schema, decrement.Key)) },
+		func(transaction *Transaction) {
+			must(transaction.Mutate(t.Context(), plainTable.newMutation(Update, stock)))
+		},
+		func(transaction *Transaction) { transaction.RollbackTo(1) },
+		func(*Transaction) {},
+		func(*Transaction) {},
+	}
+	var transactions []*Transaction
+	for id, observe := range observers {
+		transaction := client.Begin()
+		must(transaction.Mutate(t.Context(), plainTable.newMutation(Insert, order{1, int64(100 + id)})))
+		must(transaction.Mutate(t.Context(), decrement))
+		observe(transaction)
+		transactions = append(transactions, transaction)
+	}
+	for index, isExpectedToCommit := range []bool{true, false, false, false, true, false} {
+		if err := transactions[index].Commit(t.Context()); isExpectedToCommit {
+			must(0, err)
+		} else {
+			expectCode(t, err, sqlerror.Retryable)
+		}
+	}
+	stock[columnAmount] = 2
+	plainTable.expectAmount(t, client, stock)
+	if count := must(client.Count(t.Context(), plainTable.newScan(plainTable.Primary, 1))); count != 3 {
+		t.Errorf("seller 1 has %d rows, expected its first and 2 orders", count)
+	}
+}
+
 func TestTransactionSwapsUniqueValues(t *testing.T) {
 	table, client := newTestTable(20, 1, newCodeIndex(21)), newFakeStore(t, 5).newClient(Config{})
 	table.insertOrders(t, client, 2, func(index int64) order { return order{0, 1, index, index, 0} })

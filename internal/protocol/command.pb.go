@@ -229,8 +229,10 @@ type Mutation struct {
 	Key          []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Row          []byte `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
 	// Code from package expression.
-	Filter        []byte `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
-	Assignments   []byte `protobuf:"bytes,7,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	Filter      []byte `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	Assignments []byte `protobuf:"bytes,7,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	// The request fails with CONFLICT unless this mutation changes its row.
+	MustChange    bool `protobuf:"varint,8,opt,name=must_change,json=mustChange,proto3" json:"must_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *Mutation) GetAssignments() []byte {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *Mutation) GetMustChange() bool {
+	if x != nil {
+		return x.MustChange
+	}
+	return false
 }
 
 // KeySpan is the half-open span of storage keys [start, end).
@@ -1820,7 +1829,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\xd4\x01\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\xf5\x01\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -1828,7 +1837,9 @@ const file_command_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x12\x16\n" +
 	"\x06filter\x18\x06 \x01(\fR\x06filter\x12 \n" +
-	"\vassignments\x18\a \x01(\fR\vassignments\"1\n" +
+	"\vassignments\x18\a \x01(\fR\vassignments\x12\x1f\n" +
+	"\vmust_change\x18\b \x01(\bR\n" +
+	"mustChange\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xdc\x01\n" +

@@ -28,6 +28,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Kind = m.Kind
 	r.TableId = m.TableId
 	r.TableVersion = m.TableVersion
+	r.MustChange = m.MustChange
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -640,6 +641,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if string(this.Assignments) != string(that.Assignments) {
+		return false
+	}
+	if this.MustChange != that.MustChange {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1433,6 +1437,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MustChange {
+		i--
+		if m.MustChange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Assignments) > 0 {
 		i -= len(m.Assignments)
@@ -2875,6 +2889,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MustChange {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3653,6 +3670,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				m.Assignments = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustChange = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7416,6 +7453,26 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Assignments = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustChange = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

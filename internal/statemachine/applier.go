@@ -147,6 +147,9 @@ func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *pr
 	}
 	for index, encoded := range request.Mutations {
 		result, err := a.applyMutation(encoded)
+		if encoded.MustChange && result.AffectedRows == 0 && (err == nil || toRefusal(err).isSQLError()) {
+			return newRefusal(protocol.FailureCode_CONFLICT, "the update of row %x no longer changes it; not applied", encoded.Key)
+		}
 		if err != nil {
 			if refused := toRefusal(err); refused != nil {
 				refused.detail.MutationIndex = uint32(index)

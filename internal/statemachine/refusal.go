@@ -16,6 +16,10 @@ type refusal struct {
 
 func (r *refusal) Error() string { return r.failure.Message }
 
+func (r *refusal) isSQLError() bool {
+	return r != nil && r.failure.Code == protocol.FailureCode_SQL_ERROR
+}
+
 func newRefusal(code protocol.FailureCode, format string, arguments ...any) *refusal {
 	return &refusal{failure: protocol.NewFailure(code, format, arguments...), detail: &protocol.FailureDetail{}}
 }

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
@@ -66,7 +65,7 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 	if closeErr := iterator.Close(); closeErr != nil {
 		return nil, closeErr
 	}
-	if _, isFilterError := errors.AsType[*sqlerror.Error](err); isFilterError {
+	if toRefusal(err).isSQLError() {
 		// The filter did not fail when the transaction read these rows.
 		return nil, newRefusal(protocol.FailureCode_CONFLICT, "rows changed after they were read (%v); not applied", err)
 	}
