@@ -175,17 +175,42 @@ func (g *Group) recordEntries(entries []*raftpb.Entry) {
 }
 
 // listPossibleMemberships returns the newest membership known to be committed and
-// the later ones that are in some log.
+// the later ones that may be. A committed one is in the log of a voter of its
+// predecessor, so the logs of other replicas do not matter.
 func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
-	newest, pending := g.partition, slices.Clone(g.pendingPartitions)
+	newest := g.partition
 	for _, report := range g.recovery.reports {
 		if report.Partition.GetPartitionId() == g.id && report.Partition.Generation > newest.Generation {
 			newest = report.Partition
 		}
-		pending = append(pending, report.Pending...)
 	}
-	pending = slices.DeleteFunc(pending, func(partition *protocol.Descriptor) bool { return partition.Generation <= newest.Generation })
-	return append(pending, newest)
+	memberships := []*protocol.Descriptor{newest}
+	addPending := func(pending []*protocol.Descriptor) {
+		for _, partition := range pending {
+			if partition.Generation > newest.Generation && !slices.Contains(memberships, partition) {
+				memberships = append(memberships, partition)
+			}
+		}
+	}
+	addPending(g.pendingPartitions)
+	for index := 0; index < len(memberships); index++ {
+		for _, report := range g.listVoterReports(memberships[index]) {
+			addPending(report.Pending)
+		}
+	}
+	return memberships
+}
+
+// listVoterReports returns the reports of partition's voters. An entry that only
+// a learner or a forgotten store has may never reach another log, so waiting for
+// it could block every election.
+func (g *Group) listVoterReports(partition *protocol.Descriptor) (reports []*protocol.RaftNotice) {
+	for _, replica := range partition.Replicas {
+		if report := g.recovery.reports[replica.StoreId]; report != nil && replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !g.node.forgotten[replica.StoreId] {
+			reports = append(reports, report)
+		}
+	}
+	return reports
 }
 
 // countReports reports whether the reports intersect every quorum of the voters
@@ -225,7 +250,9 @@ func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*proto
 func (g *Group) evaluateReports(now time.Time) {
 	r := &g.recovery
 	needsFence := false
+	var voterReports []*protocol.RaftNotice
 	for _, partition := range g.listPossibleMemberships() {
+		voterReports = append(voterReports, g.listVoterReports(partition)...)
 		for _, isVoter := range []func(*protocol.Replica) bool{(*protocol.Replica).IsOldVoter, (*protocol.Replica).IsNewVoter} {
 			isSufficient, hasSilentVoter := g.countReports(partition, isVoter)
 			if !isSufficient {
@@ -235,10 +262,11 @@ func (g *Group) evaluateReports(now time.Time) {
 		}
 	}
 	var term, logTerm, logIndex, maxIndex uint64
-	for storeID, report := range r.reports {
+	for _, report := range r.reports {
 		term, maxIndex = max(term, report.Term), max(maxIndex, report.Index)
-		// Entries that only a forgotten store had will never reach another log.
-		if !g.node.forgotten[storeID] && (report.LogTerm > logTerm || (report.LogTerm == logTerm && report.Index > logIndex)) {
+	}
+	for _, report := range voterReports {
+		if report.LogTerm > logTerm || (report.LogTerm == logTerm && report.Index > logIndex) {
 			logTerm, logIndex = report.LogTerm, report.Index
 		}
 	}
