@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -102,7 +103,7 @@ func (r *replica) executeControl(entry *multiraft.Entry, control *protocol.Contr
 			r.store.learnDescriptor(r.id, command.Membership, false)
 			return errRemoved
 		}
-		next.Partition = command.Membership
+		return r.applyMembership(entry, command.Membership)
 	case *protocol.ControlCommand_BeginMerge:
 		next.MergeRight = command.BeginMerge
 	case *protocol.ControlCommand_AbortMerge:
@@ -117,6 +118,20 @@ func (r *replica) executeControl(entry *multiraft.Entry, control *protocol.Contr
 		next.Partition.Generation++
 	}
 	return r.commitState(entry, next, func() error { return nil })
+}
+
+func (r *replica) applyMembership(entry *multiraft.Entry, membership *protocol.Descriptor) error {
+	next := r.state.Load().CloneVT()
+	wasSoleVoter := !slices.ContainsFunc(next.Partition.Replicas, func(member *protocol.Replica) bool {
+		return member.ReplicaId != r.replicaID && member.Role != protocol.ReplicaRole_ROLE_LEARNER
+	})
+	next.Partition = membership
+	if err := r.commitState(entry, next, func() error { return nil }); err != nil || !wasSoleVoter {
+		return err
+	}
+	// A sole voter asks nobody after a restart. If its log were lost while its
+	// tables still held that membership, it would lead beside the real group.
+	return r.store.flush(r.store.ctx)
 }
 
 // commitState is commitEntry for an entry that replaces the replica's state.
