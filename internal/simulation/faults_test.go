@@ -250,8 +250,10 @@ func (j *injector) runClone() {
 		clone := j.createNode("clone-of-"+original.name, original.main)
 		clone.address, clone.zone = original.address, original.zone
 		clone.replaceDisk(original.disk.CloneAfterPowerLoss(0))
-		// A copy without a usable identity would be a second machine that claims the address.
-		if original.checkReady() == nil && !original.isDamaged {
+		// A copy without a usable identity would be a second machine that claims the
+		// address, and a copy of a sole controller would be a quorum by itself.
+		isSoleController := len(j.controllers) == 1 && original == j.controllers[0]
+		if original.checkReady() == nil && !original.isDamaged && !isSoleController {
 			clone.start()
 			holdFault(clone.kill)
 		}

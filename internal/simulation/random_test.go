@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/controller"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 )
 
@@ -43,7 +44,7 @@ func drawOptions() clusterOptions {
 // run and partitions split, merge and move.
 func runRandomFaults() {
 	options := drawOptions()
-	logf("options %+v", options)
+	logf("%d controllers, %d stores, %v", options.controllerCount, options.storeCount, controller.FormatSettings(options.settings))
 	c := startCluster(options)
 	j := &injector{cluster: c, isBusy: map[string]bool{}, hasLostData: map[string]bool{}}
 	j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)}

@@ -21,17 +21,20 @@ func decodePayload[T any, P interface {
 	return message
 }
 
+// traceRaftBatch avoids protobuf reflection, whose lazy initialization would
+// change the rest of the run.
 func traceRaftBatch(frame simnet.Frame) {
 	batch := decodePayload[protocol.RaftBatch](frame)
 	for _, m := range batch.Messages {
 		if m.PartitionId == *tracedPartition {
 			logf("%s>%s %v %d>%d term=%d log=%d/%d entries=%d commit=%d reject=%t/%d applied=%d",
-				frame.From, frame.To, raftpb.MessageType(m.Type), m.From, m.To, m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.RejectHint, m.Applied)
+				frame.From, frame.To, raftpb.MessageType_name[m.Type], m.From, m.To, m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.RejectHint, m.Applied)
 		}
 	}
 	for _, notice := range batch.Notices {
 		if notice.PartitionId == *tracedPartition {
-			logf("%s>%s %v", frame.From, frame.To, notice)
+			logf("%s>%s %s %d>%d term=%d log=%d/%d generation=%d pending=%d", frame.From, frame.To, protocol.NoticeKind_name[int32(notice.Kind)],
+				notice.From, notice.To, notice.Term, notice.LogTerm, notice.Index, notice.Partition.GetGeneration(), len(notice.Pending))
 		}
 	}
 }

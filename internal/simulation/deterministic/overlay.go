@@ -40,6 +40,7 @@ var patches = []patch{
 	{"runtime/proc.go", "\t\tnewg.bubble = callergp.bubble", "\t\tnewg.bubble = callergp.bubble\n\t\tnewg.simulatedProcess = callergp.simulatedProcess"},
 	{"sync/mutex.go", "func (m *Mutex) Lock() {", "// BeforeLock runs before every lock acquisition.\nvar BeforeLock = func() {}\n\nfunc (m *Mutex) Lock() {\n\tBeforeLock()"},
 	{"sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "func (rw *RWMutex) RLock() {\n\tBeforeLock()"},
+	{"sync/pool.go", "allPoolsMu.Lock()", "allPoolsMu.mu.Lock()"},
 
 	// An unrecovered panic can end only its own process.
 	{"runtime/panic.go", "\tpreprintpanics(&p)\n\n\tfatalpanic(&p)", "\tBeforeCrash(e)\n\tpreprintpanics(&p)\n\n\tfatalpanic(&p)"},

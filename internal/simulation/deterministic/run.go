@@ -9,7 +9,10 @@ package deterministic
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -18,7 +21,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 )
@@ -44,7 +46,7 @@ var patchedRuntime *runtimeHooks
 
 var (
 	buildDirectory string
-	getTestBinary  = sync.OnceValues(func() (binary string, err error) {
+	getTestBinary  = sync.OnceValues(func() (_ string, err error) {
 		if buildDirectory, err = os.MkdirTemp("", "hotsplit-simulation"); err != nil {
 			return "", err
 		}
@@ -70,14 +72,14 @@ func Run(t *testing.T, seed uint64, flags []string, body func(seed uint64)) (str
 	if IsChild() {
 		runBody(t, body)
 	}
-	binary, err := getTestBinary()
+	testBinary, err := getTestBinary()
 	if err != nil {
 		t.Fatal(err)
 	}
 	testName, _, _ := strings.Cut(t.Name(), "/")
 	ctx, cancel := context.WithTimeout(t.Context(), childTimeout)
 	defer cancel()
-	child := exec.CommandContext(ctx, binary, append([]string{"-test.run=^" + testName + "$"}, flags...)...)
+	child := exec.CommandContext(ctx, testBinary, append([]string{"-test.run=^" + testName + "$"}, flags...)...)
 	child.Env = append(os.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GODEBUG=asyncpreemptoff=1")
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // Prints the stacks.
 	output, err := child.CombinedOutput()
@@ -89,7 +91,11 @@ func runBody(t *testing.T, body func(seed uint64)) {
 	if err != nil {
 		t.Fatalf("parse %s: %v", seedVariable, err)
 	}
-	cryptotest.SetGlobalRandom(t, seed)
+	// Unlike testing/cryptotest, this reader takes no lock. The Raft library reads
+	// it under a global lock, which a killed process would never release.
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	cryptorand.Reader = rand.NewChaCha8(key)
 	*patchedRuntime.randomState = seed * 0xd1342543de82ef95
 	*patchedRuntime.beforeLock = yieldToFaults
 	*patchedRuntime.beforeCrash = containPanic
