@@ -20,14 +20,14 @@ looked for in another. The SQL library's collations lack PAD SPACE, and its inte
 Here:
 
 - Missing rows when a query constrained primary key columns after those of a unique index, whose entries lack them. The rule was
-  only in a comment, and one of two callers broke it. About 270 scenarios passed before one hit it, so the generator now aims at
+  only in a comment, and one of two callers broke it. Only one of 255 scenarios hit it, so the generator now aims at
   it and `NewRange` panics.
 - `FLOAT` went through six-digit text on its way into the binary protocol.
 - Literal `TIMESTAMP` defaults were read in the inserting session's time zone.
 - A panic in `SHOW TOPOLOGY` for table group 255, whose prefix end was three bytes long.
-- About 200 of 1,917 calls of functions on edge values differed from both MySQL 8.4 and MariaDB. `DATEDIFF` saturated at 292 years,
-  `JSON_EXTRACT` rounded 64-bit ids, and `STR_TO_DATE` accepted February 30. Arguments are now converted before the library sees
-  them, and the other functions are replaced or refused.
+- The library's `DATEDIFF` saturated at 292 years and its `JSON_EXTRACT` rounded 64-bit ids. A probe of 1,917 calls on edge values
+  then found about 200 more that differed from both MySQL 8.4 and MariaDB; `STR_TO_DATE` made February 30 into March 1. Arguments
+  are now converted before the library sees them, and the worst functions are replaced or refused. docs/sql.md lists the rest.
 
 In the reference: the first version of the test was run with MySQL 8.4 in place of hotsplit, to find what the two servers disagree
 on. MariaDB's index lookups round constants, so `k = 2.5` finds 3; the test now sends it `(condition) IS TRUE`, which disables
