@@ -29,12 +29,11 @@ const (
 
 type storeFlags struct {
 	nodeFlags
-	zone         string
-	machine      string
-	memoryBytes  byteSize
-	leaseReads   bool
-	syncInterval time.Duration
-	copyRate     byteSize
+	zone        string
+	machine     string
+	memoryBytes byteSize
+	leaseReads  bool
+	copyRate    byteSize
 }
 
 func newStoreCommand() *cobra.Command {
@@ -56,7 +55,6 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.StringVar(&f.machine, "machine", "", "`name` shared by the stores of one machine (default: the host name)")
 	flags.Var(&f.memoryBytes, "memory", "memory budget of the process")
 	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
-	flags.DurationVar(&f.syncInterval, "sync-interval", 0, "minimum time between two writes of the Raft log")
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
 	command.AddCommand(newStoreAdminCommands()...)
 	return command
@@ -102,7 +100,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: int64(f.memoryBytes), Logger: n.logger, Metrics: n.metrics,
-		SnapshotBytesPerSecond: int(f.copyRate), SyncInterval: f.syncInterval, LeaseReads: f.leaseReads,
+		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ type logQueue struct {
 	writes  []logWrite
 	waiters []chan struct{}
 	isDue   bool
+	// requestCount counts proposals and entries from leaders.
+	requestCount int
 }
 
 type logWrite struct {
@@ -92,9 +94,11 @@ func (n *Node) runLogWriter() {
 		}
 		n.finishLogWrites(queue)
 		queue.batch.Clear()
-		queue.writes, queue.waiters, queue.isDue = resetSlice(queue.writes), nil, false
+		if queue.requestCount > 1 {
+			time.Sleep(n.pacer.scale(maxLogWriteInterval) - time.Since(start))
+		}
+		queue.writes, queue.waiters, queue.isDue, queue.requestCount = resetSlice(queue.writes), nil, false, 0
 		spare = queue
-		time.Sleep(n.config.SyncInterval - time.Since(start))
 	}
 }
 

@@ -49,8 +49,9 @@ type Config struct {
 	Host     Host
 	Now      func() time.Time
 	Logger   *slog.Logger
-	// SyncInterval is the minimum time from the start of one log write to the next.
-	SyncInterval time.Duration
+	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
+	// call. If it is nil, requests are batched only while earlier ones are in progress.
+	GetCPUUtilization func() float64
 	// LeaseReads lets one confirmation cover a partition's reads for 400 ms, which saves
 	// a round trip and store CPU on each read. It is off by default because a clock
 	// that stops or runs 20% slow, as in a suspended virtual machine, then permits
@@ -65,6 +66,7 @@ type Node struct {
 	bootID uint64
 	pool   *transport.Pool
 	reads  readConfirmer
+	pacer  pacer
 
 	logWakeup   chan struct{}
 	applyWakeup chan struct{}
@@ -97,6 +99,7 @@ type Node struct {
 func NewNode(config Config) *Node {
 	n := &Node{
 		config:      config,
+		pacer:       pacer{getUtilization: config.GetCPUUtilization},
 		bootID:      rand.Uint64() | 1,
 		pool:        transport.NewPool(config.Network),
 		logWakeup:   make(chan struct{}, 1),
@@ -108,7 +111,7 @@ func NewNode(config Config) *Node {
 		logQueue:    &logQueue{},
 		lastTick:    time.Now(),
 	}
-	n.reads = readConfirmer{identity: config.Identity, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
+	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
 	return n
 }
 
@@ -217,6 +220,7 @@ func (n *Node) runTicker() {
 		case <-ticker.C:
 			n.tick()
 			n.reads.tick()
+			n.pacer.tick(time.Now())
 		}
 	}
 }

@@ -77,6 +77,7 @@ func (g *Group) proposePending() {
 			continue
 		}
 		g.lastProposed++
+		g.node.logQueue.requestCount += count - 1 // The entry itself counts as one.
 		g.inflight = append(g.inflight, inflightEntry{g.lastProposed, proposals})
 		if proposals[0].Control != nil {
 			g.readIndex, g.announceIndex = g.lastProposed, g.lastProposed

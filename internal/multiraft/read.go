@@ -48,6 +48,7 @@ type ReadOwner interface {
 // only as many voters as a quorum needs, and shares no lock with the Raft state.
 type readConfirmer struct {
 	identity       *protocol.StoreIdentity
+	pacer          *pacer
 	pool           *transport.Pool
 	requestsLeases bool
 
@@ -204,13 +205,29 @@ func (c *readConfirmer) receive(p *peer, confirmed []bool) []readTicket {
 		}
 	}
 	queue.next = slices.DeleteFunc(queue.next, func(ticket readTicket) bool { return ticket.read.isDone })
-	if len(queue.next) > 0 {
+	queue.inflight = []readTicket{}
+	// More than one read at a time means that waiting will collect further ones.
+	if delay := c.pacer.scale(maxConfirmInterval) - now.Sub(queue.sentAt); delay > 0 && len(tickets)+len(queue.next) > 1 {
+		queue.sentAt = now.Add(delay)
+		time.AfterFunc(delay, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.sendNext(p, time.Now())
+		})
+	} else {
+		c.sendNext(p, now)
+	}
+	return ended
+}
+
+// sendNext sends the reads that are queued for p, or marks it idle.
+func (c *readConfirmer) sendNext(p *peer, now time.Time) {
+	if queue := &p.confirms; len(queue.next) > 0 {
 		c.send(p, now)
 	} else {
 		queue.inflight, queue.isHedged = nil, false
 		c.busyPeers = slices.DeleteFunc(c.busyPeers, func(busy *peer) bool { return busy == p })
 	}
-	return ended
 }
 
 // hedgeSlowPeers sends the reads that wait for a slow peer to the other voters.

@@ -70,6 +70,7 @@ func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardStat
 	// membership safety: a change is appended after the previous one committed.
 	if len(m.Entries) > 0 || g.hardState.Term != previous.Term || g.hardState.Vote != previous.Vote {
 		g.recordEntries(m.Entries)
+		g.node.logQueue.requestCount += len(m.Entries)
 		g.node.logQueue.batch.Append(g.id, g.hardState, m.Entries)
 		g.queueLogWrite(m)
 	} else if g.writeCount == 0 {

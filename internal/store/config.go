@@ -52,8 +52,9 @@ type Config struct {
 	// CatchUpRetentionBytes is the log that the store keeps, over all partitions,
 	// for live members that are behind or copy a snapshot.
 	CatchUpRetentionBytes uint64
-	// SyncInterval is the minimum time between the starts of two log writes.
-	SyncInterval time.Duration
+	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
+	// call. If it is nil, requests are batched only while earlier ones are in progress.
+	GetCPUUtilization func() float64
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
 	LeaseReads         bool
 	SnapshotChunkBytes int

@@ -96,7 +96,7 @@ func Open(config Config) (*Store, error) {
 	s.applier = statemachine.NewApplier(s.db)
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Network: config.Network, Host: (*raftHost)(s),
-		Now: config.Now, Logger: config.Logger, SyncInterval: config.SyncInterval, LeaseReads: config.LeaseReads,
+		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
 	})
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)

@@ -3,3 +3,5 @@
 package main
 
 func adviseHugePages(int64) {}
+
+func newUtilizationSampler() func() float64 { return nil }

@@ -1,0 +1,46 @@
+package multiraft
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A log write, and a round of read confirmations, costs about the same CPU time for
+// one request as for ten: system calls and wake-ups on up to three stores. So the
+// busier the CPUs, the longer a store collects requests. With idle CPUs, or with
+// one request at a time, it never waits. See journal/store-cpu.md.
+const (
+	// The interval grows linearly from zero to its maximum between these utilizations.
+	minPacedUtilization = 0.35
+	maxPacedUtilization = 0.75
+	maxLogWriteInterval = 6 * time.Millisecond
+	maxConfirmInterval  = 0
+	utilizationPeriod   = 200 * time.Millisecond
+)
+
+// pacer turns CPU utilization into the intervals between batches.
+type pacer struct {
+	getUtilization func() float64
+	percent        atomic.Int64 // Of the maximum intervals.
+	isUsed         atomic.Bool  // An interval was requested since the last sample.
+	lastSample     time.Time    // Owned by the ticker.
+}
+
+func (p *pacer) scale(maxInterval time.Duration) time.Duration {
+	if !p.isUsed.Load() {
+		p.isUsed.Store(true)
+	}
+	return maxInterval * time.Duration(p.percent.Load()) / 100
+}
+
+func (p *pacer) tick(now time.Time) {
+	if p.getUtilization == nil || now.Sub(p.lastSample) < utilizationPeriod {
+		return
+	}
+	p.lastSample = now
+	target := 0.0
+	if p.isUsed.Swap(false) { // An idle store takes no samples.
+		target = min(max((p.getUtilization()-minPacedUtilization)/(maxPacedUtilization-minPacedUtilization), 0), 1)
+	}
+	p.percent.Store((p.percent.Load() + int64(100*target)) / 2)
+}
