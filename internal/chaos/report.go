@@ -42,16 +42,21 @@ func (f *FaultRecord) coversSecond(start, latency time.Duration) bool {
 
 // checkDelays completes the fault records and applies Config.MaxDelay.
 func (s *session) checkDelays(result *bench.Result, findings *history.Report) {
+	const noFault = "no fault"
 	for index, second := range result.Timeline {
 		traffic := second.SumTraffic()
 		latency, failedCount := traffic.GetMaxLatency(), traffic.Failures.Load()
 		start := result.StartTime.Sub(s.start) + time.Duration(index)*time.Second
-		isDelayAllowed, cause := s.config.MaxDelay == 0, "no fault"
+		isDelayAllowed, cause := s.config.MaxDelay == 0, noFault
 		for faultIndex := range s.report.Faults {
-			if fault := &s.report.Faults[faultIndex]; fault.coversSecond(start, latency) {
-				fault.MaxLatency, fault.FailedCount = max(fault.MaxLatency, latency), fault.FailedCount+failedCount
-				isDelayAllowed, cause = isDelayAllowed || fault.isDelayAllowed, fault.Name
+			fault := &s.report.Faults[faultIndex]
+			if !fault.coversSecond(start, latency) {
+				continue
 			}
+			if cause == noFault { // A second between two faults counts for the first.
+				fault.MaxLatency, fault.FailedCount, cause = max(fault.MaxLatency, latency), fault.FailedCount+failedCount, fault.Name
+			}
+			isDelayAllowed = isDelayAllowed || fault.isDelayAllowed
 		}
 		if !isDelayAllowed && (latency > s.config.MaxDelay || failedCount > 0) {
 			findings.Addf(delayed, "second %d (%s): the longest request took %s and %d failed", index, cause, latency, failedCount)

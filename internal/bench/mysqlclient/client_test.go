@@ -108,6 +108,7 @@ func TestErrorClasses(t *testing.T) {
 		{&mysql.MySQLError{Number: syntaxError}, true, nil},
 		{mysql.ErrInvalidConn, true, bench.ErrUnknown},
 		{io.ErrUnexpectedEOF, false, bench.ErrRetryable},
+		{mysql.ErrBusyBuffer, true, bench.ErrRetryable},
 		{driver.ErrBadConn, true, bench.ErrRetryable},
 	} {
 		err := (&Driver{}).NewConnection(0).classifyError(test.err, test.mayCommit)

@@ -134,8 +134,9 @@ func (c *Connection) classifyError(err error, mayCommit bool) error {
 	case code == 0:
 		c.Close()
 		c.addressIndex++
-		// The driver returns ErrBadConn only if it sent nothing.
-		if mayCommit && !errors.Is(err, driver.ErrBadConn) {
+		// The driver returns these two only if it sent nothing. Its buffer is busy if a
+		// stopping server's last error arrived together with the previous answer.
+		if mayCommit && !errors.Is(err, driver.ErrBadConn) && !errors.Is(err, mysql.ErrBusyBuffer) {
 			class = bench.ErrUnknown
 		}
 	case code == outcomeUnknown && mayCommit:
