@@ -43,8 +43,8 @@ func checkConvergence(m *model) {
 	m.t.Logf("%d moves and %d transfers in %v; largest deviation of load %.3f to %.3f, of size %.3f to %.3f; peers mean %.1f, max %.0f",
 		countOperators(operators, Move), countOperators(operators, TransferLeader), elapsed,
 		initialLoad, loadDeviation, initialSize, sizeDeviation, getMean(peerCounts), slices.Max(peerCounts))
-	if loadDeviation > 0.1 || sizeDeviation > 0.1 || slices.Max(peerCounts) > peerLimit+2 {
-		m.t.Errorf("expected load and size within 10%% of the mean and about %d peers at most", peerLimit)
+	if loadDeviation > 0.1 || sizeDeviation > 0.1 || getMean(peerCounts) > peerLimit || slices.Max(peerCounts) > relaxedPeerLimit+2 {
+		m.t.Errorf("expected load and size within 10%% of the mean and %d peers on average at most", peerLimit)
 	}
 	m.checkMembership(3, 3)
 }

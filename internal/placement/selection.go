@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Stores that share a partition are peers. Raft traffic is batched for each pair
@@ -12,6 +13,11 @@ import (
 const (
 	initialPeerLimit = 12
 	peerLimit        = 20
+	// relaxedPeerLimit applies to a move that serves a store which has been out of
+	// balance for relaxationDelay. New stores can otherwise use up their peers on
+	// each other.
+	relaxedPeerLimit = 28
+	relaxationDelay  = 45 * time.Second
 )
 
 // indexReplicas builds the per-store partition lists and peer counts, which a
