@@ -4,7 +4,7 @@ PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build install dist compare demo test lint generate
+.PHONY: simulate build install dist compare demo test lint generate
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
@@ -45,3 +45,9 @@ generate:
 		--go_out=paths=source_relative:. \
 		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal:. \
 		$(PROTOS)
+
+# Runs SEEDS random fault simulations from seed SEED, one on each core at a time.
+SEED ?= 1
+SEEDS ?= 1000
+simulate:
+	go test ./internal/simulation -count=1 -timeout=0 -v -run '^TestRandomFaults$$' -seed $(SEED) -seeds $(SEEDS)

@@ -54,6 +54,7 @@ type cluster struct {
 	controllers, stores, routers []*node
 	workloads                    *workloads
 	schema                       *rowcodec.Schema // The first version of the orders table.
+	elections                    *electionMonitor
 	// counts tallies what happened, so that tests can require that it did.
 	counts map[string]int
 	// intercept, if set, may take frames off the network.
@@ -69,7 +70,7 @@ func getAddress(nodeName string) string { return nodeName + ":7000" }
 // startCluster returns a healthy cluster with the workloads' tables and rows,
 // whose clients are not yet running.
 func startCluster(options clusterOptions) *cluster {
-	c := &cluster{options: options, network: simnet.New(), counts: map[string]int{}}
+	c := &cluster{options: options, network: simnet.New(), counts: map[string]int{}, elections: newElectionMonitor()}
 	c.workloads, logStateAtTimeout = newWorkloads(c), c.logState
 	c.network.SetInterceptor(c.observeFrame)
 	c.controllers = c.createNodes("controller", options.controllerCount, runController)
@@ -163,8 +164,12 @@ func (c *cluster) observeFrame(frame simnet.Frame) bool {
 	if frame.Method == protocol.MethodSnapshot && frame.Kind == transport.KindResponse {
 		c.counts["snapshot-chunks"]++
 	}
-	if *tracedPartition != 0 && frame.Method == protocol.MethodRaft {
-		deterministic.RunUnobserved(func() { traceRaftBatch(frame) })
+	if frame.Method == protocol.MethodRaft {
+		batch := decodePayload[protocol.RaftBatch](frame)
+		if *tracedPartition != 0 {
+			deterministic.RunUnobserved(func() { traceRaftBatch(frame, batch) })
+		}
+		c.elections.checkBatch(batch)
 	}
 	return c.intercept != nil && c.intercept(frame)
 }

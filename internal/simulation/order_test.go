@@ -36,9 +36,8 @@ func (w *orderWorkload) runStep(r *router) bool {
 	// Recent orders are the likeliest to be lost.
 	o := w.orders[len(w.orders)-1-rand.IntN(min(len(w.orders), chooseOne(5, 1<<30)))]
 	switch {
-	case choice < 11 && o.insertion == acknowledged && o.deletion == refused:
-		o.deletion = unknown
-		o.deletion = o.write(r, kvclient.Delete)
+	case choice < 11:
+		o.deleteIfPresent(r)
 		return o.deletion == acknowledged
 	case choice < 12:
 		return w.scanSeller(r, o.id.seller)
@@ -51,6 +50,13 @@ func (w *orderWorkload) insertOrder(r *router, seller int64) *order {
 	w.orders = append(w.orders, o)
 	o.insertion = o.write(r, kvclient.Insert)
 	return o
+}
+
+func (o *order) deleteIfPresent(r *router) {
+	if o.insertion == acknowledged && o.deletion == refused {
+		o.deletion = unknown
+		o.deletion = o.write(r, kvclient.Delete)
+	}
 }
 
 func (o *order) write(r *router, kind protocol.MutationKind) outcome {

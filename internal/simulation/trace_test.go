@@ -23,8 +23,7 @@ func decodePayload[T any, P interface {
 
 // traceRaftBatch avoids protobuf reflection, whose lazy initialization would
 // change the rest of the run.
-func traceRaftBatch(frame simnet.Frame) {
-	batch := decodePayload[protocol.RaftBatch](frame)
+func traceRaftBatch(frame simnet.Frame, batch *protocol.RaftBatch) {
 	for _, m := range batch.Messages {
 		if m.PartitionId == *tracedPartition {
 			logf("%s>%s %v %d>%d term=%d log=%d/%d entries=%d commit=%d reject=%t/%d applied=%d",

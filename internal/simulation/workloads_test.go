@@ -21,6 +21,7 @@ type workloads struct {
 	cluster   *cluster
 	all       []workload
 	bank      *bankWorkload
+	orders    *orderWorkload
 	thinkTime time.Duration // The mean; zero while the clients are stopped.
 
 	clients   []*client
@@ -35,8 +36,8 @@ type client struct {
 }
 
 func newWorkloads(c *cluster) *workloads {
-	bank := new(bankWorkload)
-	return &workloads{cluster: c, bank: bank, all: []workload{new(registerWorkload), new(counterWorkload), new(orderWorkload), bank, new(skewWorkload)}}
+	bank, orders := new(bankWorkload), new(orderWorkload)
+	return &workloads{cluster: c, bank: bank, orders: orders, all: []workload{new(registerWorkload), new(counterWorkload), orders, bank, new(skewWorkload)}}
 }
 
 func (w *workloads) loadRows(r *router) { w.bank.loadRows(r) }

@@ -49,6 +49,9 @@ func (p *Process) Resume() {
 	}
 }
 
+// IsPaused reports whether Pause is in effect.
+func (p *Process) IsPaused() bool { return p.resumed != nil }
+
 // Kill stops the goroutines for good, without running their deferred calls.
 func (p *Process) Kill() { p.isKilled = true }
 

@@ -77,10 +77,14 @@ func (d *Disk) Damage(isCandidate func(path string) bool, shouldTruncate bool) (
 	return damagedPath
 }
 
-// GetUsedBytes returns the total size of the files.
-func (d *Disk) GetUsedBytes() (usedBytes uint64) {
+// GetUsedBytes returns the total size of the files whose paths pass isCounted.
+func (d *Disk) GetUsedBytes(isCounted func(path string) bool) (usedBytes uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.root.visitFiles("", func(_ string, file *inode) { usedBytes += uint64(len(file.data)) })
+	d.root.visitFiles("", func(path string, file *inode) {
+		if isCounted(path) {
+			usedBytes += uint64(len(file.data))
+		}
+	})
 	return usedBytes
 }

@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
+)
+
+// failoverLimit is the promised time from a store's death until writes resume.
+const failoverLimit = 2 * time.Second
+
+func TestPowerLossOnAllReplicasKeepsAcknowledgedWrites(t *testing.T) {
+	runScenario(t, 2, func(o *clusterOptions) { o.syncDelay = 3 * time.Millisecond }, func(s *scenario) {
+		for range 8 {
+			s.insertOrders(rand.IntN(10))
+			if rand.IntN(2) == 0 {
+				s.move(s.parentID, chooseOne([]uint64{1, 2, 3}, []uint64{4, 3, 2}, []uint64{1, 4, 2})...)
+			}
+			s.writeWatchedRow()
+			var restores []func()
+			for _, n := range s.stores {
+				restores = append(restores, n.cutPower())
+			}
+			combineFunctions(restores...)()
+			s.readDirectly(time.Second, 1, 2, 3, 4)
+			s.waitForLeader(s.parentID)
+		}
+	})
+}
+
+func TestDamagedReplicaIsPushedToLead(t *testing.T) {
+	runSeeds(t, 4, func() {
+		options := newDefaultOptions()
+		options.storeCount = 4
+		c := startCluster(options)
+		c.workloads.start(20 * time.Millisecond)
+		time.Sleep(3 * time.Second)
+		damaged := c.stores[rand.IntN(3)]
+		damaged.kill()
+		damaged.damageFile(chooseOne(".sst", ".segment"))
+		damaged.start()
+		waitUntil("give the damaged store the leadership", recoveryTimeout, func() error {
+			ctx, cancel := newCallContext()
+			defer cancel()
+			partitions, err := c.control.ListPartitions(ctx, c.schema.Table.GroupId)
+			if err != nil {
+				return err
+			}
+			return c.changePartitions(newMoveRequest(partitions[0].Route.Partition.PartitionId, damaged), callTimeout)
+		})
+		c.verifyAndReport()
+	})
+}
+
+// runForgetfulDisk commits writes on stores 1 and 2 only, gives store 1 the disk
+// that createDisk returned beforehand, and cuts off store 2.
+func runForgetfulDisk(t *testing.T, createDisk func(*scenario) *simdisk.Disk) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		disk := createDisk(s)
+		healThird := s.isolate(s.getStore(3))
+		s.insertOrders(10)
+		s.writeWatchedRow()
+		healSecond := s.isolate(s.getStore(2))
+		first := s.getStore(1)
+		first.kill()
+		first.isDamaged = true // A copy of another store's disk is refused.
+		first.replaceDisk(disk)
+		s.network.ResetConnections("store3") // The writes in flight must not arrive later.
+		first.start()
+		healThird()
+		for _, n := range s.controllers {
+			n.start()
+		}
+		s.readDirectly(8*time.Second, 1, 3)
+		if s.tryWriteWatchedRow() == nil {
+			failf("stores 1 and 3 accepted a write without the writes that only store 2 has")
+		}
+		healSecond()
+	})
+}
+
+func TestRolledBackDiskServesNothing(t *testing.T) {
+	runForgetfulDisk(t, func(s *scenario) *simdisk.Disk { return s.getStore(1).disk.CloneAfterPowerLoss(0) })
+}
+
+func TestEmptyDiskServesNothing(t *testing.T) {
+	runForgetfulDisk(t, func(*scenario) *simdisk.Disk { return simdisk.New() })
+}
+
+func TestClonedDiskServesNothing(t *testing.T) {
+	runForgetfulDisk(t, func(s *scenario) *simdisk.Disk { return s.getStore(3).disk.CloneAfterPowerLoss(0) })
+}
+
+// The limit is in simulated time, so it measures the protocol's timeouts, not speed.
+func TestIdleGroupsFailOver(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		childIDs := s.splitEvenly(1024)
+		s.writeWatchedRow()
+		time.Sleep(5 * time.Second)
+		start := time.Now()
+		restore := s.getStore(1).cutPower()
+		s.writeWatchedRow()
+		for _, childID := range childIDs {
+			s.waitForLeader(childID, 1)
+		}
+		if elapsed := time.Since(start); elapsed > failoverLimit {
+			failf("all groups had failed over after %v, expected at most %v", elapsed, failoverLimit)
+		}
+		restore()
+	})
+}
