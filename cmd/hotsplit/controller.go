@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +15,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
+
+// Further processors only spin for the many small requests. See journal/controller.md.
+const maxControllerProcessorCount = 4
 
 type controllerFlags struct {
 	nodeFlags
@@ -53,6 +58,9 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 	n, err := f.startNode(address)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxControllerProcessorCount {
+		runtime.GOMAXPROCS(maxControllerProcessorCount)
 	}
 	listener, err := n.network.Listen(f.listenAddress)
 	if err != nil {
