@@ -6,7 +6,7 @@
 // Its memory (load averages and change times) may be lost at any time, which
 // only delays merges.
 //
-// The caller runs a round about every 250 ms, starts every returned operator
+// The caller runs a round every 100 to 500 ms, starts every returned operator
 // and lists it in Cluster.Operators until it ends. A failed operator is simply
 // dropped; a later round plans again. A partition has at most one operator.
 package placement

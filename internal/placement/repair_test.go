@@ -130,6 +130,23 @@ func TestLostStoreIsReplacedOnceThereIsASpare(t *testing.T) {
 	m.checkMembership(3, 1)
 }
 
+func TestSurvivorOfTwoVotersIsRepaired(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 3})
+	m.getStore(2).State = StoreDead
+	m.runUntilQuiet(5*time.Second, 5*time.Second)
+	m.takeOperators()
+	m.getStore(3).State = StoreDead
+	m.addStore("zone0", "first spare")
+	m.addStore("zone0", "second spare")
+	m.runFor(10 * time.Second)
+	if operators := m.takeOperators(); len(operators) > 0 {
+		t.Errorf("operators without a quorum:%s", formatOperators(operators))
+	}
+	m.getStore(3).State = StoreLost
+	m.runUntilQuiet(time.Minute, 5*time.Second)
+	m.checkMembership(3, 1)
+}
+
 func TestDrainWaitsForASpareStore(t *testing.T) {
 	m := newModel(t, modelOptions{storeCount: 3})
 	m.getStore(2).IsDraining = true

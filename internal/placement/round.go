@@ -216,13 +216,12 @@ func (r *round) canStartOperator(p *partition, class operatorClass) bool {
 	if p.operator != nil || r.now < p.history.retryTimes[class] {
 		return false
 	}
-	upCount := 0
+	var counts [StoreLost + 1]int
 	for _, s := range p.voters {
-		if s.State == StoreUp {
-			upCount++
-		}
+		counts[s.State]++
 	}
-	return upCount > len(p.voters)/2
+	// The survivor of two voters answers for the other once that one is forgotten.
+	return counts[StoreUp] > len(p.voters)/2 || (len(p.voters) == 2 && counts[StoreUp] == 1 && counts[StoreLost] == 1)
 }
 
 func (r *round) isAtOperatorLimit() bool {
