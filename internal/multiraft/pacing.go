@@ -14,7 +14,7 @@ const (
 	minPacedUtilization = 0.35
 	maxPacedUtilization = 0.75
 	maxLogWriteInterval = 6 * time.Millisecond
-	maxConfirmInterval  = 0
+	maxConfirmInterval  = time.Millisecond
 	utilizationPeriod   = 200 * time.Millisecond
 )
 
