@@ -25,7 +25,7 @@ Each was compiled into a copy of the binary and run under `hotsplit chaos` for 2
 | No ownership check | none | The preload failed on a second check in the store |
 | Reads without a quorum | `cut-store-peers`, `pause-store`, `cut-one-way` | **Missed**, in two runs on a starved machine |
 | The same | `pause-in-cut` | A dependency cycle |
-| No wait after a restart | `rollback-in-cut` | Failed in three runs of three, but by unreadable data at the end, not by a named lost write |
+| No wait after a restart | `rollback-in-cut` | Failed in four runs of four, but because the final reads never completed; no lost write was named |
 
 The miss was the useful one. A stale read needs a leader that has seen no sign of its successor, and a router that has not
 heard of it either. None of the single faults gave both, so `pause-in-cut` pauses a store and a router together and resumes

@@ -48,6 +48,9 @@ func RunLocal(ctx context.Context, options cluster.Options, faultNames []string,
 	if err != nil {
 		return &s.report, err
 	}
+	if err := new(s.buildSaleConfig().Workload).Validate(); err != nil {
+		return &s.report, fmt.Errorf("--duration %s with --rate %d: %w", config.Duration, config.Rate, err)
+	}
 	if options.ReplicationFactor == 1 || options.ControllerCount == 1 {
 		return &s.report, errors.New("a cluster with one replica or one controller tolerates no fault: expected 3 or 5")
 	}
