@@ -20,8 +20,9 @@ func TestPowerLossOnAllReplicasKeepsAcknowledgedWrites(t *testing.T) {
 			}
 			s.writeWatchedRow()
 			var restores []func()
+			survivalRate := drawSurvivalRate() // One replica that keeps a write would hide its loss on the others.
 			for _, n := range s.stores {
-				restores = append(restores, n.cutPower())
+				restores = append(restores, n.cutPowerKeeping(survivalRate))
 			}
 			combineFunctions(restores...)()
 			s.readDirectly(time.Second, 1, 2, 3, 4)

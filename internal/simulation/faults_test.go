@@ -102,10 +102,11 @@ func (j *injector) cutPower() {
 
 func (j *injector) cutAllPower() {
 	var restores []func()
+	survivalRate := drawSurvivalRate()
 	for _, n := range chooseOne(j.stores, j.controllers, j.listNodes()) {
 		if !j.isBusy[n.name] {
 			j.isBusy[n.name] = true
-			restores = append(restores, combineFunctions(n.cutPower(), func() { j.isBusy[n.name] = false }))
+			restores = append(restores, combineFunctions(n.cutPowerKeeping(survivalRate), func() { j.isBusy[n.name] = false }))
 		}
 	}
 	for _, index := range rand.Perm(len(restores)) {

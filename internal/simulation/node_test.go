@@ -153,12 +153,16 @@ func (n *node) kill() {
 	}
 }
 
-// cutPower drops unsynced writes. Peers hear nothing until restore is called.
-func (n *node) cutPower() (restore func()) {
+// cutPower drops all or some unsynced writes. Peers hear nothing until restore is called.
+func (n *node) cutPower() (restore func()) { return n.cutPowerKeeping(drawSurvivalRate()) }
+
+func drawSurvivalRate() float64 { return chooseOne(0, 0, 0.5, 0.9) }
+
+func (n *node) cutPowerKeeping(survivalRate float64) (restore func()) {
 	logf("cut the power of %s", n.name)
 	heal := n.cluster.isolate(n)
 	n.kill()
-	n.replaceDisk(n.disk.CloneAfterPowerLoss([]float64{0, 0.5, 0.9}[rand.IntN(3)]))
+	n.replaceDisk(n.disk.CloneAfterPowerLoss(survivalRate))
 	return func() {
 		heal()
 		n.start()
