@@ -2,6 +2,8 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
@@ -45,7 +47,7 @@ func (s *service) runManualJob(current *job) error {
 			if next, isReached = s.planManualStep(record); next == nil {
 				return nil
 			}
-			if err := s.checkRequiredStores(next, storeDownTimeout); err != nil {
+			if err := cmp.Or(s.checkRequiredStores(next, storeDownTimeout), s.checkNoRepairDue(next.Voters)); err != nil {
 				return newManualJobError(record, err)
 			}
 			busyPartitions := s.mapBusyPartitions()
@@ -55,7 +57,7 @@ func (s *service) runManualJob(current *job) error {
 			if awaited == nil {
 				next.Reason, next.Urgent, isOwn = "requested: "+record.Description, true, true
 				u.addOperator(next, func(started *operator) { awaited = started })
-			} else if len(awaited.record.Voters) > 0 {
+			} else if len(awaited.record.Voters) > 0 && s.checkNoRepairDue(listVoters(awaited.record.Partition)) == nil {
 				awaited.cancel(errCancelledByUser)
 			}
 			return nil
@@ -80,6 +82,17 @@ func (s *service) runManualJob(current *job) error {
 			sleep(s.ctx, retryInterval)
 		}
 	}
+}
+
+// checkNoRepairDue fails if a voter is dead or lost. A manual change neither keeps
+// such a voter nor interrupts its replacement. The caller holds mu.
+func (s *service) checkNoRepairDue(voters []uint64) error {
+	for _, storeID := range voters {
+		if liveness := s.getLiveness(s.stores[storeID]); liveness == protocol.StoreState_STORE_DEAD || liveness == protocol.StoreState_STORE_LOST {
+			return fmt.Errorf("store %d is %s; retry once its replicas are replaced", storeID, FormatStoreState(liveness))
+		}
+	}
+	return nil
 }
 
 func newManualJobError(record *protocol.JobRecord, cause error) error {

@@ -149,7 +149,11 @@ func (s *service) cancelBlockedOperators() {
 		if !running.record.Urgent && len(running.progress) > 0 {
 			maxSilence = stallTimeout
 		}
-		if err := s.checkRequiredStores(running.record, maxSilence); err != nil {
+		err := s.checkRequiredStores(running.record, maxSilence)
+		if err == nil && running.isManual {
+			err = s.checkNoRepairDue(running.record.Voters)
+		}
+		if err != nil {
 			running.cancel(err)
 		}
 	}
