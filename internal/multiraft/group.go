@@ -274,7 +274,7 @@ func (g *Group) publishStatus() {
 		if status.Leading {
 			status.LeaderStoreID = g.node.config.Identity.StoreId
 		}
-	} else if leader := g.findMember(g.leaderID); leader != nil && leader.isLive() {
+	} else if leader := g.findMember(g.leaderID); leader != nil && leader.peer != nil && leader.peer.live {
 		status.LeaderStoreID = leader.StoreId
 	}
 	previous := g.status.Load()
