@@ -1,0 +1,49 @@
+# Balancing that stops
+
+## Problem
+
+Load and size must end within 10% of the mean on 1,000 stores, and then nothing may move: not under 30% noise, and not
+under a sale that toggles every 20 s. All figures are from the model cluster in `internal/placement`.
+
+## Choice
+
+One objective, the weighted squared deviation of load, size and leader count over the stores. A move must lower it by
+a margin, with moves in flight counted as complete, so two balancers cannot undo each other. Separate load and size
+schedulers were not built for that reason. Steady noise was never a problem: 0 to 5 operators in 15 minutes.
+
+## A toggling sale
+
+Operators in the last 10 minutes of toggling, 12 stores. Each row adds to the one before. The first three rows are one
+seed after 10 minutes of toggling; the rest are 10 to 12 seeds, after 20 minutes except where noted.
+
+| Change | Operators |
+|---|---|
+| Margins, and a cooldown that doubles for each partition | 96 |
+| A small imbalance must last 30 s; the pieces of a paused sale are not moved | 42 |
+| The pieces keep their average load through a pause (reverted) | 87 |
+| An overloaded store is not refilled for 5 minutes (12 seeds, after 10 minutes) | 0 to 16 |
+| That delay doubles, and every move must serve a store that is out of balance | 0 to 29 |
+| The load of hot values is a dimension of its own | 0 to 7 |
+| A lower threshold for urgent moves, with earlier detection of the sale (8 seeds) | 0 to 2 |
+
+The damping treated symptoms. The cause was the first placement: it filled the emptiest stores with the seller's pieces,
+which balances the sale and unbalances its pauses. Two stores then swung between 0.8 and 1.2 times the mean in opposite
+phase, and each relief was justified. Spreading the pieces evenly by themselves gives a state that suits both phases.
+The damping was not removed afterwards, so its gain on top of that is not known.
+
+## Filling new stores
+
+300 stores and 60,000 partitions, 5% of the stores empty. Load was within 8% in every run.
+
+| Change | Largest deviation of size |
+|---|---|
+| Replace one replica, or choose all three greedily, within 20 peers | 47% |
+| Also try each existing copyset of the receiver | 26% |
+| Try further receivers in rotation, and accept gains in size of 1% instead of 6% | 14% |
+| Penalize size beyond the tolerance 16 times | 6%, but moves trickled for 5 min 47 s |
+| Continue past the tolerance once started | 8% after 2 min 15 s; 18% at 1,000 stores |
+| Allow 28 peers for a store that is out of balance for 45 s | 7% after 81 s; 6% after 86 s at 1,000 stores |
+
+New stores take the hottest partitions first and reach the mean load with a fraction of the data. They also choose each
+other as peers, since all are empty, and use up their limit. Raising the weight of size from 0.25 to 0.6 did not help.
+The 120-store test passed the first of these versions, so run the benchmark after any change to balancing.
