@@ -11,6 +11,27 @@ import (
 // failoverLimit is the promised time from a store's death until writes resume.
 const failoverLimit = 2 * time.Second
 
+// cutAllStores uses one survivalRate, because a replica that keeps a write would
+// hide its loss on the others.
+func (s *scenario) cutAllStores(survivalRate float64) {
+	var restores []func()
+	for _, n := range s.stores {
+		restores = append(restores, n.cutPowerKeeping(survivalRate))
+	}
+	combineFunctions(restores...)()
+	s.readDirectly(time.Second, 1, 2, 3, 4)
+	s.waitForLeader(s.parentID)
+}
+
+func TestLogKeepsUnflushedWrites(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.LogFlushBytes = 1 << 30 }, func(s *scenario) {
+		s.workloads.stop()
+		s.writeWatchedRow()
+		time.Sleep(25 * time.Second) // Stores try to truncate their logs, but do not flush.
+		s.cutAllStores(0)
+	})
+}
+
 func TestPowerLossOnAllReplicasKeepsAcknowledgedWrites(t *testing.T) {
 	runScenario(t, 2, func(o *clusterOptions) { o.syncDelay = 3 * time.Millisecond }, func(s *scenario) {
 		for range 8 {
@@ -19,14 +40,7 @@ func TestPowerLossOnAllReplicasKeepsAcknowledgedWrites(t *testing.T) {
 				s.move(s.parentID, chooseOne([]uint64{1, 2, 3}, []uint64{4, 3, 2}, []uint64{1, 4, 2})...)
 			}
 			s.writeWatchedRow()
-			var restores []func()
-			survivalRate := drawSurvivalRate() // One replica that keeps a write would hide its loss on the others.
-			for _, n := range s.stores {
-				restores = append(restores, n.cutPowerKeeping(survivalRate))
-			}
-			combineFunctions(restores...)()
-			s.readDirectly(time.Second, 1, 2, 3, 4)
-			s.waitForLeader(s.parentID)
+			s.cutAllStores(drawSurvivalRate())
 		}
 	})
 }

@@ -124,7 +124,7 @@ func (i *instance) handleExit(err error) {
 		return
 	}
 	i.kill()
-	if err == nil {
+	if err == nil || i.stopped.Err() != nil && errors.Is(err, context.Canceled) {
 		return
 	}
 	if !i.mayFail && !i.isDamaged {
@@ -223,9 +223,6 @@ func runController(i *instance) error {
 func runStore(i *instance) (err error) {
 	client := controlclient.New(transport.NewPool(i.host), i.cluster.listControllerAddresses())
 	if i.identity, err = store.Join(i.stopped, i.disk, dataDirectory, i.address, client); err != nil {
-		if i.stopped.Err() != nil {
-			return nil
-		}
 		return err
 	}
 	config := i.cluster.options.storeConfig
