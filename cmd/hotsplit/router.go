@@ -48,7 +48,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	if isProtected && rootPassword == "" {
 		return fmt.Errorf("address %s is not on loopback: set $HOTSPLIT_ROOT_PASSWORD, or --insecure on a trusted network", f.listenAddress)
 	}
-	router.TuneGarbageCollector()
+	go router.ReleaseMemoryWhenIdle(command.Context())
 	listener, err := net.Listen("tcp", f.listenAddress)
 	if err != nil {
 		return fmt.Errorf("invalid --listen: %w", err)

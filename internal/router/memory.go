@@ -1,45 +1,35 @@
 package router
 
 import (
-	"os"
+	"context"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
 )
 
+// A process that allocates less than idleAllocationBytes in idleCheckInterval is
+// idle. It returns its garbage once that exceeds minReleaseBytes.
 const (
-	// ballastBytes of untouched memory count as live heap but take no pages. A
-	// router's real live heap is a few megabytes, which alone would start a
-	// collection many times a second. A higher GOGC would instead multiply the
-	// memory of large statements too.
-	ballastBytes = 32 << 20
-
-	// A process that allocates less than idleAllocationBytes in idleCheckInterval
-	// is idle. It returns its garbage to the operating system once that exceeds
-	// minReleaseBytes.
 	idleCheckInterval   = 5 * time.Second
 	idleAllocationBytes = 512 << 10
 	minReleaseBytes     = 8 << 20
 )
 
-// TuneGarbageCollector configures the Go runtime of a process that runs only a
-// router, until the process exits. It does nothing if the environment sets GOGC.
-func TuneGarbageCollector() {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	ballast := make([]byte, ballastBytes)
-	go func() {
-		releaseMemoryWhenIdle()
-		runtime.KeepAlive(ballast)
-	}()
-}
-
-func releaseMemoryWhenIdle() {
+// ReleaseMemoryWhenIdle returns free memory to the operating system after each
+// burst of work, until ctx ends. The Go runtime alone takes minutes to do so. It
+// acts on the whole process, which should therefore run only a router.
+func ReleaseMemoryWhenIdle(ctx context.Context) {
+	ticker := time.NewTicker(idleCheckInterval)
+	defer ticker.Stop()
 	sample := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var allocatedAtCheck, allocatedAtRelease uint64
-	for range time.Tick(idleCheckInterval) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
 		runtimemetrics.Read(sample)
 		allocated := sample[0].Value.Uint64()
 		if allocated-allocatedAtCheck < idleAllocationBytes && allocated-allocatedAtRelease > minReleaseBytes {
