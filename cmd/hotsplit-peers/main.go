@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -30,7 +29,9 @@ type comparison struct {
 	firstRates   map[string]int
 	roundCount   int
 	precision    float64
+	warmup       time.Duration
 	hold         time.Duration
+	isSearch     bool
 }
 
 const defaultFirstRate = 8000
@@ -50,11 +51,13 @@ func main() {
 		RunE:         func(command *cobra.Command, _ []string) error { return c.run(command.Context()) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&c.workloadName, "workload", "mix", "mix (30% orders, 20% updates, 50% point reads) or insert (single rows)")
+	flags.StringVar(&c.workloadName, "workload", "mix", "mix (30% orders, 20% updates, 50% point reads), insert (single rows) or read (point reads)")
 	flags.StringSliceVar(&c.systems, "systems", []string{"hotsplit", "mariadb-semisync", "mariadb"}, "any of "+strings.Join(peers.ListNames(), ", "))
-	flags.StringToIntVar(&c.firstRates, "first-rate", nil, fmt.Sprintf("requests/s at which each system's search starts, such as etcd=20000 (default %d)", defaultFirstRate))
+	flags.StringToIntVar(&c.firstRates, "first-rate", map[string]int{}, fmt.Sprintf("requests/s at which each system's first search starts, such as etcd=20000 (default %d)", defaultFirstRate))
 	flags.IntVar(&c.roundCount, "rounds", 3, "searches of each system")
 	flags.Float64Var(&c.precision, "precision", 0.07, "relative precision of a search")
+	flags.BoolVar(&c.isSearch, "search", true, "search for the held rate; if false, a round is one trial at --first-rate")
+	flags.DurationVar(&c.warmup, "warmup", 3*time.Second, "load before the measured part of a trial")
 	flags.DurationVar(&c.hold, "hold", 15*time.Second, "measured length of a trial")
 	flags.StringVar(&c.environment.CPUs, "cpus", "0-7", "CPUs of the servers")
 	flags.StringVar(&c.environment.Directory, "dir", os.TempDir(), "directory, on the disk to measure, under which data is created and removed")
@@ -80,15 +83,17 @@ func main() {
 func (c *comparison) buildWorkload() (bench.Workload, error) {
 	workload := bench.NewSaleWorkload()
 	workload.HotWriteShare, workload.HotReadShare, workload.HotPreloadCount = 0, 0, 0
-	workload.Before, workload.Ramp, workload.Hold = 0, 0, c.hold
+	workload.Warmup, workload.Before, workload.Ramp, workload.Hold = c.warmup, 0, 0, c.hold
 	switch c.workloadName {
 	case "mix":
 		return workload, workload.Mix.Set("place=30,update=20,read=50")
 	case "insert":
 		workload.WithoutItems, workload.PreloadCount = true, 20_000
 		return workload, workload.Mix.Set("place=1")
+	case "read":
+		return workload, workload.Mix.Set("read=1")
 	}
-	return workload, fmt.Errorf("invalid --workload %q: expected mix or insert", c.workloadName)
+	return workload, fmt.Errorf("invalid --workload %q: expected mix, insert or read", c.workloadName)
 }
 
 func (c *comparison) run(ctx context.Context) error {
@@ -100,25 +105,38 @@ func (c *comparison) run(ctx context.Context) error {
 	for round := range c.roundCount {
 		workload.Seed = uint64(round + 1)
 		for _, name := range c.systems {
-			result, err := bench.SearchHeldRate(ctx, cmp.Or(c.firstRates[name], defaultFirstRate), c.precision, func(ctx context.Context, rate int) (*bench.Result, error) {
-				workload.Rate = rate
-				return c.runTrial(ctx, name, workload)
-			})
+			result, err := c.runRound(ctx, name, workload)
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			if !result.Summary.Held {
+			if result.Violations.CountViolations() > 0 {
 				result.PrintSummary(os.Stdout)
 				return fmt.Errorf("%s gave a wrong answer", name)
 			}
+			c.firstRates[name] = result.Workload.Rate
 			heldRates[name] = append(heldRates[name], fmt.Sprintf("%.0f (%.0f µs)", result.Summary.RequestsPerSecond, result.Summary.CPUMicrosPerRequest))
 		}
+	}
+	if !c.isSearch {
+		return nil
 	}
 	fmt.Printf("\nheld requests/s (server CPU per request) in each round, workload %s, CPUs %s\n", c.workloadName, c.environment.CPUs)
 	for _, name := range c.systems {
 		fmt.Printf("%-17s %s\n", name, strings.Join(heldRates[name], "  "))
 	}
 	return nil
+}
+
+func (c *comparison) runRound(ctx context.Context, name string, workload bench.Workload) (*bench.Result, error) {
+	runAtRate := func(ctx context.Context, rate int) (*bench.Result, error) {
+		workload.Rate = rate
+		return c.runTrial(ctx, name, workload)
+	}
+	firstRate := cmp.Or(c.firstRates[name], defaultFirstRate)
+	if !c.isSearch {
+		return runAtRate(ctx, firstRate)
+	}
+	return bench.SearchHeldRate(ctx, firstRate, c.precision, runAtRate)
 }
 
 // runTrial runs workload on a new, empty system.
@@ -133,7 +151,7 @@ func (c *comparison) runTrial(ctx context.Context, name string, workload bench.W
 	}
 	defer os.RemoveAll(environment.Directory)
 	defer system.Stop()
-	run, err := bench.NewRun(system.Driver, bench.Config{Workload: workload, Settle: 2 * time.Second, StopAtFailedGate: true, ServerPIDs: system.PIDs})
+	run, err := bench.NewRun(system.Driver, bench.Config{Workload: workload, Settle: time.Second, StopAtFailedGate: true, ServerPIDs: system.PIDs})
 	if err != nil {
 		return nil, err
 	}
@@ -141,11 +159,19 @@ func (c *comparison) runTrial(ctx context.Context, name string, workload bench.W
 	if result, err = run.Execute(ctx); err != nil {
 		return nil, err
 	}
-	fmt.Printf("%-17s %6d requests/s  held=%-5t  %4.0f µs CPU per request", name, workload.Rate, result.Summary.Held, result.Summary.CPUMicrosPerRequest)
-	if index := slices.IndexFunc(result.Summary.Gates, func(gate bench.Gate) bool { return !gate.Passed }); index >= 0 {
-		gate := result.Summary.Gates[index]
-		fmt.Printf("  %s %.1f %s", gate.Name, gate.Worst, gate.Unit)
-	}
-	fmt.Println()
+	printTrial(name, result)
 	return result, nil
+}
+
+func printTrial(name string, result *bench.Result) {
+	traffic := result.SumMeasuredSeconds().SumTraffic()
+	formatLatency := func(histogram *bench.Histogram) string {
+		return fmt.Sprintf("%.1f/%.1f", 1000*histogram.GetQuantile(0.5).Seconds(), 1000*histogram.GetQuantile(0.99).Seconds())
+	}
+	verdict := "missed"
+	if result.Summary.Held {
+		verdict = "held"
+	}
+	fmt.Printf("%-16s %6d/s %-6s CPU %3.0f µs, p50/p99 ms: read %s, write %s\n", name, result.Workload.Rate, verdict,
+		result.Summary.CPUMicrosPerRequest, formatLatency(&traffic.PointReads), formatLatency(&traffic.Writes))
 }

@@ -11,11 +11,11 @@ import (
 
 // startHotsplit starts the default cluster: three controllers, three stores and
 // one router, all on the system's CPUs.
-func startHotsplit(ctx context.Context, s *System) error {
+func startHotsplit(ctx context.Context, s *System, storeArguments ...string) error {
 	pinning := []string{"--cpus", s.CPUs}
 	started, err := cluster.Start(ctx, cluster.Options{
 		Executable: s.HotsplitExecutable, Directory: s.Directory, SQLPort: s.FirstPort, BasePort: s.FirstPort + 1,
-		ExtraArguments: map[cluster.Role][]string{cluster.RoleController: pinning, cluster.RoleStore: pinning, cluster.RoleRouter: pinning},
+		ExtraArguments: map[cluster.Role][]string{cluster.RoleController: pinning, cluster.RoleStore: append(storeArguments, pinning...), cluster.RoleRouter: pinning},
 	})
 	if err != nil {
 		return err

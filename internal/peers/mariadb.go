@@ -13,10 +13,13 @@ import (
 	_ "github.com/go-sql-driver/mysql" // Registers the database/sql driver.
 )
 
+// threadPoolArguments replace MariaDB's default of one thread for each connection.
+var threadPoolArguments = []string{"--thread-handling=pool-of-threads", "--thread-pool-size=8", "--thread-pool-stall-limit=10"}
+
 // startMariaDB starts a primary and nodeCount-1 semi-synchronous replicas. A commit
 // waits until one replica has received it. Replicas neither sync nor need to keep
 // up, and reads go to the primary, which favours MariaDB.
-func startMariaDB(ctx context.Context, s *System, nodeCount int) error {
+func startMariaDB(ctx context.Context, s *System, nodeCount int, extraArguments ...string) error {
 	account, err := user.Current()
 	if err != nil {
 		return err
@@ -29,8 +32,9 @@ func startMariaDB(ctx context.Context, s *System, nodeCount int) error {
 			return fmt.Errorf("mariadb-install-db: %w: %s", err, output)
 		}
 		arguments := append(append([]string{"mariadbd"}, common...),
-			"--bind-address=127.0.0.1", fmt.Sprint("--port=", s.FirstPort+index), "--socket="+filepath.Join(directory, "socket"), fmt.Sprint("--server-id=", index+1),
+			"--bind-address=127.0.0.1", "--skip-name-resolve", fmt.Sprint("--port=", s.FirstPort+index), "--socket="+filepath.Join(directory, "socket"), fmt.Sprint("--server-id=", index+1),
 			"--innodb-buffer-pool-size=4G", "--innodb-io-capacity=10000", "--max-connections=4096", "--max-prepared-stmt-count=1000000", "--character-set-server=utf8mb4")
+		arguments = append(arguments, extraArguments...)
 		role := "primary"
 		if index > 0 {
 			role, arguments = "replicas", append(arguments, "--rpl-semi-sync-slave-enabled", "--innodb-flush-log-at-trx-commit=0")

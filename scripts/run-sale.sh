@@ -1,0 +1,65 @@
+#!/usr/bin/env bash
+# Runs "hotsplit bench flash-sale" against a temporary cluster, then prints the largest
+# store's size on disk and the stores' highest resident memory. Linux only; needs jq.
+#
+#   scripts/run-sale.sh [flags of "cluster start"] -- [flags of "bench flash-sale"]
+#
+# SERVER_CPUS, GENERATOR_CPUS  CPU lists (default: 0-7 and 8-15)
+# SERVER                       binary of the cluster (default: bin/hotsplit)
+# SQL_PORT                     start of 200 free ports (default: 9000)
+# MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
+# PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
+set -euo pipefail
+hotsplit=$(dirname "$0")/../bin/hotsplit
+sql_port=${SQL_PORT:-9000}
+cluster_flags=()
+while [ $# -gt 0 ] && [ "$1" != -- ]; do
+	cluster_flags+=("$1")
+	shift
+done
+[ $# -eq 0 ] || shift
+
+directory=$(mktemp -d)
+manifest=$directory/data/cluster.json
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+
+list_nodes() { jq -r ".nodes[] | select(.role | test(\"$1\")) | $2" "$manifest"; }
+
+wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.2; done; }
+
+move_partitions() {
+	wait_for_load
+	local store_count partition store
+	store_count=$(list_nodes store .name | wc -l)
+	local client=(mariadb --no-defaults -N -h 127.0.0.1 -P "$sql_port" -u root hotsplit_bench -e)
+	while true; do
+		partition=$("${client[@]}" 'SHOW TOPOLOGY FROM orders' | cut -f 1 | shuf -n 1)
+		store=$((RANDOM % store_count + 1))
+		"${client[@]}" "ALTER TABLE orders MOVE PARTITIONS $partition TO '$store'" 2>/dev/null || sleep 0.2
+	done
+}
+
+save_profiles() {
+	wait_for_load
+	sleep 5
+	list_nodes 'store|router' '.name + " " + .http_address' | while read -r name address; do
+		curl -s -o "$PROFILE_DIRECTORY/$name.pprof" "http://$address/debug/pprof/profile?seconds=5" &
+	done
+}
+
+taskset -c "${SERVER_CPUS:-0-7}" "${SERVER:-$hotsplit}" cluster start --dir "$directory/data" \
+	--sql-port "$sql_port" --base-port $((sql_port + 50)) "${cluster_flags[@]}" >"$directory/cluster.log" &
+cluster_pid=$!
+until grep -q '^connect' "$directory/cluster.log"; do
+	kill -0 "$cluster_pid"
+	sleep 0.1
+done
+[ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
+[ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
+
+taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"
+
+disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -name '*.sst' -printf '%H %s\n' |
+	awk '{ bytes[$1] += $2 } END { for (store in bytes) if (bytes[store] > max) max = bytes[store]; print int(max / 2^20) }')
+peak_mebibytes=$(list_nodes store '"/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')
+echo "stores       largest tables $disk_mebibytes MiB, highest resident memory $peak_mebibytes MiB"
