@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -50,6 +51,50 @@ func TestTopRowsCostDoesNotGrowWithSeller(t *testing.T) {
 		if len(orders) != 50 || orders[0][columnID] != firstID || store.examinedCount.Load() > 5000 {
 			t.Errorf("%v scan returned %d rows from %v and visited %d keys", scanOrder, len(orders), orders[0], store.examinedCount.Load())
 		}
+	}
+}
+
+// Repeated lists are served from the stores' lists of keys, which must follow every kind of write.
+func TestRepeatedNewestRowsFollowWrites(t *testing.T) {
+	t.Parallel()
+	store, table := newFakeStore(t, 6), newTestTable(20, 1, newAmountIndex(21))
+	client, random := store.newClient(Config{}), rand.New(rand.NewPCG(6, 6))
+	r := &modelRun{table: table, model: modelTable{rows: map[[3]int64]order{}}}
+	table.insertOrders(t, client, 4000, func(index int64) order {
+		o := order{0, 2 * index, 0, 0, index}
+		r.model.apply(Insert, o, 0)
+		return o
+	})
+	cheapCount := 0
+	for step := range int64(600) {
+		var mutations []Mutation
+		for range random.IntN(1 + random.IntN(1+random.IntN(100))) {
+			// Seller 1 makes some of these two-phase commits.
+			o := order{random.Int64N(8) / 7, 7900 + step + random.Int64N(100), 0, 0, 3950 + step + random.Int64N(100)}
+			kind := []protocol.MutationKind{Replace, Delete}[random.IntN(2)]
+			r.model.apply(kind, o, 0)
+			mutations = append(mutations, table.newMutation(kind, o))
+		}
+		must(client.Mutate(t.Context(), mutations...))
+		if step%40 == 39 {
+			store.repartition()
+		}
+		index := append(table.Indexes, table.Primary)[step%2]
+		scan := table.newScan(index, 0)
+		scan.Order, scan.Limit = Descending, 5+random.IntN(20)/19*random.IntN(30)
+		store.examinedCount.Store(0)
+		actual := must(table.collectOrders(client.Scan(t.Context(), scan)))
+		expected := slices.DeleteFunc(slices.Collect(maps.Values(r.model.rows)), func(o order) bool { return o[columnSeller] != 0 })
+		slices.SortFunc(expected, func(left, right order) int { return r.compareOrders(index, Descending, left, right) })
+		if !slices.Equal(actual, expected[:scan.Limit]) {
+			t.Fatalf("step %d: scan of %s returned\n%v, expected\n%v", step, index.Name, actual, expected[:scan.Limit])
+		}
+		if store.examinedCount.Load() < 256 {
+			cheapCount++
+		}
+	}
+	if cheapCount < 200 {
+		t.Errorf("only %d of 600 scans visited fewer keys than there are hash vectors", cheapCount)
 	}
 }
 

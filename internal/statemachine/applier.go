@@ -93,7 +93,11 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		a.writeSet.Truncate(a.current.firstWrite)
 	}
 	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
-		sizeDelta += a.writeSet.Writes[index].Annotation
+		write := &a.writeSet.Writes[index]
+		sizeDelta += write.Annotation
+		if write.Value != nil && state.newest.isUsed.Load() {
+			state.newest.addWrittenKey(partition.Layout, write.Key)
+		}
 	}
 	if hasExpired && request.DropTableId == 0 {
 		state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool { return transaction.StartedAt < state.expiryFloor })

@@ -22,6 +22,7 @@ type cursor struct {
 	lower, upper []byte // The caller may narrow these at any time.
 
 	visitedCount int
+	seekCount    int
 	keyBudget    int
 	// resumeKey is set once the budget is spent. It is the first hash vector
 	// that was not visited, so no vector is left half done.
@@ -75,6 +76,7 @@ func (c *cursor) skipToMatch(valid bool) bool {
 		case stepCount < maxStepsBeforeSeek:
 			valid = c.iterator.NextPrefix()
 		case isBelow:
+			c.seekCount++
 			valid = c.iterator.SeekGE(c.buildKey(c.lower))
 		default:
 			valid = c.seekNextVector()
@@ -90,6 +92,7 @@ func (c *cursor) buildKey(suffix []byte) []byte {
 }
 
 func (c *cursor) seekNextVector() bool {
+	c.seekCount++
 	target := c.buildKey(c.lower)
 	for index := len(c.vector) - 1; index >= 0; index-- {
 		if target[index]++; target[index] != 0 {

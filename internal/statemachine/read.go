@@ -21,7 +21,9 @@ const (
 type ReadPlan struct {
 	partition *protocol.Descriptor
 	request   *protocol.ReadRequest
-	schema    *rowcodec.Schema // Nil for raw keys.
+	schema    *rowcodec.Schema    // Nil for raw keys.
+	selection *protocol.Selection // The part of a scan that the partition owns.
+	newest    newestPlan
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
@@ -44,6 +46,12 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	if err == nil && len(s.prepared) > 0 {
 		err = s.checkReadLocks(partition, request)
+	}
+	if err == nil && request.Scan != nil {
+		plan.selection = request.Scan.Selection.Clip(partition.Start, partition.End)
+		if plan.schema != nil && partition.Layout.EqualVT(plan.schema.Table.Layout) {
+			plan.newest = s.newest.planScan(partition.Layout, request.Scan, plan.selection)
+		}
 	}
 	response, _ := toReadResponse(nil, err)
 	return plan, response
@@ -74,8 +82,7 @@ func (p ReadPlan) Execute(iterator *pebble.Iterator) (*protocol.ReadResponse, er
 	if scan == nil {
 		return p.readKeys(iterator)
 	}
-	selection := scan.Selection.Clip(p.partition.Start, p.partition.End)
-	return toReadResponse(scanPage(iterator, p.schema, selection, scan, maxPageVisitedKeys))
+	return toReadResponse(scanPage(iterator, p.schema, p.selection, scan, p.newest, maxPageVisitedKeys))
 }
 
 func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {

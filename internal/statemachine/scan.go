@@ -25,24 +25,33 @@ type pageBuilder struct {
 
 // scanPage reads one page of selection, which replaces scan.Selection, and
 // visits about keyBudget keys at most.
-func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest, keyBudget int) (*protocol.ReadResponse, error) {
+func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest, newest newestPlan, keyBudget int) (*protocol.ReadResponse, error) {
 	isOrdered := scan.Order != protocol.ScanOrder_ORDER_STORAGE
 	if isOrdered && (schema == nil || scan.CountOnly) {
 		return nil, newInvalidRequest("%v requires a table and rows", scan.Order)
 	}
 	page := &pageBuilder{
-		lookup: iterator, schema: schema, scan: scan, filter: selection.Filter, response: &protocol.ReadResponse{},
+		lookup: iterator, schema: schema, scan: scan, filter: selection.Filter,
 		isIndex: schema != nil && getScannedID(selection) != selection.TableId,
 	}
-	if scan.ComputeDigest {
-		page.response.Digest = &protocol.Digest{}
+	if newest.keys != nil {
+		page.resetResponse()
+		if isComplete, err := page.addListedKeys(selection, newest.keys); isComplete || err != nil {
+			return page.response, err
+		}
 	}
+	page.resetResponse()
 	c, err := newCursor(iterator, selection, keyBudget)
 	if err != nil {
 		return nil, err
 	}
 	if isOrdered {
-		err = page.addInSuffixOrder(c)
+		var first []candidate
+		first, err = page.addInSuffixOrder(c)
+		// A listed key costs about as much as a seek.
+		if err == nil && newest.cache != nil && c.resumeKey == nil && len(first) == int(scan.RowLimit) && c.seekCount > 2*len(first) {
+			newest.recordScan(selection, first)
+		}
 	} else {
 		err = page.addInStorageOrder(c)
 	}
@@ -51,6 +60,12 @@ func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *pro
 	}
 	page.response.ExaminedCount = uint64(c.visitedCount)
 	return page.response, err
+}
+
+func (p *pageBuilder) resetResponse() {
+	if p.response = (&protocol.ReadResponse{}); p.scan.ComputeDigest {
+		p.response.Digest = &protocol.Digest{}
+	}
 }
 
 func (p *pageBuilder) addInStorageOrder(c *cursor) error {

@@ -3,7 +3,7 @@
 //
 // Apply is deterministic: replicas that apply the same requests with the same
 // timestamps hold the same keys, metadata included. The package starts no
-// goroutines and takes no locks. The store serializes access to a State:
+// goroutines. The store serializes access to a State:
 // exclusively from Apply, Split or Merge through Commit, shared for PlanRead.
 package statemachine
 
@@ -46,6 +46,7 @@ type State struct {
 	locks       lockFilter                             // Summarizes prepared.
 
 	barrier *protocol.BarrierState // Of the newest backup, or nil.
+	newest  *newestCache           // Replaced whenever the partition's span changes.
 }
 
 // GetMetadataSpan returns the span of all persisted state of a partition other
@@ -60,6 +61,7 @@ func newState(partitionID uint64) *State {
 	prefix, _ := GetMetadataSpan(partitionID)
 	return &State{
 		prefix:   prefix,
+		newest:   &newestCache{},
 		tables:   map[uint32]table{},
 		outcomes: map[slotID]*outcome{},
 		records:  map[string]*protocol.TransactionRecord{},

@@ -134,8 +134,8 @@ func (t *topKeys) collectBackward(firstKey []byte) error {
 
 // addInSuffixOrder fills the page with the first rows in suffix order. It
 // selects keys before it evaluates the filter, so that a filter that rarely
-// matches cannot make the work unbounded.
-func (p *pageBuilder) addInSuffixOrder(c *cursor) error {
+// matches cannot make the work unbounded, and returns those keys.
+func (p *pageBuilder) addInSuffixOrder(c *cursor) ([]candidate, error) {
 	capacity := int(min(p.scan.RowLimit, maxCandidateCount))
 	if capacity == 0 {
 		capacity = maxCandidateCount
@@ -145,7 +145,7 @@ func (p *pageBuilder) addInSuffixOrder(c *cursor) error {
 	}
 	top := &topKeys{cursor: c, order: p.scan.Order, capacity: capacity, candidates: make([]candidate, 0, min(capacity, 64))}
 	if err := top.collect(); err != nil {
-		return err
+		return nil, err
 	}
 	p.response.ResumeKey = c.getResumeKey(false)
 	for index, next := range top.candidates {
@@ -156,12 +156,12 @@ func (p *pageBuilder) addInSuffixOrder(c *cursor) error {
 			err = p.addKey(key)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if index == capacity-1 || p.isFull() {
 			p.response.LastSuffix = top.getSuffix(next)
 			break
 		}
 	}
-	return nil
+	return top.candidates, nil
 }
