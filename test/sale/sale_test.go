@@ -2,7 +2,7 @@
 //
 // The tests run at a rate that 2 cores sustain and assert no speed. With
 // HOTSPLIT_FULL_SIZE=1 they run the whole sale on pinned stores, which takes at
-// least 20 cores, and also limit the delay of each request.
+// least 16 cores, and also limit the delay of each request.
 package sale
 
 import (
@@ -34,7 +34,7 @@ type sale struct {
 }
 
 // prepareSale sends the load to the first routerCount routers.
-func prepareSale(t *testing.T, routerCount int) *sale {
+func prepareSale(t *testing.T, routerCount int, modifiers ...func(*bench.Workload)) *sale {
 	s := &sale{t: t, workload: bench.NewSaleWorkload()}
 	options := cluster.Options{StoreCount: 12, RouterCount: 4}
 	if w := &s.workload; isFullSize {
@@ -42,6 +42,9 @@ func prepareSale(t *testing.T, routerCount int) *sale {
 	} else {
 		w.Rate, w.Mix, w.PreloadCount, w.HotPreloadCount = 1000, bench.Mix{40, 30, 26, 2, 2}, 20_000, 500
 		w.Warmup, w.Before, w.Ramp, w.Hold = 0, time.Second, 4*time.Second, 15*time.Second
+	}
+	for _, modify := range modifiers {
+		modify(&s.workload)
 	}
 	s.Cluster = clustertest.Start(t, options)
 	s.driver = &mysqlclient.Driver{Addresses: s.ListAddresses(cluster.RoleRouter)[:routerCount], User: "root", Database: mysqlclient.DefaultDatabase}
@@ -126,6 +129,35 @@ func TestSaleSurvivesKilledNodes(t *testing.T) {
 	s.Restart(s.ListNodes()...)
 	if result := s.verify(); result.Timeline[len(result.Timeline)-1].SumTraffic().AcknowledgedWrites.Load() == 0 && isFullSize {
 		t.Error("no write was acknowledged in the last second")
+	}
+}
+
+func TestStoreFailsAtThePeak(t *testing.T) {
+	if !isFullSize {
+		t.Skip("asserts latencies; set HOTSPLIT_FULL_SIZE=1")
+	}
+	const killSecond = 30
+	s := prepareSale(t, 4, func(w *bench.Workload) {
+		w.Rate, w.Before, w.Ramp, w.Hold = 4000, 0, 10*time.Second, 25*time.Second
+	})
+	s.offerLoad(func() {
+		time.Sleep(killSecond*time.Second - s.workload.Warmup - s.workload.Ramp/2)
+		store := s.findHotStore()
+		store.Kill()
+		time.Sleep(8 * time.Second)
+		s.Restart(store)
+	})
+	// The window includes the requests to the dead store's partitions.
+	window := bench.SumSeconds(s.verify().Timeline[killSecond-2 : killSecond+8])
+	for sellers, traffic := range map[string]*bench.Traffic{"hot": &window.Hot, "other": &window.Other} {
+		readP99, writeP99 := traffic.PointReads.GetQuantile(0.99), traffic.Writes.GetQuantile(0.99)
+		t.Logf("%s sellers: read p99 %s, write p99 %s, longest request %s", sellers, readP99, writeP99, traffic.GetMaxLatency())
+		if traffic.GetMaxLatency() > bench.MaxDelay || traffic.Failures.Load() > 0 {
+			t.Errorf("%s sellers: %d requests failed or one took over %s", sellers, traffic.Failures.Load(), bench.MaxDelay)
+		}
+		if sellers == "other" && (readP99 > 10*time.Millisecond || writeP99 > 50*time.Millisecond) {
+			t.Error("the other sellers left the gates of 10 ms for reads and 50 ms for writes")
+		}
 	}
 }
 
