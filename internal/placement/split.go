@@ -122,7 +122,8 @@ func (r *round) getGrowthFactor(v *value) float64 {
 	cost := v.totalLoad.getLeaderCost()
 	rampGrowth := projectionFactor * (cost - v.history.averageLoad.getLeaderCost())
 	stepGrowth := (cost - v.history.hotStartCost) * float64(hotspot.DecayTime) / float64(r.now-v.history.hotStartTime)
-	return max(1, min(1+rampGrowth/cost, maxRampFactor), min(1+stepGrowth/cost, maxStepFactor))
+	// A value that was caught early is cut for the ordinary threshold at least.
+	return max(1, r.getHotCost()/cost, min(1+rampGrowth/cost, maxRampFactor), min(1+stepGrowth/cost, maxStepFactor))
 }
 
 // planCut cuts the value's partition at index so that, once currentLoad has grown
