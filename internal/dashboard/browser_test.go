@@ -88,19 +88,18 @@ func TestBrowserShowsASale(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The seller's pieces have the heat map's brightest colour, which the legend
-	// has in a few rows only.
-	brightRowCount := 0
+	// The seller's strip is orange. Left of the side panels, little else is.
+	orangeRowCount := 0
 	for y := range screenshot.Bounds().Dy() {
-		for x := range screenshot.Bounds().Dx() {
-			if red, green, blue, _ := screenshot.At(x, y).RGBA(); red>>8 == 255 && green>>8 >= 235 && blue>>8 < 195 {
-				brightRowCount++
+		for x := 200; x < 980; x++ {
+			if red, green, blue, _ := screenshot.At(x, y).RGBA(); red>>8 == 255 && green>>8 == 148 && blue>>8 == 71 {
+				orangeRowCount++
 				break
 			}
 		}
 	}
-	if brightRowCount < 100 {
-		t.Errorf("%d rows of the screenshot have the brightest colour, expected a magnified strip", brightRowCount)
+	if orangeRowCount < 100 {
+		t.Errorf("%d rows of the screenshot are orange, expected a magnified strip", orangeRowCount)
 	}
 }
 

@@ -36,7 +36,7 @@ export const axisWidth = 112;
 // Returns the horizontal scale of the charts over time. It ends at the last
 // snapshot and grows with the history.
 export function createTimeScale(history, width) {
-  const minDuration = 20_000;
+  const minDuration = 15_000;
   const endTime = history.at(-1).time;
   const duration = Math.max(minDuration, endTime - history[0].time);
   return { endTime, duration, getX: (time) => width - ((endTime - time) / duration) * (width - axisWidth) };

@@ -1,19 +1,27 @@
 // The heat map: time runs to the right and the hash space downward. One value
 // has no width in the hash space, so each hot value gets a magnified strip in
-// which the position is the hash of the second column.
+// which the position is the hash of the second column. A strip is coloured by
+// the share of the whole value, which a split does not change.
 
 import { attachTooltip, axisWidth, createTimeScale, drawLine, drawText, formatBytes, formatCount, formatNumber, getColor, prepareCanvas } from "./canvas.js";
 
 const hashDigitCount = 16;
 const maxMagnifiedCount = 4;
 const markerHeight = 18;
-const heatStops = [[22, 30, 56], [44, 58, 128], [112, 62, 160], [200, 70, 118], [255, 148, 71], [255, 240, 190]];
+const rateColors = [[18, 25, 46], [38, 62, 130], [74, 111, 196], [176, 206, 255]];
+const shareColors = [[34, 27, 38], [128, 52, 52], [228, 96, 52], [255, 148, 71]];
+const fullShare = 0.35;
 
-export const heatGradient = `linear-gradient(to right, ${heatStops.map((stop) => `rgb(${stop})`)})`;
+export const rateGradient = formatGradient(rateColors);
+export const shareGradient = formatGradient(shareColors);
 
-function getHeatColor(fraction) {
-  const position = Math.min(0.999, fraction ** 0.7) * (heatStops.length - 1);
-  const [low, high] = heatStops.slice(Math.floor(position));
+function formatGradient(colors) {
+  return `linear-gradient(to right, ${colors.map((color) => `rgb(${color})`)})`;
+}
+
+function interpolateColor(colors, fraction) {
+  const position = Math.min(0.999, fraction) * (colors.length - 1);
+  const [low, high] = colors.slice(Math.floor(position));
   return `rgb(${low.map((channel, index) => channel + (high[index] - channel) * (position % 1))})`;
 }
 
@@ -59,7 +67,7 @@ function findMaximumRate(history) {
   let maximum = 50;
   for (const { bands } of history) {
     const rates = bands.map((band) => band.requestsPerSecond);
-    maximum = Math.max(maximum, ...rates, (4 * rates.reduce((sum, rate) => sum + rate, 0)) / Math.max(1, rates.length));
+    maximum = Math.max(maximum, ...rates, (3 * rates.reduce((sum, rate) => sum + rate, 0)) / Math.max(1, rates.length));
   }
   return maximum;
 }
@@ -103,6 +111,25 @@ export function drawHeatMap(canvas, history, events) {
   const { getY, stripHeight } = createHashScale([...magnified.keys()], markerHeight, height - markerHeight);
   const maximumRate = findMaximumRate(snapshots);
 
+  const drawColumn = ({ bands, hotValues }, left, right) => {
+    const fillRow = (color, top, bottom) => {
+      context.fillStyle = color;
+      context.fillRect(left, top, right - left, bottom - top >= 4 ? bottom - top - 1 : bottom - top);
+    };
+    const tops = [...bands.map((band) => Math.round(getY(band.start))), height];
+    bands.forEach((band, index) => fillRow(interpolateColor(rateColors, band.requestsPerSecond / maximumRate), tops[index], tops[index + 1]));
+    for (const hash of magnified.keys()) {
+      const share = hotValues.find((value) => value.groupID === groupID && getFirstHash(value.prefix) === hash)?.share ?? 0;
+      const [stripTop, stripBottom] = [getY(hash), getY(hash) + stripHeight].map(Math.round);
+      const edges = [stripTop, ...tops.filter((top) => top > stripTop && top < stripBottom), stripBottom];
+      fillRow(getColor("page"), stripTop, stripBottom);
+      edges.slice(1).forEach((bottom, index) => {
+        const gap = bottom - edges[index] >= 8 && bottom < stripBottom ? 1 : 0;
+        fillRow(interpolateColor(shareColors, share / fullShare), edges[index], bottom - gap);
+      });
+    }
+  };
+
   context.fillStyle = getColor("page");
   context.fillRect(axisWidth, markerHeight, width, height);
   // A column per pixel or two bounds the work for a long history.
@@ -110,13 +137,7 @@ export function drawHeatMap(canvas, history, events) {
   for (let index = history.length - 1; index > 0; index--) {
     const left = Math.round(timeScale.getX(history[index - 1].time));
     if (right - left < 2) continue;
-    const bands = history[index].groupID === groupID ? history[index].bands : [];
-    const tops = [...bands.map((band) => Math.round(getY(band.start))), height];
-    bands.forEach((band, bandIndex) => {
-      const bandHeight = tops[bandIndex + 1] - tops[bandIndex];
-      context.fillStyle = getHeatColor(band.requestsPerSecond / maximumRate);
-      context.fillRect(left, tops[bandIndex], right - left, bandHeight >= 4 ? bandHeight - 1 : bandHeight);
-    });
+    if (history[index].groupID === groupID) drawColumn(history[index], left, right);
     right = left;
   }
   for (const [hash, label] of magnified) {

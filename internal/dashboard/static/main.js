@@ -2,7 +2,7 @@
 
 import { formatCount, formatNumber } from "./canvas.js";
 import { drawLineChart, drawStoreChart, getLoadRatio } from "./charts.js";
-import { drawHeatMap, heatGradient } from "./heatmap.js";
+import { drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
 import { setContent, showActivity, showAlert, showGroups, showHotValues, showSummary } from "./panels.js";
 
 const historyMilliseconds = 180_000;
@@ -27,7 +27,7 @@ function recordSnapshot(snapshot) {
 function drawCharts() {
   if (history.length === 0) return;
   const getCanvas = (id) => document.getElementById(id);
-  setContent("heat-maximum", `${formatNumber(drawHeatMap(getCanvas("heat-map"), history, [...eventsByID.values()]))} requests/s`);
+  setContent("rate-maximum", `${formatNumber(drawHeatMap(getCanvas("heat-map"), history, [...eventsByID.values()]))} requests/s`);
   drawLineChart(getCanvas("ratio-chart"), history, {
     series: [["hot", getLoadRatio]], minimum: 1, step: 1, formatValue: (ratio) => `${ratio}×`,
   });
@@ -65,7 +65,8 @@ async function pollSnapshot() {
   setTimeout(pollSnapshot, delay);
 }
 
-document.getElementById("heat-scale").style.background = heatGradient;
+document.getElementById("rate-scale").style.background = rateGradient;
+document.getElementById("share-scale").style.background = shareGradient;
 document.getElementById("group").onchange = (event) => (requestedGroupID = event.target.value);
 addEventListener("resize", drawCharts);
 pollSnapshot();
