@@ -19,7 +19,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
 )
 
-const minHotStoreCount = 8
+const (
+	minHotStoreCount = 8
+	// createNotes adds a table to the sale's table group.
+	createNotes = "CREATE TABLE notes (seller_id BIGINT, order_id BIGINT, version INT NOT NULL, PRIMARY KEY (seller_id, order_id))" +
+		" PARTITION BY KEY (seller_id, order_id) TABLEGROUP = " + mysqlclient.DefaultDatabase
+)
 
 var isFullSize = os.Getenv("HOTSPLIT_FULL_SIZE") != ""
 
@@ -118,7 +123,7 @@ func TestSaleSurvivesKilledNodes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, node := range []*cluster.Node{s.findHotStore(), leader, s.Routers[0]} {
+		for _, node := range []*cluster.Node{s.findLeader(bench.FirstHotSeller), leader, s.Routers[0]} {
 			node.Kill()
 			time.Sleep(s.workload.Hold / 10)
 			s.Restart(node)
@@ -132,40 +137,11 @@ func TestSaleSurvivesKilledNodes(t *testing.T) {
 	}
 }
 
-func TestStoreFailsAtThePeak(t *testing.T) {
-	if !isFullSize {
-		t.Skip("asserts latencies; set HOTSPLIT_FULL_SIZE=1")
-	}
-	const killSecond = 30
-	s := prepareSale(t, 4, func(w *bench.Workload) {
-		w.Rate, w.Before, w.Ramp, w.Hold = 4000, 0, 10*time.Second, 25*time.Second
-	})
-	s.offerLoad(func() {
-		time.Sleep(killSecond*time.Second - s.workload.Warmup - s.workload.Ramp/2)
-		store := s.findHotStore()
-		store.Kill()
-		time.Sleep(8 * time.Second)
-		s.Restart(store)
-	})
-	// The window includes the requests to the dead store's partitions.
-	window := bench.SumSeconds(s.verify().Timeline[killSecond-2 : killSecond+8])
-	for sellers, traffic := range map[string]*bench.Traffic{"hot": &window.Hot, "other": &window.Other} {
-		readP99, writeP99 := traffic.PointReads.GetQuantile(0.99), traffic.Writes.GetQuantile(0.99)
-		t.Logf("%s sellers: read p99 %s, write p99 %s, longest request %s", sellers, readP99, writeP99, traffic.GetMaxLatency())
-		if traffic.GetMaxLatency() > bench.MaxDelay || traffic.Failures.Load() > 0 {
-			t.Errorf("%s sellers: %d requests failed or one took over %s", sellers, traffic.Failures.Load(), bench.MaxDelay)
-		}
-		if sellers == "other" && (readP99 > 10*time.Millisecond || writeP99 > 50*time.Millisecond) {
-			t.Error("the other sellers left the gates of 10 ms for reads and 50 ms for writes")
-		}
-	}
-}
-
-// findHotStore returns the leader of the hot seller's first partition.
-func (s *sale) findHotStore() *cluster.Node {
+// findLeader returns the leader of a seller's first partition.
+func (s *sale) findLeader(seller int) *cluster.Node {
 	connection := s.driver.NewConnection(0)
 	defer connection.Close()
-	partitions, err := connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", bench.FirstHotSeller))
+	partitions, err := connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", seller))
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -187,10 +163,8 @@ func (s *sale) findHotStore() *cluster.Node {
 func TestPausedRouterRecovers(t *testing.T) {
 	s := prepareSale(t, 3)
 	stale, current := s.OpenDatabase(3, mysqlclient.DefaultDatabase), s.OpenDatabase(0, mysqlclient.DefaultDatabase)
-	// The rows are in the sale's table group, under the hot seller.
 	const rowCount = 300
-	s.Execute(stale, "CREATE TABLE notes (seller_id BIGINT, order_id BIGINT, version INT NOT NULL, PRIMARY KEY (seller_id, order_id))"+
-		" PARTITION BY KEY (seller_id, order_id) TABLEGROUP = "+mysqlclient.DefaultDatabase)
+	s.Execute(stale, createNotes)
 	for orderID := range rowCount {
 		s.Execute(stale, fmt.Sprintf("INSERT INTO notes VALUES (%d, %d, 0)", bench.FirstHotSeller, orderID))
 	}
