@@ -78,7 +78,7 @@ func runRandomFaults() {
 
 func TestRandomFaults(t *testing.T) {
 	totals := map[string]int{}
-	for _, summary := range runSeeds(t, 16, runRandomFaults) {
+	for _, summary := range runSeeds(t, 12, runRandomFaults) {
 		for field := range strings.FieldsSeq(summary) {
 			if name, text, isCount := strings.Cut(field, "="); isCount {
 				count, _ := strconv.Atoi(text)

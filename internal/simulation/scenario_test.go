@@ -35,6 +35,7 @@ type scenario struct {
 
 // runScenario runs script under load, and then the checks that end every run.
 func runScenario(t *testing.T, quickSeedCount uint64, configure func(*clusterOptions), script func(*scenario)) {
+	t.Parallel()
 	runSeeds(t, quickSeedCount, func() {
 		options := newDefaultOptions()
 		options.storeCount = 4
