@@ -26,6 +26,10 @@ orders pays up to 256 seeks through all levels. So a replica now keeps the last 
 row, and adds written keys to them. A list is then one lookup for each row. Only keys are kept, as a superset, so deletes and updates need no
 invalidation. Filters, ascending order, later pages and limits above 64 still scan.
 
+On a running sale the gain is small. Store CPU for each request at 30,000 requests/s, alternately on 16 cores: 139, 137 and 147 µs without the
+list; 133, 139 and 131 µs with it. That is about 5%, and inside the spread between runs. Write p99 was 27, 22 and 23 ms without and 34, 23 and 48 ms
+with; the cause of the two worse runs was not found. The runs were 12 s long, and a seller needs two scans before its list is used.
+
 ## At the router
 
 Asking 32 partitions for 50 rows each would transfer 1,600 to keep 50. Hashing spreads the newest rows evenly, so each is asked for twice its share
