@@ -434,11 +434,13 @@ type SnapshotRequest struct {
 	ClusterId   uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	PartitionId uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// The replica that the snapshot is for; it must be a member.
-	ReplicaId     uint64 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	SessionId     uint64 `protobuf:"fixed64,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	ResumeKey     []byte `protobuf:"bytes,6,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	Close         bool   `protobuf:"varint,7,opt,name=close,proto3" json:"close,omitempty"`
+	ReplicaId uint64 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	MinIndex  uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	SessionId uint64 `protobuf:"fixed64,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	ResumeKey []byte `protobuf:"bytes,6,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	Close     bool   `protobuf:"varint,7,opt,name=close,proto3" json:"close,omitempty"`
+	// The approximate size of the chunk. The source clamps it to its own limits.
+	ChunkBytes    uint32 `protobuf:"varint,8,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *SnapshotRequest) GetClose() bool {
 		return x.Close
 	}
 	return false
+}
+
+func (x *SnapshotRequest) GetChunkBytes() uint32 {
+	if x != nil {
+		return x.ChunkBytes
+	}
+	return 0
 }
 
 type SnapshotResponse struct {
@@ -765,7 +774,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\"\xe3\x01\n" +
+	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\"\x84\x02\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -777,7 +786,9 @@ const file_replica_proto_rawDesc = "" +
 	"session_id\x18\x05 \x01(\x06R\tsessionId\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x06 \x01(\fR\tresumeKey\x12\x14\n" +
-	"\x05close\x18\a \x01(\bR\x05close\"\x89\x02\n" +
+	"\x05close\x18\a \x01(\bR\x05close\x12\x1f\n" +
+	"\vchunk_bytes\x18\b \x01(\rR\n" +
+	"chunkBytes\"\x89\x02\n" +
 	"\x10SnapshotResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12\x1d\n" +
 	"\n" +

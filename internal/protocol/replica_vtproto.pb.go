@@ -174,6 +174,7 @@ func (m *SnapshotRequest) CloneVT() *SnapshotRequest {
 	r.MinIndex = m.MinIndex
 	r.SessionId = m.SessionId
 	r.Close = m.Close
+	r.ChunkBytes = m.ChunkBytes
 	if rhs := m.ResumeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -559,6 +560,9 @@ func (this *SnapshotRequest) EqualVT(that *SnapshotRequest) bool {
 		return false
 	}
 	if this.Close != that.Close {
+		return false
+	}
+	if this.ChunkBytes != that.ChunkBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1011,6 +1015,11 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChunkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkBytes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Close {
 		i--
 		if m.Close {
@@ -1439,6 +1448,9 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 	}
 	if m.Close {
 		n += 2
+	}
+	if m.ChunkBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2285,6 +2297,25 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Close = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChunkBytes", wireType)
+			}
+			m.ChunkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChunkBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3556,6 +3587,25 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Close = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChunkBytes", wireType)
+			}
+			m.ChunkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChunkBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,8 @@ type Config struct {
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
-	LeaseReads         bool
+	LeaseReads bool
+	// SnapshotChunkBytes is the size of the first and smallest chunk of a snapshot.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the routine snapshots that the store receives.
 	SnapshotBytesPerSecond int
@@ -83,6 +84,10 @@ func (c Config) withDefaults() Config {
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 64<<20)
 	c.DiskReserveBytes = cmp.Or(c.DiskReserveBytes, 512<<20)
 	return c
+}
+
+func (c *Config) clampChunkBytes(chunkBytes int) int {
+	return min(max(chunkBytes, c.SnapshotChunkBytes), maxChunkGrowth*c.SnapshotChunkBytes)
 }
 
 func getProcessCPUTime() time.Duration {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -21,6 +22,12 @@ const (
 	maxUrgentPulls  = 8
 	// maxWaitingPulls bounds the queue. A leader repeats a request that was dropped.
 	maxWaitingPulls = 256
+
+	// Each chunk costs a round trip, so chunks grow to maxChunkGrowth times
+	// Config.SnapshotChunkBytes. They shrink when one takes longer than
+	// targetChunkDuration, because requests on the same link queue behind it.
+	maxChunkGrowth      = 8
+	targetChunkDuration = 80 * time.Millisecond
 
 	snapshotOpenTimeout  = 2 * time.Second
 	snapshotChunkTimeout = 15 * time.Second
@@ -53,7 +60,7 @@ type snapshotPull struct {
 func (p *snapshotPulls) initialize(config Config) {
 	p.pool = transport.NewPool(config.Network)
 	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
-	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), config.SnapshotChunkBytes)
+	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), maxChunkGrowth*config.SnapshotChunkBytes)
 	p.active = map[uint64]*snapshotPull{}
 }
 
@@ -190,14 +197,41 @@ func (p *snapshotPull) checkRequired(index uint64) error {
 	return nil
 }
 
+// copyChunks writes one chunk to spool while it fetches the next.
 func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, spool *spool) error {
+	chunks := make(chan *protocol.SnapshotResponse)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(chunks)
+		return p.fetchChunks(ctx, source, header, chunks)
+	})
+	group.Go(func() error {
+		for chunk := range chunks {
+			if err := spool.addChunk(chunk); err != nil {
+				return err
+			}
+			p.copiedBytes.Store(uint64(spool.rowBytes))
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, chunks chan<- *protocol.SnapshotResponse) error {
 	s := p.store
 	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId}
-	for lastProgress := time.Now(); ; {
+	for lastProgress, chunkBytes := time.Now(), s.config.SnapshotChunkBytes; ; {
 		if err := p.checkRequired(header.Applied.Index); err != nil {
 			return err
 		}
+		start := time.Now()
+		request.ChunkBytes = uint32(chunkBytes)
 		chunk, err := p.call(ctx, source, request, snapshotChunkTimeout)
+		if elapsed := time.Since(start); err != nil || elapsed > targetChunkDuration {
+			chunkBytes = s.config.clampChunkBytes(chunkBytes / 2)
+		} else if elapsed < targetChunkDuration/2 {
+			chunkBytes = s.config.clampChunkBytes(chunkBytes * 2)
+		}
 		if err != nil {
 			// Starting over elsewhere is cheaper than waiting, unless much was copied.
 			timeout := min(snapshotOpenTimeout+time.Duration(p.copiedBytes.Load()>>20)*100*time.Millisecond, snapshotIdleTimeout)
@@ -209,16 +243,17 @@ func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica,
 		if chunk.Failure != nil {
 			return errors.New(chunk.Failure.Message)
 		}
-		if err := spool.addChunk(chunk); err != nil {
-			return err
+		select {
+		case chunks <- chunk:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		p.copiedBytes.Store(uint64(spool.rowBytes))
 		if len(chunk.ResumeKey) == 0 {
 			return nil
 		}
 		request.ResumeKey = chunk.ResumeKey
 		if !p.notice.Load().Urgent {
-			if err := s.pulls.routineRate.WaitN(ctx, s.config.SnapshotChunkBytes); err != nil {
+			if err := s.pulls.routineRate.WaitN(ctx, int(request.ChunkBytes)); err != nil {
 				return err
 			}
 		}

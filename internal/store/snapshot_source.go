@@ -97,7 +97,7 @@ func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequ
 		session.userCount--
 		sources.mu.Unlock()
 	}()
-	return session.readChunk(ctx, request.ResumeKey, s.config.SnapshotChunkBytes)
+	return session.readChunk(ctx, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)))
 }
 
 // readChunk returns about chunkBytes of the view's keys from resumeKey on.
