@@ -8,6 +8,7 @@
 # SERVER                       binary of the cluster (default: bin/hotsplit)
 # SQL_PORT                     start of 200 free ports (default: 9000)
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
+# EVICT_PAGES=1                keep evicting the stores' tables from the page cache during the load
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -39,6 +40,15 @@ move_partitions() {
 	done
 }
 
+evict_pages() {
+	wait_for_load
+	until grep -q '^worst' "$directory/bench.log"; do
+		# A compaction may have removed the file.
+		find "$directory/data" -name '*.sst' -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true
+		sleep 1
+	done
+}
+
 save_profiles() {
 	wait_for_load
 	sleep 5
@@ -55,6 +65,7 @@ until grep -q '^connect' "$directory/cluster.log"; do
 	sleep 0.1
 done
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
+[ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
 
 taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"

@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Runs one scenario of docs/performance.md on a temporary cluster and prints one line.
+# The full output and the JSON result stay in $RESULT_DIRECTORY (default: .cache/results).
+#
+#   scripts/measure.sh SCENARIO RATE [further flags of "bench flash-sale"]
+#
+# The scenarios with 12 stores use CPUs 0-31; the others use those of run-sale.sh.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scenario=${1:?expected a scenario} rate=${2:?expected a rate in requests/s}
+shift 2
+
+cluster=()
+load=(--warmup 3s --before 2s --step --hold 17s)
+steady=(--warmup 3s --before 0s --ramp 0s --hold 10s --hot-share 0 --hot-preload 0)
+use_twelve_stores() {
+	export SERVER_CPUS=10-31 GENERATOR_CPUS=0-9
+	cluster=(--stores 12 --routers 4 --cpus-per-store 1 "$@")
+	load=(--warmup 5s --before 0s --ramp 15s --hold 10s --hot-preload 200000 --settle 2s)
+}
+use_large_data() {
+	export MOVE_PARTITIONS=1
+	cluster=(--stores 4 --memory 256MiB --max-partition-size 256MiB)
+	load=("${steady[@]}" --hold 20s --zipf 0 --note-bytes 2048 --preload "$1" --read-ratio 0.8)
+}
+case $scenario in
+sale) use_twelve_stores ;;
+no-split) use_twelve_stores --auto-split=false ;;
+uniform) use_twelve_stores && load+=(--hot-share 0 --zipf 0 --hot-preload 0 --preload 400000) ;;
+sparse) use_twelve_stores && load=("${steady[@]}" --zipf 0 --partitions 256 --workload insert) ;;
+hot-row) load=("${steady[@]}" --workload hot-row --preload 10000) ;;
+data-5x) use_large_data 800000 ;;
+data-10x) use_large_data 1600000 ;;
+step) ;;
+several) load+=(--hot-sellers 4) ;;
+changing) load+=(--change-every 6s) ;;
+read-hot) load+=(--read-hot) ;;
+string-keys) load+=(--string-keys) ;;
+wide-rows) load+=(--note-bytes 4096 --preload 50000) ;;
+text) load+=(--text) ;;
+rebalance) export MOVE_PARTITIONS=1 && cluster=(--stores 4) ;;
+*)
+	echo "measure.sh: unknown scenario $scenario; the script lists them" >&2
+	exit 2
+	;;
+esac
+
+mkdir -p "${RESULT_DIRECTORY:=.cache/results}"
+result=$(mktemp "$RESULT_DIRECTORY/$scenario-$rate-XXX")
+scripts/run-sale.sh "${cluster[@]}" -- "${load[@]}" --rate "$rate" --output "$result.json" "$@" >"$result" 2>&1 || {
+	tail -n 5 "$result" >&2
+	exit 1
+}
+jq -j --arg scenario "$scenario" '.summary as $s
+	| def worst($name): [$s.gates[] | select(.name == $name) | .worst] | max * 10 | round / 10;
+	"\($scenario) \(.workload.rate)/s \(if $s.held then "held" else "missed" end), \($s.writes_per_second | round) writes/s,"
+	+ " p99 read \(worst("point-read p99")) write \(worst("write p99")) max \(worst("longest request")) ms,"
+	+ " \($s.server_cpu_us_per_request | round) us, \(.events | length) events, \(.spread_after.partitions) hot parts,"' "$result.json"
+awk '/^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"
