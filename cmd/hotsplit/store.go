@@ -53,7 +53,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags := command.Flags()
 	flags.StringVar(&f.zone, "zone", "", "failure `domain`; a partition's replicas go to different zones")
 	flags.StringVar(&f.machine, "machine", "", "`name` shared by the stores of one machine (default: the host name)")
-	flags.Var(&f.memoryBytes, "memory", "memory budget of the process")
+	flags.Var(&f.memoryBytes, "memory", "memory budget of the process; one below 256MiB can be exceeded")
 	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
 	command.AddCommand(newStoreAdminCommands()...)
@@ -77,7 +77,8 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	if err != nil {
 		return err
 	}
-	tuneStoreRuntime(int64(f.memoryBytes))
+	heapBudget := getHeapBudget(int64(f.memoryBytes))
+	tuneStoreRuntime(heapBudget)
 	// Listening comes first: registering would make a running store at this address lost.
 	listener, err := n.network.Listen(f.listenAddress)
 	if err != nil {
@@ -99,7 +100,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		Zone: f.zone, Machine: f.machine, MemoryBytes: int64(f.memoryBytes), Logger: n.logger, Metrics: n.metrics,
+		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {
