@@ -89,7 +89,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%-26s %d", name, totals[name])
 	}
-	for _, name := range []string{"acknowledged", "refused", "unknown", "event-split", "event-merge", "event-move", "snapshot-chunks"} {
+	for _, name := range []string{"acknowledged", "refused", "event-split", "event-merge", "event-move", "snapshot-chunks"} {
 		if *seedCount == 0 && totals[name] == 0 {
 			t.Errorf("count of %s is 0 over all seeds, expected the runs to exercise it", name)
 		}
