@@ -114,7 +114,8 @@ export function drawHeatMap(canvas, history, events) {
   const drawColumn = ({ bands, hotValues }, left, right) => {
     const fillRow = (color, top, bottom) => {
       context.fillStyle = color;
-      context.fillRect(left, top, right - left, bottom - top >= 4 ? bottom - top - 1 : bottom - top);
+      // Columns overlap by a pixel, so that fractional zoom leaves no seams.
+      context.fillRect(left - 1, top, right - left + 1, bottom - top >= 4 ? bottom - top - 1 : bottom - top);
     };
     const tops = [...bands.map((band) => Math.round(getY(band.start))), height];
     bands.forEach((band, index) => fillRow(interpolateColor(rateColors, band.requestsPerSecond / maximumRate), tops[index], tops[index + 1]));
