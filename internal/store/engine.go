@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,12 +27,18 @@ const (
 	diskFullRetryInterval = 500 * time.Millisecond
 )
 
+// getMemTableBytes differs from store to store, so that the replicas of a partition
+// do not all flush at the same moment.
+func (c *Config) getMemTableBytes() int64 {
+	return min(c.MemoryBytes/12, maxMemTableBytes) / 16 * int64(16-c.Identity.StoreId%5)
+}
+
 func (s *Store) buildPebbleOptions() *pebble.Options {
-	memTableBytes := min(s.config.MemoryBytes/12, maxMemTableBytes)
+	memTableBytes := s.config.getMemTableBytes()
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		// Pebble retries a failed flush at once, which would spin on a full disk.
-		FS:                          vfs.OnDiskFull(s.config.FS, func() { _ = sleep(s.ctx, diskFullRetryInterval) }),
+		FS:                          vfs.OnDiskFull(pacedFS{s.config.FS, s}, func() { _ = sleep(s.ctx, diskFullRetryInterval) }),
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.MemoryBytes * cachePercent / 100,
@@ -97,9 +104,10 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 
 // flusher lets concurrent callers share one memtable flush.
 type flusher struct {
-	wakeup chan struct{}
-	mu     sync.Mutex
-	next   chan struct{} // Closed when the next flush ends; nil if nobody waits.
+	wakeup    chan struct{}
+	isAwaited atomic.Bool
+	mu        sync.Mutex
+	next      chan struct{} // Closed when the next flush ends; nil if nobody waits.
 }
 
 // flush waits until everything committed to Pebble before the call is on disk.
@@ -135,6 +143,7 @@ func (s *Store) runFlusher() {
 		if done == nil {
 			continue
 		}
+		f.isAwaited.Store(true)
 		flushed, err := s.db.AsyncFlush()
 		if err != nil {
 			s.fail(err)
@@ -144,6 +153,7 @@ func (s *Store) runFlusher() {
 		case <-s.ctx.Done():
 			return
 		case <-flushed:
+			f.isAwaited.Store(false)
 			close(done)
 		}
 	}

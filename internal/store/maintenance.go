@@ -68,6 +68,9 @@ func (m *maintainer) tick() error {
 
 	logBytes, _ := m.log.GetUsage()
 	m.flushedLogBytes = min(m.flushedLogBytes, logBytes)
+	if logBytes-m.flushedLogBytes > uint64(m.config.getMemTableBytes()/2) {
+		m.recordPebbleMetrics(m.db.Metrics())
+	}
 	if growth := logBytes - m.flushedLogBytes; growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > idleFlushInterval) {
 		m.lastFlush, m.flushedLogBytes = time.Now(), logBytes
 		m.spawn(func() { _ = m.flush(m.ctx) }) // Fails only when the store stops.
@@ -103,7 +106,7 @@ func (s *Store) resumeOperations() {
 // Pebble's files have made unnecessary.
 func (m *maintainer) truncateLogs() error {
 	m.lastTruncation = time.Now()
-	m.metrics.tableBytes.Store(m.db.Metrics().DiskSpaceUsage())
+	m.recordPebbleMetrics(m.db.Metrics())
 	durable, err := m.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	if err != nil {
 		return err

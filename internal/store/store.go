@@ -59,10 +59,11 @@ type Store struct {
 
 	maintenanceWakeup chan struct{}
 	// coldReadUntil is the time, since start, until which reads are expected to wait for the disk.
-	coldReadUntil atomic.Int64
-	start         time.Time
-	diskFull      atomic.Bool
-	stopping      atomic.Bool
+	coldReadUntil  atomic.Int64
+	start          time.Time
+	isPebbleBehind atomic.Bool
+	diskFull       atomic.Bool
+	stopping       atomic.Bool
 
 	ctx      context.Context // Ends when the store fails or closes.
 	cancel   context.CancelFunc
