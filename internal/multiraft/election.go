@@ -152,6 +152,19 @@ func (g *Group) pingLeader() {
 	}
 }
 
+// learnCommit advances the commit index to an entry that another replica has applied.
+// Without it a replica that has the longest log, but does not know that a membership
+// change in it is committed, could neither win an election nor let another win.
+func (g *Group) learnCommit(applied entryID) {
+	g.processReady()
+	if len(g.pendingPartitions) == 0 || applied.index <= g.hardState.Commit || g.writeCount > 0 || g.state == raft.StateLeader {
+		return
+	}
+	if term, err := g.storage.Term(applied.index); err == nil && term == applied.term {
+		g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.leaderID), Term: new(g.hardState.Term), Commit: &applied.index})
+	}
+}
+
 // raiseTerm makes the replica a follower without a leader in term, if that is
 // higher than its own.
 func (g *Group) raiseTerm(term uint64) {

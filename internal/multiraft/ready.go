@@ -113,6 +113,9 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 			// Followers apply writes after the leader, and so skip its duplicate checks.
 			wire.Commit = min(wire.Commit, g.applied)
 		}
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		wire.Applied = g.applied
+		wire.AppliedTerm, _ = g.storage.Term(g.applied) // The log always contains the applied entry.
 	case raftpb.MsgHeartbeatResp:
 		wire.Applied = g.applied
 	}

@@ -100,6 +100,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	if g.recovery.waiting {
 		return false
 	}
+	if wire.AppliedTerm != 0 {
+		g.learnCommit(entryID{wire.AppliedTerm, wire.Applied})
+	}
 	switch raftpb.MessageType(wire.Type) {
 	case raftpb.MsgApp:
 		g.noDuplicates = indexRange{wire.DuplicateIndex, wire.Applied}

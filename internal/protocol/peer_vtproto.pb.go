@@ -77,6 +77,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.LiveMatch = m.LiveMatch
 	r.AllMatch = m.AllMatch
 	r.DuplicateIndex = m.DuplicateIndex
+	r.AppliedTerm = m.AppliedTerm
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -378,6 +379,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.DuplicateIndex != that.DuplicateIndex {
+		return false
+	}
+	if this.AppliedTerm != that.AppliedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -730,6 +734,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.DuplicateIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateIndex))
@@ -1320,6 +1331,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.DuplicateIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateIndex))
+	}
+	if m.AppliedTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2086,6 +2100,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DuplicateIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTerm", wireType)
+			}
+			m.AppliedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3764,6 +3797,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DuplicateIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTerm", wireType)
+			}
+			m.AppliedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
