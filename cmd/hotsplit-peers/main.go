@@ -23,15 +23,16 @@ import (
 )
 
 type comparison struct {
-	environment  peers.Environment
-	workloadName string
-	systems      []string
-	firstRates   map[string]int
-	roundCount   int
-	precision    float64
-	warmup       time.Duration
-	hold         time.Duration
-	isSearch     bool
+	environment      peers.Environment
+	workloadName     string
+	systems          []string
+	firstRates       map[string]int
+	connectionCounts map[string]int
+	roundCount       int
+	precision        float64
+	warmup           time.Duration
+	hold             time.Duration
+	isSearch         bool
 }
 
 const defaultFirstRate = 8000
@@ -54,6 +55,7 @@ func main() {
 	flags.StringVar(&c.workloadName, "workload", "mix", "mix (30% orders, 20% updates, 50% point reads), insert (single rows) or read (point reads)")
 	flags.StringSliceVar(&c.systems, "systems", []string{"hotsplit", "mariadb-semisync", "mariadb"}, "any of "+strings.Join(peers.ListNames(), ", "))
 	flags.StringToIntVar(&c.firstRates, "first-rate", map[string]int{}, fmt.Sprintf("requests/s at which each system's first search starts, such as etcd=20000 (default %d)", defaultFirstRate))
+	flags.StringToIntVar(&c.connectionCounts, "connections", nil, "connections to each system, such as mariadb=256 (default: one per 25 requests/s, 64 to 2048)")
 	flags.IntVar(&c.roundCount, "rounds", 3, "searches of each system")
 	flags.Float64Var(&c.precision, "precision", 0.07, "relative precision of a search")
 	flags.BoolVar(&c.isSearch, "search", true, "search for the held rate; if false, a round is one trial at --first-rate")
@@ -151,7 +153,7 @@ func (c *comparison) runTrial(ctx context.Context, name string, workload bench.W
 	}
 	defer os.RemoveAll(environment.Directory)
 	defer system.Stop()
-	run, err := bench.NewRun(system.Driver, bench.Config{Workload: workload, Settle: time.Second, StopAtFailedGate: true, ServerPIDs: system.PIDs})
+	run, err := bench.NewRun(system.Driver, bench.Config{Workload: workload, ConnectionCount: c.connectionCounts[name], Settle: time.Second, StopAtFailedGate: true, ServerPIDs: system.PIDs})
 	if err != nil {
 		return nil, err
 	}
