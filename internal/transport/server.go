@@ -29,10 +29,13 @@ type Server struct {
 	cancel   context.CancelCauseFunc
 	group    sync.WaitGroup
 
-	mu          sync.Mutex
-	isClosed    bool                       // Guarded by mu.
-	listeners   []net.Listener             // Guarded by mu.
-	connections map[*serverConnection]bool // Guarded by mu.
+	mu        sync.Mutex
+	isClosed  bool           // Guarded by mu.
+	listeners []net.Listener // Guarded by mu.
+	// connections is keyed by acceptance number, because the order of pointer keys
+	// would differ between replays of a simulation.
+	connections   map[uint64]*serverConnection // Guarded by mu.
+	acceptedCount uint64                       // Guarded by mu.
 }
 
 // NewServer returns a Server without handlers. A nil logger discards messages.
@@ -40,7 +43,7 @@ func NewServer(logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{logger: logger, connections: map[*serverConnection]bool{}}
+	s := &Server{logger: logger, connections: map[uint64]*serverConnection{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
 }
@@ -101,7 +104,7 @@ func (s *Server) Close() {
 	for _, listener := range s.listeners {
 		listener.Close()
 	}
-	for connection := range s.connections {
+	for _, connection := range s.connections {
 		connection.drain()
 	}
 	s.mu.Unlock()
@@ -140,12 +143,14 @@ func (s *Server) addConnection(socket net.Conn) bool {
 	}
 	connection := &serverConnection{server: s}
 	connection.initialize(s.ctx, maxReplyQueueBytes)
-	s.connections[connection] = true
+	s.acceptedCount++
+	number := s.acceptedCount
+	s.connections[number] = connection
 	s.group.Go(func() {
 		connection.serve(socket)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.connections, connection)
+		delete(s.connections, number)
 	})
 	return true
 }
