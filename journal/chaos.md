@@ -39,3 +39,9 @@ by more than 0.2 s. Faults now prefer the leader of a busy partition, and the se
 - A manual move or merge kept retrying against a lost store and blocked the partition's repair for 20 to 106 s.
 - A store that was added back as a learner while it still held its old replica never received a snapshot.
 - A router cut off from the controllers answered 1146 for a table that existed.
+- A restarted replica fell back into a joint configuration, because its commit index was not durable. It had the longest log
+  and needed a lost store's vote, so two live voters of three elected nobody.
+- A merge that began while one replica lagged stalled the hot seller for 1.7 s before it failed, and a request took 2.16 s.
+
+Delay checks need CPUs of their own. At a load average above 200 the same runs failed them by the dozen, with no wrong answer.
+On 16 dedicated CPUs, 22 single faults at 2,000 requests/s failed no request, and the longest took 1.02 s.
