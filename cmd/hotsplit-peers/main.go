@@ -55,7 +55,7 @@ func main() {
 	flags.StringVar(&c.workloadName, "workload", "mix", "mix (30% orders, 20% updates, 50% point reads), insert (single rows) or read (point reads)")
 	flags.StringSliceVar(&c.systems, "systems", []string{"hotsplit", "mariadb-semisync", "mariadb"}, "any of "+strings.Join(peers.ListNames(), ", "))
 	flags.StringToIntVar(&c.firstRates, "first-rate", map[string]int{}, fmt.Sprintf("requests/s at which each system's first search starts, such as etcd=20000 (default %d)", defaultFirstRate))
-	flags.StringToIntVar(&c.connectionCounts, "connections", nil, "connections to each system, such as mariadb=256 (default: one per 25 requests/s, 64 to 2048)")
+	flags.StringToIntVar(&c.connectionCounts, "connections", map[string]int{"mariadb-semisync": 256, "mariadb-threads": 256}, "connections to each system; one that is not listed gets one per 25 requests/s, 64 to 2048")
 	flags.IntVar(&c.roundCount, "rounds", 3, "searches of each system")
 	flags.Float64Var(&c.precision, "precision", 0.07, "relative precision of a search")
 	flags.BoolVar(&c.isSearch, "search", true, "search for the held rate; if false, a round is one trial at --first-rate")

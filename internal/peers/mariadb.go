@@ -6,6 +6,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
@@ -13,8 +14,11 @@ import (
 	_ "github.com/go-sql-driver/mysql" // Registers the database/sql driver.
 )
 
-// threadPoolArguments replace MariaDB's default of one thread for each connection.
-var threadPoolArguments = []string{"--thread-handling=pool-of-threads", "--thread-pool-size=8", "--thread-pool-stall-limit=10"}
+// buildThreadPoolArguments replaces MariaDB's default of one thread for each
+// connection. journal/peers.md says which configuration gains from it.
+func buildThreadPoolArguments(groupCount int) []string {
+	return []string{"--thread-handling=pool-of-threads", fmt.Sprint("--thread-pool-size=", groupCount), "--thread-pool-stall-limit=10"}
+}
 
 // startMariaDB starts a primary and nodeCount-1 semi-synchronous replicas. A commit
 // waits until one replica has received it. Replicas neither sync nor need to keep
@@ -26,7 +30,12 @@ func startMariaDB(ctx context.Context, s *System, nodeCount int, extraArguments 
 	}
 	for index := range nodeCount {
 		directory := s.getDataDirectory(index)
-		common := []string{"--no-defaults", "--user=" + account.Username, "--datadir=" + directory, "--innodb-log-file-size=1G"}
+		// A starting server deletes the temporary tables of any other that shares its --tmpdir.
+		temporaryDirectory, err := os.MkdirTemp(s.Directory, "tmp")
+		if err != nil {
+			return err
+		}
+		common := []string{"--no-defaults", "--user=" + account.Username, "--datadir=" + directory, "--tmpdir=" + temporaryDirectory, "--innodb-log-file-size=1G"}
 		install := exec.CommandContext(ctx, "mariadb-install-db", append(common, "--auth-root-authentication-method=normal", "--skip-test-db")...)
 		if output, err := install.CombinedOutput(); err != nil {
 			return fmt.Errorf("mariadb-install-db: %w: %s", err, output)

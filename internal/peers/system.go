@@ -53,14 +53,18 @@ type System struct {
 }
 
 var starters = map[string]func(context.Context, *System) error{
-	"hotsplit":              func(ctx context.Context, s *System) error { return startHotsplit(ctx, s) },
-	"hotsplit-leases":       func(ctx context.Context, s *System) error { return startHotsplit(ctx, s, "--lease-reads") },
-	"mariadb":               func(ctx context.Context, s *System) error { return startMariaDB(ctx, s, 1) },
-	"mariadb-semisync":      func(ctx context.Context, s *System) error { return startMariaDB(ctx, s, 3) },
-	"mariadb-pool":          func(ctx context.Context, s *System) error { return startMariaDB(ctx, s, 1, threadPoolArguments...) },
-	"mariadb-semisync-pool": func(ctx context.Context, s *System) error { return startMariaDB(ctx, s, 3, threadPoolArguments...) },
-	"etcd":                  startEtcd,
-	"mongodb":               startMongoDB,
+	"hotsplit":         func(ctx context.Context, s *System) error { return startHotsplit(ctx, s) },
+	"hotsplit-leases":  func(ctx context.Context, s *System) error { return startHotsplit(ctx, s, "--lease-reads") },
+	"mariadb-threads":  func(ctx context.Context, s *System) error { return startMariaDB(ctx, s, 1) },
+	"mariadb-semisync": func(ctx context.Context, s *System) error { return startMariaDB(ctx, s, 3) },
+	"mariadb": func(ctx context.Context, s *System) error {
+		return startMariaDB(ctx, s, 1, buildThreadPoolArguments(8)...)
+	},
+	"mariadb-semisync-pool": func(ctx context.Context, s *System) error {
+		return startMariaDB(ctx, s, 3, buildThreadPoolArguments(64)...)
+	},
+	"etcd":    startEtcd,
+	"mongodb": startMongoDB,
 }
 
 // ListNames returns the names that Start accepts.
