@@ -54,6 +54,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		return fmt.Errorf("invalid --listen: %w", err)
 	}
 	ctx := command.Context()
+	go adaptProcessorCount(ctx)
 	n.logger.Info("loading the catalog", "controllers", f.joinAddresses)
 	running, err := router.Open(ctx, router.Config{
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,

@@ -73,7 +73,7 @@ func (c Config) withDefaults() Config {
 		c.Now = time.Now
 	}
 	if c.GetCPUTime == nil {
-		c.GetCPUTime = getProcessCPUTime
+		c.GetCPUTime = GetProcessCPUTime
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
@@ -90,7 +90,8 @@ func (c *Config) clampChunkBytes(chunkBytes int) int {
 	return min(max(chunkBytes, c.SnapshotChunkBytes), maxChunkGrowth*c.SnapshotChunkBytes)
 }
 
-func getProcessCPUTime() time.Duration {
+// GetProcessCPUTime returns the user and system time of this process.
+func GetProcessCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
