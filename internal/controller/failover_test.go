@@ -16,6 +16,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // killLeaderAtEachStep runs the change that prepare returns again and again. Run
@@ -190,6 +191,25 @@ func TestManualChangeFailsSoonAfterItsStoreDies(t *testing.T) {
 		require.Less(c.t, time.Since(startTime), deadTimeout)
 		c.waitForStore(target.identity.StoreId, "is empty", hasNoReplicas)
 		require.Less(c.t, time.Since(startTime), 3*deadTimeout)
+	})
+}
+
+func TestAbortedMergeIsRepeatedAndThenRetryable(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 3)
+		c.fillTable(orders)
+		mergeWithLostSteps := func(duration time.Duration) error {
+			startTime := time.Now()
+			c.network.SetInterceptor(func(frame simnet.Frame) bool {
+				return frame.Method == protocol.MethodMergeStep && time.Since(startTime) < duration
+			})
+			defer c.network.SetInterceptor(nil)
+			return c.client.ChangePartitions(c.ctx, newMerge(orders, c.listPartitions(orders)[:2]...))
+		}
+		require.NoError(c.t, mergeWithLostSteps(10*time.Second))
+		require.Equal(c.t, sqlerror.Retryable, sqlerror.From(mergeWithLostSteps(time.Hour)).Code)
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+		require.Len(c.t, c.listPartitions(orders), 2)
 	})
 }
 

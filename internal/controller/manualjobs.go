@@ -13,8 +13,8 @@ import (
 )
 
 // maxManualFailureCount is the number of operators in a row that may fail
-// before a manual job reports the error.
-const maxManualFailureCount = 5
+// before a manual job reports the error. The pause between them doubles, for 13 s in all.
+const maxManualFailureCount = 8
 
 // listManualSpans returns the key ranges that manual jobs are changing, as
 // descriptors with only a span. The planner keeps out. The caller holds mu.
@@ -79,7 +79,7 @@ func (s *service) runManualJob(current *job) error {
 		} else if failureCount++; failureCount == maxManualFailureCount {
 			return newManualJobError(record, awaited.err)
 		} else {
-			sleep(s.ctx, retryInterval)
+			sleep(s.ctx, retryInterval<<(failureCount-1))
 		}
 	}
 }
@@ -96,7 +96,7 @@ func (s *service) checkNoRepairDue(voters []uint64) error {
 }
 
 func newManualJobError(record *protocol.JobRecord, cause error) error {
-	return sqlerror.New(sqlerror.Unknown, "%s: %v; completed steps remain in effect", record.Description, cause)
+	return sqlerror.New(sqlerror.Retryable, "%s: %v; completed steps remain in effect", record.Description, cause)
 }
 
 // planManualStep returns the next operator of a manual job. It returns nil and
