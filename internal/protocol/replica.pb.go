@@ -31,6 +31,9 @@ const (
 	MergeStep_MERGE_STEP_AWAIT_FREEZE MergeStep = 2
 	// To its leader: succeeds once its generation is above right.generation.
 	MergeStep_MERGE_STEP_UNFREEZE MergeStep = 3
+	// To each of its replicas, before the merge begins: succeeds if the replica
+	// could apply and flush a freeze without delay.
+	MergeStep_MERGE_STEP_PREPARE MergeStep = 4
 )
 
 // Enum value maps for MergeStep.
@@ -40,12 +43,14 @@ var (
 		1: "MERGE_STEP_FREEZE",
 		2: "MERGE_STEP_AWAIT_FREEZE",
 		3: "MERGE_STEP_UNFREEZE",
+		4: "MERGE_STEP_PREPARE",
 	}
 	MergeStep_value = map[string]int32{
 		"MERGE_STEP_UNSPECIFIED":  0,
 		"MERGE_STEP_FREEZE":       1,
 		"MERGE_STEP_AWAIT_FREEZE": 2,
 		"MERGE_STEP_UNFREEZE":     3,
+		"MERGE_STEP_PREPARE":      4,
 	}
 )
 
@@ -806,12 +811,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x11left_partition_id\x18\x03 \x01(\x04R\x0fleftPartitionId\x12*\n" +
 	"\x05right\x18\x04 \x01(\v2\x14.hotsplit.DescriptorR\x05right\"@\n" +
 	"\x11MergeStepResponse\x12+\n" +
-	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure*t\n" +
+	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure*\x8c\x01\n" +
 	"\tMergeStep\x12\x1a\n" +
 	"\x16MERGE_STEP_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MERGE_STEP_FREEZE\x10\x01\x12\x1b\n" +
 	"\x17MERGE_STEP_AWAIT_FREEZE\x10\x02\x12\x17\n" +
-	"\x13MERGE_STEP_UNFREEZE\x10\x03B0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\x13MERGE_STEP_UNFREEZE\x10\x03\x12\x16\n" +
+	"\x12MERGE_STEP_PREPARE\x10\x04B0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once

@@ -27,7 +27,8 @@ import (
 // cannot serve keys that left has taken over.
 const (
 	// freezeTimeout keeps a request for the right partition from waiting two seconds.
-	freezeTimeout    = 1200 * time.Millisecond
+	freezeTimeout    = 800 * time.Millisecond
+	prepareTimeout   = 5 * time.Second
 	mergeStepTimeout = 500 * time.Millisecond
 	mergePollPeriod  = 5 * time.Millisecond
 )
@@ -46,6 +47,11 @@ func (r *replica) merge(ctx context.Context, left, right *protocol.Descriptor) *
 		}
 	}
 	if r.state.Load().MergeRight == nil {
+		prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
+		defer cancel()
+		if err := r.sendStepToAll(prepareCtx, protocol.MergeStep_MERGE_STEP_PREPARE, right); err != nil {
+			return newUnavailableFailure(err)
+		}
 		begin := &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_BeginMerge{BeginMerge: right}}
 		if failure := r.proposeControl(ctx, begin); failure != nil {
 			return failure
@@ -102,10 +108,14 @@ func (r *replica) freezeRight(ctx context.Context, right *protocol.Descriptor) e
 	if err := r.sendStepToLeader(ctx, protocol.MergeStep_MERGE_STEP_FREEZE, right); err != nil {
 		return err
 	}
+	return r.sendStepToAll(ctx, protocol.MergeStep_MERGE_STEP_AWAIT_FREEZE, right)
+}
+
+func (r *replica) sendStepToAll(ctx context.Context, step protocol.MergeStep, right *protocol.Descriptor) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range right.Replicas {
 		group.Go(func() error {
-			_, err := r.sendMergeStep(ctx, member, protocol.MergeStep_MERGE_STEP_AWAIT_FREEZE, right)
+			_, err := r.sendMergeStep(ctx, member, step, right)
 			return err
 		})
 	}
@@ -151,7 +161,7 @@ func (s *Store) serveMergeStep(ctx context.Context, request *protocol.MergeStepR
 	if request.ClusterId != s.config.Identity.ClusterId || request.Right == nil {
 		return nil, errors.New("the merge step is for another cluster")
 	}
-	ctx, cancel := context.WithTimeout(ctx, freezeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	return &protocol.MergeStepResponse{Failure: s.executeMergeStep(ctx, request)}, nil
 }
@@ -173,6 +183,11 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 		command.Command = &protocol.ControlCommand_Freeze{Freeze: request.LeftPartitionId}
 	case protocol.MergeStep_MERGE_STEP_UNFREEZE:
 		command.Command = &protocol.ControlCommand_Unfreeze{Unfreeze: true}
+	case protocol.MergeStep_MERGE_STEP_PREPARE:
+		if err := r.prepareFreeze(ctx, right); err != nil {
+			return newUnavailableFailure(err)
+		}
+		return nil
 	default:
 		var err error
 		for err == nil && !r.isFrozenFor(request.LeftPartitionId, right) {
@@ -190,6 +205,22 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 		return failure
 	}
 	return r.proposeControl(ctx, command)
+}
+
+// prepareFreeze does the slow part of a freeze while the partition still serves: it
+// empties the memtable and, on the leader, waits until every member is up to date.
+func (r *replica) prepareFreeze(ctx context.Context, expected *protocol.Descriptor) error {
+	err := r.store.flush(ctx)
+	commitIndex, members := r.group.PollProgress(false)
+	isBehind := func(member multiraft.MemberProgress) bool { return member.AppliedIndex < commitIndex }
+	for err == nil && r.group.GetStatus().Leading && slices.ContainsFunc(members, isBehind) {
+		err = sleep(ctx, mergePollPeriod)
+		_, members = r.group.PollProgress(false)
+	}
+	if err == nil && (r.stopped.Load() || r.group.GetStatus().Recovering || r.getPartition().Generation > expected.Generation) {
+		err = fmt.Errorf("the replica of partition %d is not running at generation %d", r.id, expected.Generation)
+	}
+	return err
 }
 
 func (r *replica) isFrozenFor(leftID uint64, expected *protocol.Descriptor) bool {
