@@ -1,0 +1,56 @@
+# Store and router CPU
+
+## Problem
+
+The first profile of the order mix (30% orders, 20% updates, 50% point reads) on three stores showed 45% of store CPU in
+applying entries, 22% of it in Pebble's memtable skip list, and 16% in system calls. With one CPU for each store and little
+load on each, system calls were 46%: a socket write that wakes an idle virtual CPU, and a direct write with its sync, cost
+tens of microseconds however little they carry. Read latency failed its gate long before the CPUs were full.
+
+## Changes, each measured alone
+
+"Quiet" is a 32-core virtual machine that ran nothing else, with the two commits alternating three times; all three runs are
+given. "8 cores" is three stores, three controllers and a router on the same eight. "12 stores" is twelve stores with one CPU
+each and four routers on eight more. "Noisy" is three 8-core virtual machines on busy hosts, one run on each.
+
+| Change | Setting | Before | After |
+|---|---|---|---|
+| Followers skip duplicate checks that the leader made | Noisy, 14,000 requests/s, store µs/request | 235, 238, 203 | 227, 238, 202 |
+| Huge pages for the heap | Quiet, 8 cores, 60,000/s (overload), store µs | 63.4, 60.5, 61.4 | 60.9, 59.9, 59.9 |
+| | the same, write p50 in ms | 162, 283, 66 | 15, 17, 16 |
+| A fixed 4 ms between log writes | Noisy, 5 stores of one CPU, 6,000/s, µs over all servers | 605, 595, 642 | 479, 610, 543 |
+| | the same, read p99 in ms | 10.1, 11.0, 16.6 | 6.8, 9.6, 12.8 |
+| Up to 1 ms between read confirmations | Quiet, 8 cores, 40,000/s, store µs | 88.7, 84.3, 86.1 | 76.6, 73.0, 73.0 |
+| | Quiet, 12 stores, 20,000/s, store µs | 331, 320, 313 | 328, 318, 321 |
+| Table files written in 1 ms bursts, memtables of unequal size | Quiet, 8 cores, 38,000/s, read p99 of the worst window in ms | 116, 14.7, 16.9 | 8.7, 10.8, 7.6 |
+| | Quiet, 12 stores, a step at 36,000/s, the same for other sellers | 14.6, 17.9, 17.4 | 11.9, 463, 13.4 |
+| A router's `GOMAXPROCS` follows its load | Quiet, 12 stores, 40,000/s, router µs | 162, 163, 161 | 113, 112, 113 |
+| | Quiet, 8 cores, 42,000/s, router µs | 84.7, 81.9, 80.9 | 79.2, 76.9, 79.0 |
+
+The 463 ms run is a step that overloaded the seller's stores for three seconds before its pieces had moved. We did not find out
+whether the slower flush before each ingest contributed.
+
+The interval between log writes is not fixed, because that would add milliseconds to every statement of a single client. It grows
+from 0 to 6 ms with the utilization of the store's CPUs, and applies only after a write that carried more than one request.
+
+Two choices were in the first version and were not measured alone: empty appends that only announce a commit are dropped (four
+messages for a write instead of eight), and a read asks one follower instead of all.
+
+## Wrong guesses
+
+- **Duplicate checks were the main cost.** They were 18% of a saturated store's profile, but at moderate load the saving is inside
+  the noise: a store that has CPU to spare spends it on smaller batches. The change stays because it takes two of three disk reads
+  off an insert when the data is not cached; that case was not measured alone.
+- **CPU per request predicts the held rate.** The 8-core cluster completes 60,000 requests/s and holds about 38,000. The gate is
+  lost to waiting for a CPU behind flushes and the other processes.
+- **A 16 MB memtable would search faster.** 225, 233 and 201 µs against 227, 238 and 202.
+- **A 200 µs kernel time slice (`sched_setattr`) would cut the waiting.** Read p99 69 ms against 60 ms on a busy machine.
+- **`GOMAXPROCS=1` suits a store on one CPU.** It saved 2 to 9% of CPU and raised read p99 by a quarter or more, because a blocked
+  sync holds the only processor.
+- **A fixed, small `GOMAXPROCS` for the router.** Three processors at 40,000 requests/s saturated, with 500 ms latency.
+
+## What is left
+
+A sparse request costs four messages and their TCP acknowledgements. Raft uses one connection in each direction, so a response
+cannot carry the acknowledgement. Sharing one connection between two stores, and sending to the second follower less often, are
+the next things to try.
