@@ -32,6 +32,21 @@ func TestLogKeepsUnflushedWrites(t *testing.T) {
 	})
 }
 
+// The parent cannot replay its split until store 3 returns. Until then the child's
+// log has no replica, and is the only copy of the child's writes.
+func TestChildLogOutlastsLongOutage(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.LogFlushBytes = 1 << 30 }, func(s *scenario) {
+		s.workloads.stop()
+		s.splitAtWatchedRow()
+		restoreThird := s.getStore(3).cutPowerKeeping(0)
+		s.writeWatchedRow()
+		combineFunctions(s.getStore(1).cutPowerKeeping(0), s.getStore(2).cutPowerKeeping(0))()
+		time.Sleep(11 * time.Minute)
+		restoreThird()
+		waitFor("read the watched row", func() bool { return <-s.startDirectRead(1) || <-s.startDirectRead(2) || <-s.startDirectRead(3) })
+	})
+}
+
 func TestPowerLossOnAllReplicasKeepsAcknowledgedWrites(t *testing.T) {
 	runScenario(t, 2, func(o *clusterOptions) { o.syncDelay = 3 * time.Millisecond }, func(s *scenario) {
 		for range 8 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,8 +19,8 @@ const (
 	idleFlushInterval = 5 * time.Minute
 	// truncationInterval applies when no flush has made more of the log obsolete.
 	truncationInterval = 10 * time.Second
-	// orphanLogTimeout is how long a log without a replica waits for a replayed
-	// split or a snapshot to continue it.
+	// orphanLogTimeout is how long a log without a replica waits for a snapshot to
+	// continue it, from the time that no replica is replaying its log.
 	orphanLogTimeout = 10 * time.Minute
 )
 
@@ -118,6 +119,11 @@ func (m *maintainer) truncateLogs() error {
 	} else if logBytes > m.config.CatchUpRetentionBytes+2*m.config.LogFlushBytes {
 		// The partitions that hold the most give up their lagging members.
 		retention = multiraft.Retention{LiveBytes: m.config.CatchUpRetentionBytes / 16}
+	}
+	// Invariant: no log is dropped for its age while a split may yet be replayed. The
+	// parent can lack a quorum for any time, and its children's logs hold acknowledged writes.
+	if slices.ContainsFunc(m.replicas.list(), (*replica).isReplaying) {
+		m.orphanSince = nil
 	}
 	orphanSince := map[uint64]time.Time{}
 	for _, partitionID := range m.log.ListGroups() {

@@ -31,6 +31,8 @@ type replica struct {
 	start      []byte
 	appliedKey []byte
 	group      *multiraft.Group
+	// replayIndex is the last index of the log that was on disk when the replica started.
+	replayIndex uint64
 
 	// Invariant: a replica applies a write only if state.Partition contains its key
 	// at that write's log index, and answers a read only if it contains the key in
@@ -69,6 +71,13 @@ type replica struct {
 }
 
 func (r *replica) getPartition() *protocol.Descriptor { return r.state.Load().Partition }
+
+// isReplaying reports whether the log has unapplied entries that an earlier
+// process may have applied.
+func (r *replica) isReplaying() bool {
+	stored, _ := r.store.log.GetState(r.id)
+	return r.appliedIndex.Load() < min(r.replayIndex, stored.LastIndex)
+}
 
 func (r *replica) getRoute() *protocol.Route {
 	status := r.group.GetStatus()
@@ -115,6 +124,8 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,
 		appliedKey: getRecordKey(partition.PartitionId, kindApplied), machine: machine, appliedTerm: applied.Term,
 	}
+	stored, _ := s.log.GetState(r.id)
+	r.replayIndex = stored.LastIndex
 	r.state.Store(state)
 	r.appliedIndex.Store(applied.Index)
 	r.sizeBytes.Store(applied.SizeBytes)
