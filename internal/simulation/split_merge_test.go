@@ -124,6 +124,30 @@ func TestReshapingWithOneReplicaAlwaysBehind(t *testing.T) {
 	})
 }
 
+// The left partition's snapshot on store 3 ends where the frozen replica starts,
+// although it is past the merge.
+func TestMissedMergeAndSplitAtTheSameKey(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		rightID := s.splitAtWatchedRow()
+		var heal func()
+		s.intercept = func(frame simnet.Frame) bool {
+			if heal == nil && hasCommand(frame, func(c *protocol.ControlCommand) bool { return c.GetCommitMerge() != 0 }) {
+				heal = s.isolate(s.getStore(3))
+			}
+			return heal != nil && frame.To == "store3"
+		}
+		s.merge(rightID)
+		childID := s.splitAtWatchedRow()
+		s.outrunLog()
+		s.intercept = nil
+		heal()
+		waitFor("install the new child on store 3", func() bool {
+			route, _ := s.getStore(3).getLocalRoute(childID)
+			return route != nil
+		})
+	})
+}
+
 // Slow syncs keep the deletion of the old replica in progress while the new one arrives.
 func TestDeletionSparesReturningReplica(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"math"
@@ -144,8 +143,8 @@ func (r *replica) isStillNeeded(request destroyRequest) bool {
 	if r.group.HasUnappliedEntries(r.appliedIndex.Load()) || s.replicas.isReserved(r.id) {
 		return true
 	}
-	left := s.replicas.get(r.state.Load().FrozenFor)
-	if request.newer.PartitionId == r.id || left == nil || left.stopped.Load() || !bytes.Equal(left.getPartition().End, r.start) {
+	left := r.findAbsorber()
+	if request.newer.PartitionId == r.id || left == nil {
 		return false
 	}
 	return !request.isForSnapshot || request.newer.PartitionId != left.id

@@ -19,7 +19,7 @@ import (
 //
 //  1. Left commits begin_merge, which blocks its splits and membership changes.
 //  2. Right commits freeze, which stops its reads, writes and membership changes.
-//  3. Every replica of right applies the freeze and flushes it.
+//  3. Every store applies both of those entries and flushes them.
 //  4. Left commits commit_merge, and each replica absorbs its local right replica.
 //
 // If step 2 or 3 fails, left commits abort_merge, then right commits unfreeze,
@@ -190,7 +190,7 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 		return nil
 	default:
 		var err error
-		for err == nil && !r.isFrozenFor(request.LeftPartitionId, right) {
+		for err == nil && (!r.isFrozenFor(request.LeftPartitionId, right) || r.findAbsorber() == nil) {
 			err = sleep(ctx, mergePollPeriod)
 		}
 		if err == nil {
@@ -226,6 +226,17 @@ func (r *replica) prepareFreeze(ctx context.Context, expected *protocol.Descript
 func (r *replica) isFrozenFor(leftID uint64, expected *protocol.Descriptor) bool {
 	state := r.state.Load()
 	return !r.stopped.Load() && state.FrozenFor == leftID && state.Partition.EqualVT(expected)
+}
+
+// findAbsorber returns the running local replica that has begun, and not yet ended,
+// the merge for which r is frozen, or nil.
+func (r *replica) findAbsorber() *replica {
+	state := r.state.Load()
+	left := r.store.replicas.get(state.FrozenFor)
+	if left == nil || left.stopped.Load() || !left.state.Load().MergeRight.EqualVT(state.Partition) {
+		return nil
+	}
+	return left
 }
 
 // applyMerge copies no rows: it widens the replica over its frozen neighbour.
