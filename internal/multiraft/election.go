@@ -21,6 +21,9 @@ const (
 	electionRetryInterval = 120 * time.Millisecond
 	maxElectionRetries    = 8
 	pingInterval          = 100 * time.Millisecond
+	// copyResumeTimeout is how long the log is kept for a learner that fell silent
+	// during its snapshot. Truncating it would make the learner start over.
+	copyResumeTimeout = time.Minute
 )
 
 // tick advances the group's timers and reports whether it needs another tick.
@@ -62,6 +65,8 @@ func (g *Group) checkFollowers() bool {
 			if progress.Next <= g.storage.baseIndex {
 				g.requestPull(m)
 			}
+		} else if m.Role == protocol.ReplicaRole_ROLE_LEARNER && m.copiedBytes > 0 && g.node.lastTick.Sub(m.peer.lastHealthy) < copyResumeTimeout {
+			g.liveMatch = min(g.liveMatch, progress.Match)
 		}
 	})
 	return g.liveMatch == g.lastProposed
