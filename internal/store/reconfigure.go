@@ -27,8 +27,10 @@ const (
 type catchUp struct {
 	targetIndex uint64 // The commit index at targetTime.
 	targetTime  time.Time
-	lag         uint64 // The entries that it had not applied at lagTime.
-	lagTime     time.Time
+	// lagBytes is the log that it had not applied at lagTime. Entries are no measure
+	// of work: their size changes with the load.
+	lagBytes uint64
+	lagTime  time.Time
 }
 
 // reconfigure implements protocol.Reconfigure.
@@ -218,20 +220,20 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	if !member.Live || member.AppliedIndex == 0 {
 		return false
 	}
-	now, lag := time.Now(), s.commitIndex-min(s.commitIndex, member.AppliedIndex)
+	now, lagBytes := time.Now(), s.store.log.GetBytesAfter(s.id, member.AppliedIndex)
 	state := s.catchUp[member.ReplicaId]
 	if state == nil {
 		if s.catchUp == nil {
 			s.catchUp = map[uint64]*catchUp{}
 		}
-		state = &catchUp{s.commitIndex, now, lag, now}
+		state = &catchUp{s.commitIndex, now, lagBytes, now}
 		s.catchUp[member.ReplicaId] = state
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
-		if lag > 0 && lag >= state.lag && now.Sub(state.lagTime) < 2*throttlePeriod {
-			s.throttledUntil.Store(int64(now.Sub(s.store.start) + throttlePeriod))
+		if now.Sub(state.lagTime) < 2*throttlePeriod {
+			s.adjustThrottle(now, lagBytes == 0 || lagBytes < state.lagBytes)
 		}
-		state.lag, state.lagTime = lag, now
+		state.lagBytes, state.lagTime = lagBytes, now
 	}
 	if now.Sub(state.targetTime) > caughtUpLag {
 		state.targetIndex, state.targetTime = s.commitIndex, now
@@ -241,6 +243,23 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	s.throttledUntil.Store(0)
 	return true
+}
+
+// adjustThrottle halves the admission limit of writes after a period in which the
+// lag grew, and otherwise raises it by a quarter. The lag thus shrinks in three of
+// four periods, and one slow period of a member that keeps up delays no write.
+func (r *replica) adjustThrottle(now time.Time, isLagShrinking bool) {
+	elapsed, percent := now.Sub(r.store.start), int64(100)
+	if int64(elapsed) < r.throttledUntil.Load() {
+		percent = r.throttlePercent.Load()
+	}
+	if isLagShrinking {
+		percent = min(percent+percent/4+1, 100)
+	} else {
+		percent = max(percent/2, 1)
+	}
+	r.throttlePercent.Store(percent)
+	r.throttledUntil.Store(int64(elapsed + 2*throttlePeriod))
 }
 
 func (s *reconfigureStep) listProgress() []*protocol.CopyProgress {

@@ -59,9 +59,11 @@ type replica struct {
 
 	tracker   atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	admission admission
-	// throttledUntil is the time, since Store.start, until which few writes are
+	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64
+	// throttlePercent is the share of the admission limit that applies until then.
+	throttlePercent atomic.Int64
 	// isBusy is set while a goroutine drives a membership change or a merge.
 	isBusy  atomic.Bool
 	catchUp map[uint64]*catchUp // Owned by that goroutine.

@@ -15,7 +15,6 @@ import (
 // so that one hot seller leaves room, and short queues, for the others.
 var (
 	partitionLimit = admissionLimit{count: 1024, byteCount: 8 << 20}
-	throttledLimit = admissionLimit{count: 16, byteCount: 256 << 10}
 	storeLimit     = admissionLimit{count: 16384, byteCount: 96 << 20}
 )
 
@@ -101,7 +100,8 @@ func (w *write) propose(payload []byte) *protocol.Failure {
 	r.recordLoad(w.request.Key, true, len(payload))
 	limit := partitionLimit
 	if until := r.throttledUntil.Load(); until != 0 && int64(time.Since(s.start)) < until {
-		limit = throttledLimit
+		percent := r.throttlePercent.Load()
+		limit = admissionLimit{count: limit.count * percent / 100, byteCount: limit.byteCount * percent / 100}
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
 	failure = r.admit(limit, len(payload))
