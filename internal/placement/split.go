@@ -134,7 +134,10 @@ func (r *round) planCut(v *value, index int, currentLoad load, growthFactor, tar
 	// A power of two divides a narrow last hash evenly.
 	pieceCost := max(minPieceCost, targetFraction*r.meanUsage[currentLoadDimension])
 	neededCount := uint(min(maxPieceCount, math.Ceil(c.projectedLoad.getLeaderCost()/pieceCost)))
-	pieceCount := min(1<<bits.Len(max(2, neededCount)-1), 1<<bits.Len(uint(len(r.activeStores))))
+	// A scan of the value reads all its pieces, so their total stays near the store
+	// count. Otherwise each cut adds the load that justifies the next.
+	allowedCount := 1 << max(1, bits.Len(uint(len(r.activeStores)))-bits.Len(uint(len(v.partitions)-1)))
+	pieceCount := min(1<<bits.Len(max(2, neededCount)-1), allowedCount)
 	if r.config.HalveHotValues {
 		pieceCount = 2
 	}
