@@ -23,6 +23,9 @@ type directoryEntry struct {
 	isReported bool
 	// leaderChangeTime lets load outlast the first, still empty, reports of a new leader.
 	leaderChangeTime time.Time
+	// leaderLossTime is when the hinted leader's store first reported that it does
+	// not lead. It is zero while the hint is believed.
+	leaderLossTime time.Time
 }
 
 // directory maps keys to the newest known routes. The stores' descriptors are
@@ -128,7 +131,7 @@ func (d *directory) mergeLeader(entry *directoryEntry, route *protocol.Route) {
 		entry.route = &protocol.Route{Partition: known.Partition, LeaderStoreId: route.LeaderStoreId, LeaderTerm: route.LeaderTerm}
 	}
 	if route.LeaderStoreId != known.LeaderStoreId {
-		entry.leaderChangeTime = time.Now()
+		entry.leaderChangeTime, entry.leaderLossTime = time.Now(), time.Time{}
 		d.unsaved[string(entry.start)] = entry.route
 		if entry.isReported {
 			d.onRouteChange(entry.route)

@@ -56,6 +56,7 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 		state.fullReportTime = time.Time{}
 	}
 	state.bootID, state.statistics, state.heartbeatTime = request.BootId, request.Statistics, now
+	state.recoveringIDs = slices.Sorted(slices.Values(request.RecoveringPartitionIds))
 
 	for _, report := range request.Partitions {
 		if s.acceptDescriptor(report.Route.GetPartition(), response) {
@@ -65,6 +66,7 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 	for _, partition := range request.Followers {
 		if s.acceptDescriptor(partition, response) {
 			s.mergeFollower(state.record.StoreId, partition, response)
+			s.recordLeaderLoss(state.record.StoreId, partition.PartitionId, now)
 		}
 	}
 	hasStaleReplicas := int(request.Statistics.GetReplicaCount()) != s.directory.replicaCounts[state.record.StoreId]
@@ -149,7 +151,7 @@ func (s *service) mergeReport(report *protocol.PartitionReport, now time.Time) {
 	if entry == nil || entry.route.LeaderTerm > report.Route.LeaderTerm {
 		return
 	}
-	entry.sizeBytes, entry.isSizeEstimated = report.SizeBytes, false
+	entry.sizeBytes, entry.isSizeEstimated, entry.leaderLossTime = report.SizeBytes, false, time.Time{}
 	if report.Load == nil && now.Sub(entry.leaderChangeTime) < leaderWarmupDuration {
 		return
 	}
@@ -174,6 +176,13 @@ func (s *service) mergeFollower(storeID uint64, partition *protocol.Descriptor, 
 	isMember := current.PartitionId == partition.PartitionId && member != nil && member.ReplicaId == partition.FindReplicaOnStore(storeID).GetReplicaId()
 	if current.Generation > partition.Generation && !isMember {
 		response.NewerDescriptors = append(response.NewerDescriptors, current)
+	}
+}
+
+// recordLeaderLoss takes a store's report that it does not lead a partition.
+func (s *service) recordLeaderLoss(storeID, partitionID uint64, now time.Time) {
+	if entry := s.directory.byID[partitionID]; entry != nil && entry.route.LeaderStoreId == storeID && entry.leaderLossTime.IsZero() {
+		entry.leaderLossTime = now
 	}
 }
 

@@ -236,6 +236,40 @@ func TestForgottenStoreUnblocksARestart(t *testing.T) {
 	})
 }
 
+// Two of three voters run, but the restarted one cannot vote yet.
+func TestPartitionsThatWaitForARecoveringReplicaAreUnavailable(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 3))
+		require.Zero(c.t, c.getStatus().UnavailableCount)
+		c.stores[0].kill()
+		c.stores[1].kill()
+		c.startStore(c.stores[1])
+		time.Sleep(10 * time.Second)
+		require.EqualValues(c.t, 3, c.getStatus().UnavailableCount)
+
+		c.findLeader().kill()
+		c.waitForStatus("the next controller counts them", func(status *protocol.ClusterStatus) bool { return status.UnavailableCount == 3 })
+		c.startStore(c.stores[0])
+		c.waitForStatus("all have a leader", func(status *protocol.ClusterStatus) bool { return status.UnavailableCount == 0 })
+	})
+}
+
+// Every store reaches the controllers, but none reaches another store.
+func TestPartitionsWithoutALeaderAreUnavailable(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 3))
+		storeNames := []string{"store0", "store1", "store2"}
+		heal := c.network.Cut(storeNames, storeNames)
+		time.Sleep(10 * time.Second)
+		status := c.getStatus()
+		require.Zero(c.t, status.UnderReplicatedCount)
+		require.EqualValues(c.t, 3, status.UnavailableCount)
+
+		heal()
+		c.waitForStatus("all have a leader", func(status *protocol.ClusterStatus) bool { return status.UnavailableCount == 0 })
+	})
+}
+
 func TestEmptyDiskSupersedesAStoreUntilTheOriginalReturns(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.fillTable(c.createTable("orders", "", 3))

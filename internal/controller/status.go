@@ -11,8 +11,13 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-// maxPageSize bounds the time for which one listing holds the service's mu.
-const maxPageSize = 2000
+const (
+	// maxPageSize bounds the time for which one listing holds the service's mu.
+	maxPageSize = 2000
+	// leaderChangeTimeout is how long a partition waits for its next leader's
+	// report before it counts as unavailable. It covers a leadership transfer.
+	leaderChangeTimeout = time.Second
+)
 
 // ListRoutes implements kvclient.Directory.
 func (s *service) ListRoutes(_ context.Context, start, end []byte, limit int) ([]*protocol.Route, error) {
@@ -109,7 +114,8 @@ func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
 	status.PartitionCount = uint32(len(s.directory.byID))
 	for _, entry := range s.directory.byID {
 		load := entry.getLoad(now)
-		var voterCount, runningVoterCount uint32
+		var voterCount, workingVoterCount uint32
+		hasLeader := false
 		for _, replica := range entry.route.Partition.Replicas {
 			storeStatus := stores[replica.StoreId]
 			if replica.IsNewVoter() {
@@ -118,21 +124,24 @@ func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
 			if storeStatus == nil {
 				continue
 			}
-			if replica.IsNewVoter() && (storeStatus.State == protocol.StoreState_STORE_UP || storeStatus.State == protocol.StoreState_STORE_DRAINING) {
-				runningVoterCount++
+			isRunning := storeStatus.State == protocol.StoreState_STORE_UP || storeStatus.State == protocol.StoreState_STORE_DRAINING
+			_, isRecovering := slices.BinarySearch(s.stores[replica.StoreId].recoveringIDs, entry.route.Partition.PartitionId)
+			if replica.IsNewVoter() && isRunning && !isRecovering {
+				workingVoterCount++
 			}
 			storeStatus.ReplicaCount++
 			storeStatus.SizeBytes += entry.sizeBytes
 			storeStatus.WritesPerSecond += load.GetWritesPerSecond()
-			if replica.StoreId == entry.route.LeaderStoreId {
+			if replica.StoreId == entry.route.LeaderStoreId && (entry.leaderLossTime.IsZero() || now.Sub(entry.leaderLossTime) < leaderChangeTimeout) {
+				hasLeader = isRunning
 				storeStatus.LeaderCount++
 				storeStatus.ReadsPerSecond += load.GetReadsPerSecond()
 			}
 		}
-		if runningVoterCount < status.Settings.ReplicationFactor {
+		if workingVoterCount < status.Settings.ReplicationFactor {
 			status.UnderReplicatedCount++
 		}
-		if 2*runningVoterCount <= voterCount {
+		if !hasLeader || 2*workingVoterCount <= voterCount {
 			status.UnavailableCount++
 		}
 	}

@@ -26,6 +26,7 @@ type storeState struct {
 	record           *protocol.StoreRecord
 	bootID           uint64
 	statistics       *protocol.StoreStatistics
+	recoveringIDs    []uint64  // Sorted partition ids.
 	registrationTime time.Time // Zero if that was before this term.
 	heartbeatTime    time.Time // Zero before the first heartbeat.
 	fullReportTime   time.Time // Zero while a full report is required.

@@ -2225,9 +2225,10 @@ type ClusterStatus struct {
 	Operators      []*OperatorStatus      `protobuf:"bytes,5,rep,name=operators,proto3" json:"operators,omitempty"`
 	CatalogVersion uint64                 `protobuf:"varint,6,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// Partitions with fewer voters on running stores than the replication factor.
+	// Partitions with fewer working voters than the replication factor.
 	UnderReplicatedCount uint32 `protobuf:"varint,8,opt,name=under_replicated_count,json=underReplicatedCount,proto3" json:"under_replicated_count,omitempty"`
-	// Partitions without a majority of voters on running stores.
+	// Partitions without a leader, or without a majority of working voters. A
+	// voter works if its store runs and it is not recovering.
 	UnavailableCount uint32 `protobuf:"varint,9,opt,name=unavailable_count,json=unavailableCount,proto3" json:"unavailable_count,omitempty"`
 	// Routers that watch this controller.
 	RouterCount uint32 `protobuf:"varint,10,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`

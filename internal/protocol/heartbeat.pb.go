@@ -560,10 +560,13 @@ type StoreHeartbeatRequest struct {
 	// lightly loaded partition is included only every two seconds.
 	Partitions []*PartitionReport `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Full       bool               `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
-	// In a full report, the descriptors of the replicas that do not lead.
-	Followers     []*Descriptor `protobuf:"bytes,8,rep,name=followers,proto3" json:"followers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The descriptors of the replicas that do not lead. Unless full is set, only
+	// of those that led at the previous heartbeat.
+	Followers []*Descriptor `protobuf:"bytes,8,rep,name=followers,proto3" json:"followers,omitempty"`
+	// The partitions of statistics.recovering_count, whose replicas cannot vote yet.
+	RecoveringPartitionIds []uint64 `protobuf:"varint,9,rep,packed,name=recovering_partition_ids,json=recoveringPartitionIds,proto3" json:"recovering_partition_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatRequest) Reset() {
@@ -648,6 +651,13 @@ func (x *StoreHeartbeatRequest) GetFull() bool {
 func (x *StoreHeartbeatRequest) GetFollowers() []*Descriptor {
 	if x != nil {
 		return x.Followers
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatRequest) GetRecoveringPartitionIds() []uint64 {
+	if x != nil {
+		return x.RecoveringPartitionIds
 	}
 	return nil
 }
@@ -782,7 +792,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12\x1a\n" +
-	"\bstopping\x18\v \x01(\bR\bstopping\"\xd1\x02\n" +
+	"\bstopping\x18\v \x01(\bR\bstopping\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -795,7 +805,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x18\x06 \x03(\v2\x19.hotsplit.PartitionReportR\n" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
-	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\"\x9c\x02\n" +
+	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\x9c\x02\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +

@@ -45,7 +45,7 @@ func (s *Store) runHeartbeats() {
 	h := heartbeater{Store: s, lastSent: time.Now(), lastCPUTime: s.config.GetCPUTime()}
 	for {
 		request := h.buildRequest()
-		if request.Full || len(request.Partitions) > 0 || time.Since(h.lastSent) > idleHeartbeatInterval-busyHeartbeatInterval/2 {
+		if request.Full || len(request.Partitions)+len(request.Followers) > 0 || time.Since(h.lastSent) > idleHeartbeatInterval-busyHeartbeatInterval/2 {
 			h.send(request)
 		}
 		if sleep(s.ctx, busyHeartbeatInterval) != nil {
@@ -67,13 +67,14 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		status, partition := r.group.GetStatus(), r.getPartition()
 		if status.Recovering {
 			statistics.RecoveringCount++
+			request.RecoveringPartitionIds = append(request.RecoveringPartitionIds, r.id)
 		}
 		if !status.Leading {
 			r.tracker.Store(nil)
-			r.lastReport = reportSummary{}
-			if request.Full {
+			if request.Full || r.lastReport != (reportSummary{}) {
 				request.Followers = append(request.Followers, partition)
 			}
+			r.lastReport = reportSummary{}
 			continue
 		}
 		statistics.LeaderCount++

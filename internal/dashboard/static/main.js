@@ -39,7 +39,7 @@ function drawCharts() {
 }
 
 function describeReplication({ unavailableCount, underReplicatedCount }) {
-  if (unavailableCount > 0) return `${formatCount(unavailableCount, "partition")} without a majority of replicas on running stores`;
+  if (unavailableCount > 0) return `${formatCount(unavailableCount, "partition")} without a leader or a majority of working replicas`;
   return underReplicatedCount > 0 ? `${formatCount(underReplicatedCount, "partition")} with a missing replica` : "";
 }
 
