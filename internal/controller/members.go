@@ -27,7 +27,11 @@ func (s *service) joinController(ctx context.Context, request *protocol.JoinCont
 	if isRemoved {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "controller %s was removed from the cluster; to add it again, start it with an empty data directory", identity.Address)
 	}
-	if route, _ := s.controller.getLeadership(); isVoterOn(route.GetPartition(), identity.StoreId) {
+	// A predecessor at the address stays a learner until the last step of the change.
+	isPredecessor := func(member *protocol.Replica) bool {
+		return member.Address == identity.Address && member.StoreId != identity.StoreId
+	}
+	if route, _ := s.controller.getLeadership(); isVoterOn(route.GetPartition(), identity.StoreId) && !slices.ContainsFunc(route.Partition.Replicas, isPredecessor) {
 		return &protocol.JobResponse{Done: true}, nil
 	}
 	joining := &protocol.Replica{StoreId: identity.StoreId, Address: identity.Address}

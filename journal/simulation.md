@@ -1,0 +1,78 @@
+# Deterministic simulation
+
+## Problem
+
+Faults in splits, merges and moves need rare interleavings, and a failure that cannot be replayed is rarely understood. The
+code to test is ordinary concurrent Go, Pebble included.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Write every component as a state machine under one event loop | Not built. It leaves out Pebble and the real goroutines, where two of the bugs below were, and would shape the request path for the test. |
+| `testing/synctest` alone | It fakes time, but not map order, `select`, timer ties or preemption, so a seed does not replay. |
+| `synctest` on one thread, with a runtime patched through `go test -overlay` | Chosen: 19 small patches, and no change to the product. |
+
+The patches also let a goroutine run a hook before each lock. There it yields or stalls at random, which gives interleavings
+that a single thread would not have. A paused or killed process stops there, so a kill runs no cleanup code, as in reality.
+
+What broke replay or the harness:
+
+- **Maps with pointer keys** iterate in address order. `context` has one, which is patched. I had written another in the
+  transport: two repeated seeds agreed, but 5 of 50 did not. After the fix 50 of 50 agree.
+- **Tracing changed the run**, through `sync.Pool` and protobuf's lazy initialization, which take locks.
+- **A killed process kept a global lock**: the Raft library's random source, around the lock in `testing/cryptotest`.
+- **Pebble's `MemFS` nests locks**, so a process killed inside it would block the crash. The simulated disk is separate code,
+  which also gave it torn sectors and Linux's behavior after a failed `fsync`.
+
+## Bugs found
+
+| Seeds | Failed | Causes |
+|---|---|---|
+| 120 | 12 | 1, 2, and limits of the harness |
+| 2,000 | 28 | 3 to 8 |
+| 3,000 | 12 | 2 again, 9, 10, and limits of the harness |
+RESULTS
+
+1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
+2. A manual merge kept moving a replica to a lost store, and blocked the repair.
+3. Removed replicas destroyed themselves as soon as a joint configuration ended. After a power loss the survivors had not saved
+   that commit and needed the old majority for ever. A voter now becomes a learner first, and a later entry removes it.
+4. A store that was removed and added again refused every snapshot: its tombstone had the current generation.
+5. A restarted replica took an older tombstone for silence, and waited for replicas that had never run to raise their term.
+6. A lost store's report kept the log floor above both survivors.
+7. One flipped bit in the identity file left a node running that no peer accepted.
+8. A partition that was down to two voters could not recover from the loss of one disk.
+9. An uncommitted entry on a learner kept the log floor above every candidate.
+10. The first controller starts as a group of one. With a corrupt log and no flush since, it came back as one and led beside the
+    real group.
+
+None of these gave a client a wrong answer in a run, although 10 could have. I had expected the ownership checks to fail first;
+nearly all of the bugs were in recovery, and were found by requiring it to finish unattended.
+
+Three kinds of run were invalid, and are no longer drawn. A clone of a sole controller is a quorum by itself. A copy throttled to
+100 KB/s cannot finish with 32 KB of log retention. And losing a disk while another voter is demoted is a second failure, which
+needs the operator (8), so runs in which the controller can demote voters lose no store's disk.
+
+## Planted bugs
+
+One at a time, against seed 1 of the scenarios and 12 random seeds.
+
+| Bug | Caught by |
+|---|---|
+| No ownership check at apply | 6 runs, among them `TestRandomFaults`: wrong bank total |
+| No ownership check when a read executes | `TestReadAdmittedBeforeSplitIsCheckedAgain` |
+| Acknowledge before the sync ends | `TestPowerLossOnAllReplicasKeepsAcknowledgedWrites`, 5 of 6 seeds but not seed 1 |
+| No deduplication records in a split's children | `TestRetryAcrossReshapingReturnsFirstResult`: duplicate key |
+| Read without a quorum | `TestDeposedLeaderServesNoReads` |
+| A new leader reads before it has applied its log | `TestPowerLossOnAllReplicasKeepsAcknowledgedWrites` |
+| A restarted replica trusts its disk | `TestRolledBackDiskServesNothing` |
+| A frozen partition keeps serving | 11 of 12 random seeds, and two merge scenarios |
+| Range reads are not validated in one partition | Every random seed: write skew |
+| An unknown outcome is reported as retryable | 4 of 12 random seeds |
+| The log is truncated above the flushed index | Nothing at first; now `TestLogKeepsUnflushedWrites` |
+| No flush before a snapshot's ingest | **Not caught** in 92 random seeds. Pebble flushes by itself when an ingest overlaps the memtable, which may make the flush redundant; I did not prove that. |
+
+Recovery hides durability bugs: one replica that keeps a write repairs the others. The random runs missed both planted ones,
+and they showed only when all replicas lost every unsynced byte together. Removing only the store's ownership check at apply
+was not caught either, because the state machine checks each key again; the table's bug removes both.
