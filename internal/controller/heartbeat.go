@@ -61,6 +61,9 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 	for _, report := range request.Partitions {
 		if s.acceptDescriptor(report.Route.GetPartition(), response) {
 			s.mergeReport(report, now)
+			if request.Full { // A removed leader whose peers have all left hears of it from nobody else.
+				s.mergeFollower(state.record.StoreId, report.Route.Partition, response)
+			}
 		}
 	}
 	for _, partition := range request.Followers {
