@@ -106,7 +106,12 @@ func (r *round) repairMembership(o *objective, p *partition) {
 	for len(kept) > p.group.ReplicaCount {
 		kept = removeStore(kept, findWorstVoter(kept))
 	}
-	target := r.newSelector(o, p).selectPlacement(kept)
+	selector := r.newSelector(o, p)
+	target := selector.selectPlacement(kept)
+	if len(target.voters) < p.group.ReplicaCount {
+		selector.ignoresFullHold = true // A missing replica is worse than another move for space.
+		target = selector.selectPlacement(kept)
+	}
 	if slices.Contains(target.voters, p.leader) {
 		target.leader = p.leader
 	}

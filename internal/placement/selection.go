@@ -88,6 +88,8 @@ type selector struct {
 	sharingCost float64
 	// excluded is never chosen. It may be nil.
 	excluded *store
+	// ignoresFullHold admits stores that were recently full but have space again.
+	ignoresFullHold bool
 }
 
 func (r *round) newSelector(o *objective, p *partition) selector {
@@ -183,7 +185,8 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 
 func (s selector) isEligible(candidate *store) bool {
 	return candidate != s.excluded &&
-		(candidate.canReceive(s.partition.SizeBytes) || (candidate.canKeepReplicas() && slices.Contains(s.partition.voters, candidate)))
+		(candidate.canReceive(s.partition.SizeBytes) || (s.ignoresFullHold && candidate.hasSpaceFor(s.partition.SizeBytes)) ||
+			(candidate.canKeepReplicas() && slices.Contains(s.partition.voters, candidate)))
 }
 
 // countExcessPeers returns the number of voters with which candidate would form

@@ -116,8 +116,10 @@ func (s *store) canKeepReplicas() bool {
 	return s.State <= StoreUnavailable && !s.IsDraining
 }
 
-func (s *store) canReceive(sizeBytes uint64) bool {
-	return s.isActive() && !s.wasFull && !s.Statistics.GetDiskFull() && s.availableBytes-float64(sizeBytes) >= s.reservedBytes
+func (s *store) canReceive(sizeBytes uint64) bool { return !s.wasFull && s.hasSpaceFor(sizeBytes) }
+
+func (s *store) hasSpaceFor(sizeBytes uint64) bool {
+	return s.isActive() && !s.Statistics.GetDiskFull() && s.availableBytes-float64(sizeBytes) >= s.reservedBytes
 }
 
 func (s *store) isFull() bool {
