@@ -201,12 +201,13 @@ func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
 	return memberships
 }
 
-// listVoterReports returns the reports of partition's voters. An entry that only
-// a learner or a forgotten store has may never reach another log, so waiting for
-// it could block every election.
+// listVoterReports returns the reports of partition's old voters, a majority of
+// which has every entry committed under it. An entry that only a learner, an
+// incoming voter or a forgotten store has may never reach another log, so waiting
+// for it could block every election.
 func (g *Group) listVoterReports(partition *protocol.Descriptor) (reports []*protocol.RaftNotice) {
 	for _, replica := range partition.Replicas {
-		if report := g.recovery.reports[replica.StoreId]; report != nil && replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !g.node.forgotten[replica.StoreId] {
+		if report := g.recovery.reports[replica.StoreId]; report != nil && replica.IsOldVoter() && !g.node.forgotten[replica.StoreId] {
 			reports = append(reports, report)
 		}
 	}
