@@ -26,6 +26,8 @@ type execution struct {
 	now    time.Time // Zero until getNow.
 	// returnedRowCount counts the rows of a SELECT.
 	returnedRowCount int64
+	// heldRows are the encoded rows of a SELECT that await validation.
+	heldRows [][]byte
 
 	lexer lexer
 	shape []byte
@@ -51,12 +53,17 @@ func (c *Cache) acquireExecution() *execution {
 }
 
 func (e *execution) release() {
-	if cap(e.buffer)+cap(e.shape)+cap(e.lexer.unescaped) > maxPooledBufferBytes || cap(e.values) > maxPooledValueCount {
+	if cap(e.buffer)+cap(e.shape)+cap(e.lexer.unescaped) > maxPooledBufferBytes || max(cap(e.values), cap(e.heldRows)) > maxPooledValueCount {
 		return
 	}
 	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]
 	e.now = time.Time{}
 	e.executions.Put(e)
+}
+
+func (e *execution) dropHeldRows() {
+	clear(e.heldRows)
+	e.heldRows = e.heldRows[:0]
 }
 
 // getNow returns the same instant throughout a statement.

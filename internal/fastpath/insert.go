@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
 )
 
 // insertOperation is INSERT or REPLACE with a VALUES list.
@@ -140,6 +141,17 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 		e.mutations = append(e.mutations, mutation)
 	}
 	counts, err := e.applyMutations(ctx)
+	if generatedID != 0 && (err != nil || e.session.InTransaction()) && slices.Contains(e.schema.Primary.Columns, i.autoIncrementColumn) {
+		keys := make([]query.GeneratedKey, len(e.mutations))
+		for index := range keys {
+			keys[index] = query.GeneratedKey{Schema: e.schema, Key: e.mutations[index].Key}
+		}
+		if err == nil {
+			e.session.RecordGeneratedKeys(keys)
+		} else if e.engine.DiscardUsedBlocks(ctx, err, keys) {
+			return result, ErrUnsupported // The engine repeats the statement with new values.
+		}
+	}
 	if err != nil {
 		return result, err
 	}

@@ -146,7 +146,7 @@ func (s *selectOperation) writeRows(ctx context.Context, e *execution) (err erro
 		return s.readRow(ctx, e, filter)
 	}
 	// A transaction validates all its reads at commit, so there FOR UPDATE adds
-	// nothing. In autocommit it asks for a consistent scan, which the engine provides.
+	// nothing. In autocommit it asks for validation at any size, which the engine provides.
 	if s.isForUpdate && e.session.GetTransaction() == nil {
 		return ErrUnsupported
 	}
@@ -181,18 +181,48 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []by
 	return s.writeRow(e, row)
 }
 
-func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvclient.Scan, offset int) error {
-	scanner := e.getReader(s.isForUpdate).Scan(ctx, scan)
-	defer scanner.Close()
+func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvclient.Scan, offset int) (err error) {
 	e.writer.WriteColumns(s.columns)
+	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
+		return s.drainScanner(e, transaction.Scan(ctx, scan), offset, nil)
+	}
+	err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
+		e.dropHeldRows()
+		return s.drainScanner(e, e.kv.Scan(ctx, scan), offset, reads)
+	})
+	if err == nil {
+		err = s.writeHeldRows(e)
+	}
+	e.dropHeldRows()
+	return err
+}
+
+// drainScanner writes the rows after the first offset. It holds them back while
+// reads, which may be nil, can still be validated.
+func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, offset int, reads *kvclient.ReadSet) error {
+	defer scanner.Close()
 	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
 		if offset > 0 {
 			offset--
-		} else if err := s.writeRow(e, row.Value); err != nil {
-			return err
+			continue
+		}
+		if e.heldRows = append(e.heldRows, row.Value); reads == nil || reads.IsAbandoned() {
+			if err := s.writeHeldRows(e); err != nil {
+				return err
+			}
 		}
 	}
 	return scanner.Err()
+}
+
+func (s *selectOperation) writeHeldRows(e *execution) error {
+	defer e.dropHeldRows()
+	for _, row := range e.heldRows {
+		if err := s.writeRow(e, row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *selectOperation) writeRow(e *execution, encodedRow []byte) (err error) {

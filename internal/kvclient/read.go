@@ -92,13 +92,16 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 		if response.RowCount == 0 || response.RowCount > uint64(len(group)) {
 			return sqlerror.New(sqlerror.Unknown, "store returned %d rows for %d keys", response.RowCount, len(group))
 		}
-		packed := response.Rows
+		packed, reads := response.Rows, findReadSet(ctx)
 		for _, index := range group[:response.RowCount] {
 			var row protocol.PackedRow
 			if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
 				return err
 			}
 			rows[index] = row.Value
+			if reads != nil {
+				reads.addRead(newKeyRead(schema, Row{keys[index], row.Value}, getVersion(request, response)), 1, len(row.Value))
+			}
 		}
 		group = group[response.RowCount:]
 	}

@@ -59,6 +59,7 @@ type scanContext struct {
 	schema      *rowcodec.Schema
 	order       protocol.ScanOrder
 	selection   *protocol.Selection // What remains to be read.
+	list        *descendingList     // Set for a descending scan of RunQuery.
 }
 
 // Scanner streams the rows of a scan in bounded memory.
@@ -67,6 +68,7 @@ type Scanner struct {
 	source rowSource // Nil after its last rows.
 	stored []scannedRow
 	err    error
+	list   *descendingList
 
 	limit, returnedCount int
 	// The transaction's writes when the scan began: the rows that the scan
@@ -108,6 +110,10 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 	}
 	if transaction != nil {
 		s.err = s.copyWrites(&base)
+	}
+	if reads := findReadSet(ctx); reads != nil && !reads.isRetained && scan.Order == Descending {
+		s.list = &descendingList{reads: reads, schema: scan.Schema}
+		base.list = s.list
 	}
 	if scan.Order == Unordered {
 		s.source = &storageOrderSource{scanContext: base}
@@ -172,7 +178,9 @@ func (s *scanContext) newScannedRow(key, value, scannedKey []byte) scannedRow {
 
 // readPage reads one page. It returns the response and appends its rows to rows.
 func (s *scanContext) readPage(rows []scannedRow, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
-	response, err := s.client.read(s.ctx, s.schema, &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan})
+	reads, request := findReadSet(s.ctx), &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan}
+	scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil
+	response, err := s.client.read(s.ctx, s.schema, request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -189,6 +197,9 @@ func (s *scanContext) readPage(rows []scannedRow, scan *protocol.ScanRequest) ([
 			row.IndexKey = row.Key
 		}
 		rows = append(rows, s.newScannedRow(row.Key, row.Value, row.IndexKey))
+	}
+	if reads != nil {
+		reads.addPage(s.schema, request, response, s.list)
 	}
 	return rows, response, nil
 }
@@ -209,7 +220,13 @@ func (s *Scanner) Next() (Row, bool) {
 		case len(s.stored) > 0:
 			next, s.stored = s.stored[0], s.stored[1:]
 		default:
+			if s.list != nil {
+				s.list.isExhausted = true
+			}
 			return Row{}, false
+		}
+		if s.list != nil && !s.list.reads.IsAbandoned() {
+			s.list.rows = append(s.list.rows, next.Row)
 		}
 		s.returnedCount++
 		return next.Row, true

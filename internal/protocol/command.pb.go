@@ -1587,6 +1587,9 @@ type ReadResponse struct {
 	Digest     *Digest `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The number of keys that the scan visited.
 	ExaminedCount uint64 `protobuf:"varint,8,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
+	// Identify the state that was read: equal values mean equal rows and locks.
+	PartitionId   uint64 `protobuf:"varint,9,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1676,20 @@ func (x *ReadResponse) GetDigest() *Digest {
 func (x *ReadResponse) GetExaminedCount() uint64 {
 	if x != nil {
 		return x.ExaminedCount
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1958,7 +1975,7 @@ const file_command_proto_rawDesc = "" +
 	"\rtable_version\x18\x03 \x01(\x04R\ftableVersion\x12\x1b\n" +
 	"\tmore_keys\x18\x04 \x03(\fR\bmoreKeys\x12)\n" +
 	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\x12/\n" +
-	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\"\xae\x02\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\"\xf6\x02\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -1969,7 +1986,10 @@ const file_command_proto_rawDesc = "" +
 	"\vlast_suffix\x18\x06 \x01(\fR\n" +
 	"lastSuffix\x12(\n" +
 	"\x06digest\x18\a \x01(\v2\x10.hotsplit.DigestR\x06digest\x12%\n" +
-	"\x0eexamined_count\x18\b \x01(\x04R\rexaminedCount\"p\n" +
+	"\x0eexamined_count\x18\b \x01(\x04R\rexaminedCount\x12!\n" +
+	"\fpartition_id\x18\t \x01(\x04R\vpartitionId\x12#\n" +
+	"\rapplied_index\x18\n" +
+	" \x01(\x04R\fappliedIndex\"p\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -20,6 +21,8 @@ const (
 	targetBlockLifetime = time.Minute
 	// A block takes at most this fraction of a narrow column's range.
 	minBlocksPerRange = 1024
+	// maxBlocksPerStatement limits the attempts of an insert whose generated values are used.
+	maxBlocksPerStatement = 8
 )
 
 // sequence is this router's block of one table's AUTO_INCREMENT values.
@@ -67,6 +70,40 @@ func (e *Engine) ObserveAutoIncrement(ctx context.Context, table *protocol.Table
 		err = e.reserveBlock(ctx, table, state, 0, min(value, math.MaxUint64-1)+1)
 	}
 	return err
+}
+
+var errGeneratedIDUsed = sqlerror.New(sqlerror.Retryable, "another router stored a generated AUTO_INCREMENT value explicitly; not applied, retry for a new value")
+
+// DiscardUsedBlocks reports whether the failure err of a write is due to one of
+// keys, which another router has stored explicitly. It then discards this
+// router's block of that table; the next block lies above every explicit value.
+func (e *Engine) DiscardUsedBlocks(ctx context.Context, err error, keys []query.GeneratedKey) (isUsed bool) {
+	if len(keys) == 0 || !sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		return false
+	}
+	keysBySchema := map[*rowcodec.Schema][][]byte{}
+	for _, generated := range keys {
+		keysBySchema[generated.Schema] = append(keysBySchema[generated.Schema], generated.Key)
+	}
+	for schema, tableKeys := range keysBySchema {
+		rows, err := e.kv.GetMany(ctx, schema, tableKeys)
+		if err != nil || !slices.ContainsFunc(rows, func(row []byte) bool { return row != nil }) {
+			continue
+		}
+		if state, err := e.lockSequence(ctx, schema.Table); err == nil {
+			state.next, isUsed = state.end, true
+			<-state.lock
+		}
+	}
+	return isUsed
+}
+
+// RecordGeneratedKeys notes keys that the open transaction has inserted, so that
+// Commit can tell a used AUTO_INCREMENT value from the client's own duplicate.
+func (s *Session) RecordGeneratedKeys(keys []query.GeneratedKey) {
+	if s.transaction != nil {
+		s.generatedKeys = append(s.generatedKeys, keys...)
+	}
 }
 
 func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequence, error) {

@@ -47,14 +47,31 @@ func testAutoIncrementAcrossEngines(t *testing.T, f *fixture, c *client) {
 	c.mustRun("INSERT INTO t (id) VALUES (1000000)")
 	c.expect("INSERT INTO t () VALUES ()", "affected 1, id 1000001")
 
-	// The other engine stores values from the block that this one holds.
-	f.connect(t, 1, "root").mustRun("INSERT INTO " + c.GetDatabase() + ".t VALUES (1000002, 7), (1000003, 7), (1000004, 7), (1000005, 7)")
-	c.expect("REPLACE INTO t (n) VALUES (0)", "error 1062")
-	c.expect("INSERT IGNORE INTO t (n) VALUES (0)", "error 1062")
-	c.expect("INSERT INTO t (n) VALUES (0) ON DUPLICATE KEY UPDATE n = 0", "error 1062")
-	c.expect("INSERT INTO t (n) VALUES (0) ON DUPLICATE KEY UPDATE n = ABS(n - 7)", "error 1062")
-	c.expect("REPLACE INTO t (n) VALUES (0)", "affected 1, id 1000006")
-	c.expect("SELECT SUM(n) FROM t WHERE id > 1000001", "28")
+	other := f.connect(t, 1, "root")
+	other.mustRun("USE " + c.GetDatabase())
+	// useNextValues has the other engine store the values that this one would generate next.
+	useNextValues := func() {
+		c.mustRun("INSERT INTO t (n) VALUES (0)")
+		other.mustRun("INSERT INTO t VALUES (? + 1, 7), (? + 2, 7)", rowcodec.NewUint(c.lastInsertID), rowcodec.NewUint(c.lastInsertID))
+	}
+	statements := []string{
+		"INSERT INTO t (n) VALUES (1)", "REPLACE INTO t (n) VALUES (1)", "INSERT IGNORE INTO t (n) VALUES (1)", "INSERT INTO t (n) SELECT 1",
+		"INSERT INTO t (n) VALUES (1) ON DUPLICATE KEY UPDATE n = 0", "INSERT INTO t (n) VALUES (1) ON DUPLICATE KEY UPDATE n = ABS(n - 7)",
+	}
+	for _, statement := range statements {
+		useNextValues()
+		c.mustRun(statement)
+		c.expect("SELECT n FROM t WHERE id = LAST_INSERT_ID()", "1")
+	}
+	// The client already knows the value of an insert in a transaction, so it must retry.
+	useNextValues()
+	for _, expected := range []string{"error 1213", "affected 0"} {
+		c.mustRun("BEGIN")
+		c.mustRun(statements[0])
+		c.expect("COMMIT", expected)
+	}
+	c.expect("SELECT SUM(n = 7), SUM(n = 1) FROM t WHERE id > 1000001", fmt.Sprint(2*len(statements)+2, " | ", len(statements)+1))
+	c.expect("INSERT INTO t VALUES (NULL, 0), (1000000, 0)", "error 1062")
 
 	c.mustRun("CREATE TABLE narrow (id TINYINT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 127")
 	c.expect("INSERT INTO narrow VALUES (NULL)", "affected 1, id 127")

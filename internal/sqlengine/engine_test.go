@@ -28,6 +28,8 @@ func TestEngine(t *testing.T) {
 		{"OnlineSchemaChange", testOnlineSchemaChange},
 		{"Prepare", testPrepare},
 		{"ShowCreateTable", testShowCreateTableRoundTrip},
+		{"Snapshot", testSnapshot},
+		{"TableLocks", testTableLocks},
 		{"WithoutController", testWithoutController},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, f, f.connectToNewDatabase(t, "Test"+test.name)) })

@@ -208,6 +208,9 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return x.runAccountStatement(statement.Node.(ast.Statement))
 	}
 	if change := x.findSchemaChange(statement.Node); change != nil {
+		if x.tableLock != nil && x.tableLock.hasRead {
+			return errUnprotectedAccess
+		}
 		return x.runSchemaChange(change)
 	}
 	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
@@ -269,8 +272,24 @@ func (x *execution) releaseMemory() {
 	x.statements = nil
 }
 
-func (x *execution) evaluate(node ast.Expr) (rowcodec.Value, error) {
-	return x.newStatement().Evaluate(node)
+// evaluate validates the reads of a subquery in node like those of any query.
+func (x *execution) evaluate(node ast.Expr) (value rowcodec.Value, err error) {
+	statement := x.newStatement()
+	if !containsSubquery(node) {
+		return statement.Evaluate(node)
+	}
+	wrapper := &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node}}}
+	relation, err := statement.CompileSelect(wrapper)
+	if err != nil {
+		return value, err
+	}
+	err = x.runQuery(wrapper, statement, relation, func(_ *query.Statement, result *scalar.Relation) error {
+		return result.Run(func(row []rowcodec.Value) error {
+			value = scalar.CloneValue(row[0])
+			return nil
+		})
+	})
+	return value, err
 }
 
 func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error) {
@@ -290,8 +309,4 @@ func (x *execution) evaluateAndDiscard(nodes []ast.Expr) error {
 		}
 	}
 	return nil
-}
-
-func (x *execution) addWarning(message string) {
-	x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.NotSupported, "%s", message))
 }

@@ -7,19 +7,18 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 )
 
-// runMaintenance accepts the statements that dumps and tools send and that have
-// nothing to do here. They keep MySQL's implicit commit.
+// runMaintenance accepts the statements that dumps and tools send and that
+// change nothing on the stores. They keep MySQL's implicit commit.
 func (x *execution) runMaintenance(statement any) error {
 	var names ast.TableNames
 	switch node := statement.(type) {
 	case *ast.UnlockTables:
-		if !x.hasLockedTables {
+		if x.tableLock == nil {
 			return nil
 		}
-		x.hasLockedTables = false
+		x.tableLock = nil
 	case *ast.LockTables:
-		x.hasLockedTables = true
-		x.addWarning("LOCK TABLES takes no lock; use a transaction")
+		x.tableLock = nil
 		for _, lock := range node.Tables {
 			if reference, ok := lock.Table.(*ast.AliasedTableExpr); ok {
 				name, _ := reference.Expr.(ast.TableName)
@@ -47,7 +46,10 @@ func (x *execution) runMaintenance(statement any) error {
 		}
 		rows = append(rows, []any{schema.Table.Database + "." + schema.Table.Name, "analyze", "status", "OK"})
 	}
-	if _, isAnalyze := statement.(*ast.Analyze); isAnalyze {
+	switch statement.(type) {
+	case *ast.LockTables:
+		x.tableLock = &tableLock{reads: x.engine.kv.NewReadSet()}
+	case *ast.Analyze:
 		return x.sendRelation(scalar.NewTable([]string{"Table", "Op", "Msg_type", "Msg_text"}, rows))
 	}
 	return nil

@@ -38,20 +38,17 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 	}
 	statement := x.newStatement()
 	relation, err := statement.CompileSelect(node)
-	if err == nil && statement.ReadsStoredTables() {
-		if statement.Transaction = x.GetReadTransaction(statement.IsLocking); statement.Transaction == nil && statement.IsLocking {
-			statement, relation, err = x.readSerializably(node)
-		}
-	}
 	if err != nil {
 		return err
 	}
-	if into != nil {
-		return x.selectInto(relation, into.Variables)
-	}
-	err = x.sendRelation(relation)
-	x.foundRowCount = max(x.foundRowCount, statement.FoundRowCount)
-	return err
+	return x.runQuery(node, statement, relation, func(statement *query.Statement, result *scalar.Relation) error {
+		if into != nil {
+			return x.selectInto(result, into.Variables)
+		}
+		err := x.sendRelation(result)
+		x.foundRowCount = max(x.foundRowCount, statement.FoundRowCount)
+		return err
+	})
 }
 
 // readSerializably runs a locking read outside a transaction. It holds the rows
@@ -137,6 +134,11 @@ func (x *execution) selectInto(relation *scalar.Relation, variables ast.Variable
 }
 
 func (x *execution) runWrite(node ast.Statement) error {
+	if x.tableLock != nil {
+		if err := x.admitUnderLock(!isBlindInsert(node), true); err != nil {
+			return err
+		}
+	}
 	return x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
 		write, err := statement.CompileWrite(node)
 		if err != nil {
@@ -154,6 +156,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		return errReadOnly
 	}
 	var result query.WriteResult
+	var statement *query.Statement
 	attemptCount := 0
 	attempt := func(transaction *kvclient.Transaction) (err error) {
 		if attemptCount++; attemptCount > 1 && !isRepeatable {
@@ -161,25 +164,45 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		}
 		x.releaseMemory()
 		x.diagnostics.clear()
-		statement := x.newStatement()
+		statement = x.newStatement()
 		statement.Transaction, statement.IsAutocommit = transaction, x.transaction == nil
 		result, err = write(statement)
 		return err
 	}
-	if transaction := x.GetTransaction(); transaction == nil {
-		err = x.engine.kv.RunTransaction(x.ctx, attempt)
-	} else {
-		start := transaction.GetSavepoint()
-		if err = attempt(transaction); err == nil && x.settings.checksInserts {
-			err = transaction.CheckInserts(x.ctx)
+	for blockCount := 1; ; blockCount++ {
+		if err = x.runAttempts(attempt); !x.engine.DiscardUsedBlocks(x.ctx, err, statement.GeneratedKeys) {
+			break
 		}
-		if err != nil {
-			transaction.RollbackTo(start)
+		if !isRepeatable && x.getNumericVariable("hotsplit_load_batch_rows") > 0 {
+			return err // Earlier batches are applied, which error 1213 would deny.
 		}
+		if !isRepeatable || blockCount == maxBlocksPerStatement {
+			return errGeneratedIDUsed
+		}
+	}
+	if err == nil {
+		x.RecordGeneratedKeys(statement.GeneratedKeys)
 	}
 	x.result, x.generatedID = Result{AffectedRows: result.AffectedRows, LastInsertID: result.InsertID, Info: result.Info}, result.GeneratedID
 	if x.options.FoundRows {
 		x.result.AffectedRows = result.FoundRows
+	}
+	return err
+}
+
+// runAttempts calls attempt once in the open transaction, or else until it commits.
+func (x *execution) runAttempts(attempt func(*kvclient.Transaction) error) error {
+	transaction := x.GetTransaction()
+	if transaction == nil {
+		return x.engine.kv.RunTransaction(x.ctx, attempt)
+	}
+	start := transaction.GetSavepoint()
+	err := attempt(transaction)
+	if err == nil && x.settings.checksInserts {
+		err = transaction.CheckInserts(x.ctx)
+	}
+	if err != nil {
+		transaction.RollbackTo(start)
 	}
 	return err
 }
@@ -192,6 +215,9 @@ func (x *execution) loadData(node *ast.Load) error {
 	}
 	if x.options.OpenLocalFile == nil {
 		return sqlerror.New(sqlerror.LocalFileDisabled, "LOAD DATA LOCAL is disabled; enable local files in the client")
+	}
+	if err := x.admitUnderLock(false, true); err != nil {
+		return err
 	}
 	// The file can be read only once, so the catalog must be current beforehand.
 	x.refreshCatalog()

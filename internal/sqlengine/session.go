@@ -55,8 +55,13 @@ type sessionState struct {
 	current    characteristics
 	next       *characteristics
 	savepoints []savepoint
-	// hasLockedTables makes UNLOCK TABLES commit.
-	hasLockedTables bool
+	// snapshotReads is set in a transaction WITH CONSISTENT SNAPSHOT.
+	snapshotReads *kvclient.ReadSet
+	// tableLock is set between LOCK TABLES and UNLOCK TABLES.
+	tableLock *tableLock
+	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
+	// open transaction inserts.
+	generatedKeys []query.GeneratedKey
 
 	lastInsertID        uint64
 	rowCount, foundRows int64
@@ -111,7 +116,7 @@ func (s *Session) setDatabase(name string) {
 
 // AllowsFastPath reports whether statements mean what they do in a new session.
 func (s *Session) AllowsFastPath() bool {
-	return s.settings.allowsFastPath && !s.getCharacteristics().isReadOnly
+	return s.settings.allowsFastPath && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
 }
 
 // RecordFastStatement notes the success of a statement that bypassed Execute.

@@ -62,7 +62,7 @@ func (s *Session) getCharacteristics() characteristics {
 // the transaction's own writes.
 func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 	transaction := s.GetTransaction()
-	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 {
+	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 && s.getRetainedReads() == nil {
 		return nil
 	}
 	return transaction
@@ -72,6 +72,7 @@ func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 func (s *Session) Begin(ctx context.Context) error {
 	err := s.Commit(ctx)
 	if err == nil {
+		s.tableLock = nil
 		s.startTransaction()
 	}
 	return err
@@ -83,8 +84,12 @@ func (s *Session) Commit(ctx context.Context) error {
 	if transaction == nil {
 		return nil
 	}
+	generatedKeys := s.generatedKeys
 	s.Rollback()
 	err := transaction.Commit(ctx)
+	if s.engine.DiscardUsedBlocks(ctx, err, generatedKeys) {
+		return errGeneratedIDUsed
+	}
 	if errors.Is(err, kvclient.ErrStaleSchema) {
 		s.engine.tryRefresh(ctx)
 	}
@@ -93,14 +98,14 @@ func (s *Session) Commit(ctx context.Context) error {
 
 // Rollback discards the open transaction, if any.
 func (s *Session) Rollback() {
-	s.transaction, s.savepoints = nil, nil
+	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
 }
 
 func (x *execution) begin(statement *syntax.Begin) error {
-	if statement.ConsistentSnapshot {
-		x.addWarning("WITH CONSISTENT SNAPSHOT takes no snapshot: reads are consistent only if COMMIT succeeds")
-	}
 	err := x.Begin(x.ctx)
+	if err == nil && statement.ConsistentSnapshot {
+		x.snapshotReads = x.engine.kv.NewReadSet()
+	}
 	if statement.ReadOnly || statement.ReadWrite {
 		x.current.isReadOnly = statement.ReadOnly
 	}

@@ -111,6 +111,12 @@ func IsCleanup(request *protocol.WriteRequest) bool {
 	return request.Step.GetAction() >= protocol.TransactionStep_ABORT || request.Barrier != nil
 }
 
+// IsValidation reports whether request only checks reads. It is exempt from the
+// disk-full refusal, so that queries keep working.
+func IsValidation(request *protocol.WriteRequest) bool {
+	return len(request.Mutations) == 0 && len(request.RowChecks)+len(request.RangeChecks) > 0
+}
+
 // toWriteResponse turns a refusal into a response.
 func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.WriteResponse, error) {
 	if refused := toRefusal(err); refused != nil {

@@ -118,7 +118,9 @@ func (q *read) execute() {
 	plan, iterator, response, err := q.plan()
 	if iterator != nil {
 		response, err = plan.Execute(iterator)
-		err = errors.Join(err, iterator.Close())
+		if err = errors.Join(err, iterator.Close()); err == nil {
+			response.PartitionId, response.AppliedIndex = q.replica.id, q.readIndex
+		}
 	}
 	if err != nil {
 		err = fmt.Errorf("read partition %d: %w", q.replica.id, err)
@@ -130,7 +132,7 @@ func (q *read) execute() {
 }
 
 // plan returns either a response, or a plan and an iterator at the applied state
-// against which the plan was checked.
+// against which the plan was checked. It raises readIndex to that state's index.
 func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	r := q.replica
 	r.mu.RLock()
@@ -144,6 +146,7 @@ func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, re
 	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
 		return plan, nil, response, nil
 	}
+	q.readIndex = r.appliedIndex.Load()
 	iterator, err = r.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	return plan, iterator, nil, err
 }

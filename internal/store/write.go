@@ -105,7 +105,7 @@ func (w *write) propose(payload []byte) *protocol.Failure {
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
 	failure = r.admit(limit, len(payload))
-	if s.diskFull.Load() {
+	if s.diskFull.Load() && !statemachine.IsValidation(&w.request) {
 		failure = protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
 	}
 	if failure != nil && !statemachine.IsCleanup(&w.request) {

@@ -39,7 +39,7 @@ func TestDumpAndRestore(t *testing.T) {
 	source.Execute(source.db,
 		`INSERT INTO orders (seller_id, order_id, total, details) SELECT id % 10, id, id / 4, '{"a": [1, "b''"]}' FROM products`,
 		"INSERT INTO order_items SELECT seller_id, order_id, 1, 2 FROM orders")
-	target := startShop(t, cluster.Options{})
+	target := startShop(t, cluster.Options{RouterCount: 2})
 	for _, options := range [][]string{nil, {"--single-transaction", "--hex-blob"}} {
 		target.Execute(target.db, "DROP TABLE IF EXISTS order_items, orders, products", "DROP TABLEGROUP shop_group")
 		target.runTool(source.runTool("", "mariadb-dump", append(options, "--databases", "shop")...), "mariadb")
@@ -50,6 +50,10 @@ func TestDumpAndRestore(t *testing.T) {
 			counter := regexp.MustCompile(` AUTO_INCREMENT=\d+`)
 			requireEqual(t, counter.ReplaceAllString(queryText(t, target.db, query), ""), counter.ReplaceAllString(queryText(t, source.db, query), ""))
 		}
+		for routerIndex := range target.Routers {
+			target.Execute(target.OpenDatabase(routerIndex, "shop"), "INSERT INTO products (name) VALUES ('next')")
+		}
+		requireEqual(t, queryText(t, target.db, "SELECT COUNT(*) FROM products WHERE name = 'next' AND id > 1502"), "2")
 	}
 }
 

@@ -113,9 +113,16 @@ func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byt
 	if err := b.assignAutoIncrement(); err != nil {
 		return nil, err
 	}
+	if !slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
+		b.generatedRows = nil
+	}
+	b.GeneratedKeys = nil
+	for _, row := range b.generatedRows {
+		b.GeneratedKeys = append(b.GeneratedKeys, GeneratedKey{b.schema, b.schema.AppendKey(nil, row)})
+	}
 	// Another router may have stored a generated value explicitly. That row must
 	// not be taken for the duplicate to replace, update or keep.
-	if kind == kvclient.Insert || !slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
+	if kind == kvclient.Insert {
 		b.generatedRows = nil
 	}
 	mutations := make([]kvclient.Mutation, len(b.generatedRows)+len(b.rows))

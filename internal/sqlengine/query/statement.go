@@ -39,6 +39,12 @@ type AutoIncrement interface {
 	ObserveAutoIncrement(ctx context.Context, table *protocol.Table, value uint64) error
 }
 
+// GeneratedKey is a primary key that contains a generated AUTO_INCREMENT value.
+type GeneratedKey struct {
+	Schema *rowcodec.Schema
+	Key    []byte
+}
+
 // Statement is the state of one execution of one statement.
 type Statement struct {
 	*scalar.Environment
@@ -60,6 +66,8 @@ type Statement struct {
 	IsLocking bool
 	// FoundRowCount is the result of SQL_CALC_FOUND_ROWS.
 	FoundRowCount int64
+	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
+	GeneratedKeys []GeneratedKey
 
 	storedTables        []*table
 	commonTableUseCount int

@@ -1,0 +1,162 @@
+package sqlengine
+
+import (
+	"context"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+// Limits on the result that a query holds back until its reads are validated.
+const (
+	maxHeldRowCount = 20_000
+	maxHeldBytes    = 8 << 20
+)
+
+var (
+	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
+		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
+	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
+		"LOCK TABLES blocks no other session, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
+)
+
+// tableLock tracks the statements between LOCK TABLES and UNLOCK TABLES. No lock
+// is taken, so only these sequences are accepted: queries alone, which are
+// validated together; inserts of constants alone, as in a dump; one statement or
+// one transaction.
+type tableLock struct {
+	reads               *kvclient.ReadSet
+	hasRead, hasWritten bool
+	// transaction is that of all statements so far, or nil if they do not share one.
+	transaction *kvclient.Transaction
+}
+
+// admitUnderLock refuses a statement that only a real table lock would isolate.
+func (s *Session) admitUnderLock(isRead, isWrite bool) error {
+	lock := s.tableLock
+	if lock == nil {
+		return nil
+	}
+	transaction := s.GetTransaction()
+	if (lock.hasRead || lock.hasWritten) && (transaction == nil || transaction != lock.transaction) {
+		if (lock.hasRead || isRead) && (lock.hasWritten || isWrite) {
+			return errUnprotectedAccess
+		}
+		transaction = nil
+	}
+	lock.transaction, lock.hasRead, lock.hasWritten = transaction, lock.hasRead || isRead, lock.hasWritten || isWrite
+	return nil
+}
+
+// isBlindInsert reports whether node stores rows without depending on any.
+func isBlindInsert(node ast.Statement) bool {
+	insert, isInsert := node.(*ast.Insert)
+	if !isInsert || len(insert.OnDup) > 0 {
+		return false
+	}
+	values, hasValues := insert.Rows.(*ast.AliasedValues)
+	return hasValues && !containsSubquery(values.Values)
+}
+
+func containsSubquery(node ast.SQLNode) (isFound bool) {
+	_ = ast.Walk(func(child ast.SQLNode) (bool, error) {
+		_, isSubquery := child.(*ast.Subquery)
+		isFound = isFound || isSubquery
+		return !isFound, nil
+	}, node)
+	return isFound
+}
+
+// getRetainedReads returns the set against which each query of the session is
+// validated when it ends, or nil. Dump tools never commit, so a check at COMMIT
+// would let them save an inconsistent dump.
+func (s *Session) getRetainedReads() *kvclient.ReadSet {
+	if s.tableLock != nil {
+		return s.tableLock.reads
+	}
+	return s.snapshotReads
+}
+
+// queryConsumer receives the result of statement.
+type queryConsumer func(statement *query.Statement, result *scalar.Relation) error
+
+// runQuery passes the result of a compiled query to consume, with the validation
+// that the session's state requires.
+func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statement, relation *scalar.Relation, consume queryConsumer) error {
+	if !statement.ReadsStoredTables() {
+		return consume(statement, relation)
+	}
+	if err := x.admitUnderLock(true, false); err != nil {
+		return err
+	}
+	statement.Transaction = x.GetReadTransaction(statement.IsLocking)
+	switch reads := x.getRetainedReads(); {
+	case reads != nil:
+		statement.Context = reads.Attach(x.ctx)
+		if err := consume(statement, relation); err != nil {
+			return err
+		}
+		isUnchanged, err := reads.IsUnchanged(x.ctx)
+		if err == nil && !isUnchanged {
+			return errSnapshotChanged
+		}
+		return err
+	case statement.Transaction != nil:
+		return consume(statement, relation)
+	case statement.IsLocking:
+		statement, relation, err := x.readSerializably(node)
+		if err != nil {
+			return err
+		}
+		return consume(statement, relation)
+	}
+	return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
+		return x.emitValidatedRows(node, statement, relation, emit)
+	}})
+}
+
+// emitValidatedRows holds the rows of a query back until its reads are validated.
+// A query that turns out to be too large for that is streamed.
+func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
+	var heldRows [][]rowcodec.Value
+	statement, isRetry := first, false
+	err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
+		if isRetry {
+			x.releaseMemory()
+			x.diagnostics.clear()
+			statement = x.newStatement()
+			if relation, err = statement.CompileSelect(node); err != nil {
+				return err
+			}
+		}
+		statement.Context, heldRows, isRetry = ctx, nil, true
+		heldBytes := 0
+		return relation.Run(func(row []rowcodec.Value) error {
+			if len(heldRows) == maxHeldRowCount || heldBytes > maxHeldBytes {
+				reads.Abandon()
+			}
+			if reads.IsAbandoned() {
+				released := append(heldRows, row) //nolint:gocritic // heldRows is dropped.
+				heldRows = nil
+				return scalar.EmitRows(released, emit)
+			}
+			held := slices.Clone(row[:len(relation.Fields)])
+			for index, value := range held {
+				held[index], heldBytes = scalar.CloneValue(value), heldBytes+len(value.Text())+8
+			}
+			heldRows = append(heldRows, held)
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	first.FoundRowCount = statement.FoundRowCount
+	return scalar.EmitRows(heldRows, emit)
+}
