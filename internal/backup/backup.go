@@ -21,6 +21,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // Defaults of Config.
@@ -161,22 +162,13 @@ func repeatUntilStopped(ctx context.Context, interval time.Duration, task func(c
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for sleep(ctx, interval) == nil {
+		for wait.Sleep(ctx, interval) == nil {
 			task(ctx)
 		}
 	}()
 	return func() {
 		cancel()
 		<-done
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *session) pinSnapshot(ctx context.Context) (*snapshot, error) {
 			return nil, fmt.Errorf("no consistent snapshot after %d attempts: %w", attempt, err)
 		}
 		// The held writes get time to drain before they are held again.
-		if err := sleep(ctx, 2*s.MaxPause); err != nil {
+		if err := wait.Sleep(ctx, 2*s.MaxPause); err != nil {
 			return nil, err
 		}
 	}

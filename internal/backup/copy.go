@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -133,7 +134,7 @@ func (s *session) readPage(ctx context.Context, c *pieceCopy) (*protocol.ExportR
 			errs[c.replicaIndex] = err
 			c.replicaIndex = (c.replicaIndex + 1) % len(replicas)
 		}
-		if err := sleep(ctx, time.Second); err != nil {
+		if err := wait.Sleep(ctx, time.Second); err != nil {
 			return nil, err
 		}
 	}

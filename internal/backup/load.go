@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -73,7 +74,7 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 		if !sqlerror.HasCode(err, sqlerror.Retryable) && !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || time.Since(start) > retryTimeout {
 			return err
 		}
-		if err := sleep(ctx, 100*time.Millisecond); err != nil {
+		if err := wait.Sleep(ctx, 100*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // generatorGroup names this process in Result.CPUSeconds.
@@ -17,7 +19,7 @@ const generatorGroup = "generator"
 // measureCPU records the CPU time of each group of processes from the end of the
 // warm-up until ctx ends. It omits a group in which any process is missing.
 func (r *Run) measureCPU(ctx context.Context) {
-	if sleepUntil(ctx, r.start.Add(r.config.Workload.Warmup)) != nil {
+	if wait.Sleep(ctx, time.Until(r.start.Add(r.config.Workload.Warmup))) != nil {
 		return
 	}
 	groups := map[string][]int{generatorGroup: {os.Getpid()}}

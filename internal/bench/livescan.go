@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/history"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // One in scanSampleInterval rows of a scan during the load is recorded as a read.
@@ -13,7 +14,7 @@ const scanSampleInterval = 16
 
 // scanRepeatedly scans the orders every Config.ScanInterval until ctx ends.
 func (w *worker) scanRepeatedly(ctx context.Context) {
-	for scanIndex := uint32(0); sleepUntil(ctx, time.Now().Add(w.run.config.ScanInterval)) == nil; scanIndex++ {
+	for scanIndex := uint32(0); wait.Sleep(ctx, w.run.config.ScanInterval) == nil; scanIndex++ {
 		if err := w.scanDuringLoad(scanIndex); errors.Is(err, ErrMalformed) {
 			w.findings.Addf(history.WrongValue, "a scan at %s: %v", w.run.getElapsed(), err)
 		} else if err != nil {

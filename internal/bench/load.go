@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const maxQueueLength = 1 << 20
@@ -59,7 +61,7 @@ func (r *Run) waitForStart(ctx context.Context) error {
 		r.start = r.start.Add(r.config.StartAt.Sub(r.start)) // Keeps the monotonic clock reading.
 	}
 	r.result.StartTime = r.start
-	return sleepUntil(ctx, r.start)
+	return wait.Sleep(ctx, time.Until(r.start))
 }
 
 // startWorkers gives writes and reads their own connections, so that a read

@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -18,7 +20,7 @@ func (r *Run) reportTimeline(ctx context.Context) {
 	timeline, warmupSeconds := r.result.Timeline, int(r.config.Workload.Warmup/time.Second)
 	printedSeconds, printedEvents := 0, 0
 	for isLast := false; !isLast; {
-		isLast = sleepUntil(ctx, time.Now().Add(reportInterval)) != nil
+		isLast = wait.Sleep(ctx, reportInterval) != nil
 		for printedSeconds < int(r.dispatchedSeconds.Load()) && timeline[printedSeconds].unfinishedCount.Load() == 0 {
 			printSecond(r.config.Output, printedSeconds, timeline[printedSeconds], printedSeconds < warmupSeconds)
 			r.mu.Lock()
@@ -75,7 +77,7 @@ func (r *Run) connectObserver() *clusterObserver {
 
 // pollEvents ignores errors, since the controllers may be down during the load.
 func (o *clusterObserver) pollEvents(ctx context.Context) {
-	for o.observer != nil && sleepUntil(ctx, time.Now().Add(eventPollInterval)) == nil {
+	for o.observer != nil && wait.Sleep(ctx, eventPollInterval) == nil {
 		o.client.SetDeadline(time.Now().Add(observerTimeout))
 		events, _ := o.observer.ListEvents(o.lastEventID)
 		o.run.mu.Lock()

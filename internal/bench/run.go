@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/history"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -134,7 +135,7 @@ func (r *Run) Prepare(ctx context.Context) error {
 	if err := r.preloadOrders(ctx); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
-	return sleepUntil(ctx, time.Now().Add(r.config.Settle))
+	return wait.Sleep(ctx, r.config.Settle)
 }
 
 // Close closes the connections.
@@ -157,12 +158,4 @@ func (r *Run) toIssuedKey(key OrderKey) (history.Key, bool) {
 	isIssued := key.SellerID > 0 && key.SellerID < int64(len(r.generator.sellers)) && !r.dataset.isForeign(key) &&
 		sequence >= 0 && sequence < int64(r.generator.sellers[key.SellerID].issuedCount.Load())
 	return history.Key{Seller: uint32(key.SellerID), Sequence: uint32(sequence)}, isIssued
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err()
 }

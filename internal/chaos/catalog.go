@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
 	"github.com/hotsplit/hotsplit/internal/history"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ func (w *transactionWorkloads) runCatalogClient(ctx context.Context) {
 	connections := []*mysqlclient.Connection{s.driver.NewConnection(0), s.driver.NewConnection(1)}
 	defer connections[0].Close()
 	defer connections[1].Close()
-	for id := int64(1); sleep(ctx, tableInterval/ticketsPerTable); id++ {
+	for id := int64(1); wait.Sleep(ctx, tableInterval/ticketsPerTable) == nil; id++ {
 		slices.Reverse(connections)
 		record := func(name string, h *history.Bookings, err error) {
 			h.Attempts = append(h.Attempts, history.BookingAttempt{Booking: history.Booking{Room: id, ID: id}, Outcome: w.countOutcome(name, err)})

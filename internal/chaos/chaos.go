@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/bench"
 	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
 	"github.com/hotsplit/hotsplit/internal/history"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // Violations that are not in a history.
@@ -197,21 +198,7 @@ func (s *session) countOutcome(counts map[string]OutcomeCounts, name string, err
 	return outcome
 }
 
-// sleep returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 // retryUntilTimeout repeats attempt until it succeeds, for at most recoveryTimeout.
 func retryUntilTimeout(ctx context.Context, attempt func() error) error {
-	deadline := time.Now().Add(recoveryTimeout)
-	for {
-		if err := attempt(); err == nil || time.Now().After(deadline) || !sleep(ctx, pollInterval) {
-			return err
-		}
-	}
+	return wait.Retry(ctx, recoveryTimeout, pollInterval, attempt)
 }

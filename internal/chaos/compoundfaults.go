@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // forgetAcknowledgedWrites builds the case in which an old disk loses data in plain
@@ -99,7 +100,7 @@ func (i *injector) overlapFaults(ctx context.Context) (err error) {
 			node.Resume()
 			i.network.startCut(isolateNodes([]*cluster.Node{node}))
 		}
-		sleep(ctx, i.drawDuration(0, 500*time.Millisecond))
+		_ = wait.Sleep(ctx, i.drawDuration(0, 500*time.Millisecond))
 	}
 	i.network.healCut()
 	for _, node := range nodes {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // fault is one kind of failure. inject returns after it has undone the failure.
@@ -157,7 +158,7 @@ func (i *injector) drawDuration(minimum, maximum time.Duration) time.Duration {
 
 // holdFault waits for the duration of one fault.
 func (i *injector) holdFault(ctx context.Context) {
-	sleep(ctx, i.drawDuration(minFaultDuration, 3*minFaultDuration))
+	_ = wait.Sleep(ctx, i.drawDuration(minFaultDuration, 3*minFaultDuration))
 }
 
 func killNodes(selectNodes selector) func(*injector, context.Context) error {
@@ -192,13 +193,13 @@ func (i *injector) killRoutersRepeatedly(ctx context.Context) error {
 	for range killCount {
 		router, store := i.selectRouter(ctx)[0], i.selectStore(ctx)[0]
 		store.Pause()
-		sleep(ctx, i.drawDuration(0, 100*time.Millisecond))
+		_ = wait.Sleep(ctx, i.drawDuration(0, 100*time.Millisecond))
 		router.Kill()
 		store.Resume()
 		if err := i.startAndWait(ctx, router); err != nil {
 			return err
 		}
-		sleep(ctx, i.drawDuration(0, 500*time.Millisecond))
+		_ = wait.Sleep(ctx, i.drawDuration(0, 500*time.Millisecond))
 	}
 	return nil
 }

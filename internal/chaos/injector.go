@@ -15,6 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -95,8 +96,9 @@ func (i *injector) handleExit(node *cluster.Node, err error) {
 func (i *injector) injectFaults(ctx, loadCtx context.Context, faults []fault) error {
 	for len(faults) > 0 {
 		for _, index := range i.random.Perm(len(faults)) {
-			if !sleep(loadCtx, faultGap) || i.session.getElapsed()+minFaultDuration > i.session.config.Duration {
-				return nil
+			isLoadOver := wait.Sleep(loadCtx, faultGap) != nil
+			if isLoadOver || i.session.getElapsed()+minFaultDuration > i.session.config.Duration {
+				return nil //nolint:nilerr // The end of the load is not a failure.
 			}
 			if err := i.injectFault(ctx, faults[index]); err != nil {
 				if ctx.Err() == nil {

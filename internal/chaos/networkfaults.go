@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 func hasRole(name string, role cluster.Role) bool { return strings.HasPrefix(name, string(role)) }
@@ -82,10 +83,10 @@ func (i *injector) dropReplies(ctx context.Context) error {
 	i.describef("from stores to routers, %d times", roundCount)
 	for range roundCount {
 		i.network.startCut(func(from, to string) bool { return hasRole(from, cluster.RoleStore) && hasRole(to, cluster.RoleRouter) })
-		sleep(ctx, i.drawDuration(20*time.Millisecond, 300*time.Millisecond))
+		_ = wait.Sleep(ctx, i.drawDuration(20*time.Millisecond, 300*time.Millisecond))
 		i.network.resetConnections()
 		i.network.healCut()
-		sleep(ctx, i.drawDuration(100*time.Millisecond, 400*time.Millisecond))
+		_ = wait.Sleep(ctx, i.drawDuration(100*time.Millisecond, 400*time.Millisecond))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/bench"
 	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -28,7 +29,7 @@ func (s *session) startRepartitioning(ctx context.Context, group *sync.WaitGroup
 			connection := s.driver.NewConnection(index)
 			defer connection.Close()
 			random := rand.New(rand.NewPCG(s.config.Seed, ^uint64(index)))
-			for sleep(ctx, time.Duration(random.Int64N(int64(maxRepartitionPause)))) {
+			for wait.Sleep(ctx, time.Duration(random.Int64N(int64(maxRepartitionPause)))) == nil {
 				connection.SetDeadline(time.Now().Add(statementTimeout))
 				table := tables[random.IntN(len(tables))]
 				if name, clause := s.drawRepartition(connection, table, random); name != "" {

@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/bench"
 	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
 	"github.com/hotsplit/hotsplit/internal/history"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -84,7 +85,7 @@ func (w *transactionWorkloads) start(ctx context.Context, group *sync.WaitGroup)
 			connection := w.session.driver.NewConnection(index)
 			defer connection.Close()
 			random := rand.New(rand.NewPCG(w.session.config.Seed, uint64(index)))
-			for sleep(ctx, time.Duration(random.Int64N(int64(maxThinkTime)))) {
+			for wait.Sleep(ctx, time.Duration(random.Int64N(int64(maxThinkTime)))) == nil {
 				connection.SetDeadline(time.Now().Add(statementTimeout))
 				steps[index/clientsPerWorkload](connection, random)
 			}

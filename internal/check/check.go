@@ -21,6 +21,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -116,11 +117,7 @@ func (c *checker) addProblem(subject string, err error) {
 
 // retryUntilSettled returns attempt's error if it still fails after SettleTimeout.
 func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) error {
-	err := attempt()
-	for startTime := time.Now(); err != nil && ctx.Err() == nil && time.Since(startTime) < c.SettleTimeout; err = attempt() {
-		time.Sleep(retryInterval)
-	}
-	return err
+	return wait.Retry(ctx, c.SettleTimeout, retryInterval, attempt)
 }
 
 // CheckCoverage verifies that partitions, in key order, cover a table group

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -37,10 +39,8 @@ func waitUntilReady(ctx context.Context, nodes []*Node) error {
 					return fmt.Errorf("%s exited; %s ends with:\n%s", other.Name, other.LogPath, other.ReadLogTail(20))
 				}
 			}
-			select {
-			case <-ctx.Done():
+			if wait.Sleep(ctx, probeInterval) != nil {
 				return fmt.Errorf("%s is not ready (%w): %w; see %s", node.Name, ctx.Err(), err, node.LogPath)
-			case <-time.After(probeInterval):
 			}
 		}
 	}

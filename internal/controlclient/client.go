@@ -20,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // ErrUnavailable means that no controller answered before the context ended.
@@ -161,10 +162,7 @@ func (c *Client) callAddress(ctx context.Context, address string, method protoco
 // sleepWithJitter waits for 0.5 to 1.5 times duration, or until ctx ends, so
 // that clients which failed together do not return together.
 func sleepWithJitter(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration/2 + rand.N(duration)):
-	case <-ctx.Done():
-	}
+	_ = wait.Sleep(ctx, duration/2+rand.N(duration))
 }
 
 // waitForJob repeats request until the controller reports that it is done. The

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // WatcherConfig holds the optional callbacks of a Watcher. They run on the
@@ -91,10 +92,7 @@ func (w *Watcher) Get() *catalog.Snapshot {
 // ErrUnavailable after a few seconds.
 func (w *Watcher) Refresh(ctx context.Context) (*catalog.Snapshot, error) {
 	result := w.nextRefresh.Load()
-	select {
-	case w.refreshPending <- struct{}{}:
-	default:
-	}
+	wait.Notify(w.refreshPending)
 	select {
 	case <-result.done:
 		if result.err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/store"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ func (c *Controller) bootstrapMember(ctx context.Context) error {
 			lastLogTime = time.Now()
 			c.config.Logger.Warn("waiting to create or join a cluster", "reason", reason)
 		}
-		if !sleep(ctx, retryInterval) {
+		if wait.Sleep(ctx, retryInterval) != nil {
 			return ctx.Err()
 		}
 	}
@@ -141,7 +142,7 @@ func (c *Controller) joinGroup(ctx context.Context) error {
 // whose address now answers with an empty or different disk. Without this, the
 // group could not elect the leader that would replace that member.
 func (c *Controller) forgetReplacedMembers(ctx context.Context) {
-	for sleep(ctx, memberProbeInterval) {
+	for wait.Sleep(ctx, memberProbeInterval) == nil {
 		route, _ := c.getLeadership()
 		if route == nil {
 			continue

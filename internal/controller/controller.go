@@ -26,6 +26,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/store"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -145,7 +146,7 @@ func (c *Controller) runMember(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	})
-	for sleep(ctx, leadershipPollInterval) {
+	for wait.Sleep(ctx, leadershipPollInterval) == nil {
 		if route, isLeader := c.getLeadership(); isLeader {
 			c.serveTerm(ctx, route.LeaderTerm)
 		}
@@ -159,13 +160,13 @@ func (c *Controller) serveTerm(ctx context.Context, term uint64) {
 	defer s.stop()
 	if err := s.start(); err != nil {
 		c.config.Logger.Warn("cannot start the controller service", "term", term, "error", err)
-		sleep(ctx, retryInterval)
+		_ = wait.Sleep(ctx, retryInterval)
 		return
 	}
 	c.service.Store(s)
 	defer c.service.Store(nil)
 	c.config.Logger.Info("leading the controller group", "term", term)
-	for sleep(s.ctx, leadershipPollInterval) && s.isLeader() {
+	for wait.Sleep(s.ctx, leadershipPollInterval) == nil && s.isLeader() {
 	}
 	c.config.Logger.Info("stopped leading the controller group", "term", term, "cause", context.Cause(s.ctx))
 }
@@ -216,13 +217,4 @@ func (c *Controller) Close() error {
 		return localStore.Close()
 	}
 	return nil
-}
-
-// sleep waits for duration and returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/placement"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -127,7 +128,7 @@ func (s *service) executeMove(running *operator) error {
 		})
 		switch {
 		case errors.Is(err, errStaleGeneration):
-			sleep(running.ctx, minAdminBackoff)
+			_ = wait.Sleep(running.ctx, minAdminBackoff)
 			response = &protocol.AdminResponse{Progress: running.progress}
 		case err != nil || response.Done:
 			return err
@@ -196,7 +197,7 @@ func (s *service) callPartitionLeader(ctx context.Context, partition *protocol.D
 			return nil, fmt.Errorf("%w: %w", errStaleGeneration, err)
 		}
 		failedStoreID = replica.StoreId
-		sleep(ctx, backoff)
+		_ = wait.Sleep(ctx, backoff)
 		backoff = min(2*backoff, maxAdminBackoff)
 	}
 }

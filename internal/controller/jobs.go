@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*u
 		return nil
 	})
 	if errors.Is(err, errBusy) {
-		sleep(ctx, busyRetryInterval)
+		_ = wait.Sleep(ctx, busyRetryInterval)
 		return &protocol.JobResponse{}, nil
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/placement"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // maxManualFailureCount is the number of operators in a row that may fail
@@ -66,7 +67,7 @@ func (s *service) runManualJob(current *job) error {
 			return err
 		}
 		if awaited == nil {
-			sleep(s.ctx, retryInterval)
+			_ = wait.Sleep(s.ctx, retryInterval)
 			continue
 		}
 		select {
@@ -79,7 +80,7 @@ func (s *service) runManualJob(current *job) error {
 		} else if failureCount++; failureCount == maxManualFailureCount {
 			return newManualJobError(record, awaited.err)
 		} else {
-			sleep(s.ctx, retryInterval<<(failureCount-1))
+			_ = wait.Sleep(s.ctx, retryInterval<<(failureCount-1))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const maxControllerCount = 7
@@ -117,7 +118,7 @@ func (s *service) replaceMember(ctx context.Context, address string, joining *pr
 			return &protocol.JobResponse{Done: true}, nil
 		}
 		if response.Failure != nil {
-			sleep(ctx, leadershipPollInterval)
+			_ = wait.Sleep(ctx, leadershipPollInterval)
 		}
 	}
 	return &protocol.JobResponse{}, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/placement"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *service) runPlanner() {
 		if err := s.applyPlan(&plan); err != nil && s.ctx.Err() == nil {
 			s.logger.Error("cannot start the planned operators", "error", err)
 		}
-		sleep(s.ctx, urgentPauseFactor*duration)
+		_ = wait.Sleep(s.ctx, urgentPauseFactor*duration)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // A record's key is the controller's group prefix, a tag and a suffix. Tags are
@@ -65,7 +66,7 @@ func (s *service) writeRecords(writes []recordWrite) error {
 	ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
 	defer cancel()
 	failure := s.store.Write(ctx, request).Failure
-	for failure.GetCode() == protocol.FailureCode_OVERLOADED && sleep(ctx, busyRetryInterval) {
+	for failure.GetCode() == protocol.FailureCode_OVERLOADED && wait.Sleep(ctx, busyRetryInterval) == nil {
 		failure = s.store.Write(ctx, request).Failure
 	}
 	if failure != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -124,7 +125,7 @@ func (s *service) createMajority(ctx context.Context, route *protocol.Route) err
 		if 2*len(missing) < len(route.Partition.Replicas) {
 			return nil
 		}
-		sleep(ctx, retryInterval)
+		_ = wait.Sleep(ctx, retryInterval)
 	}
 	return ctx.Err()
 }
@@ -236,7 +237,7 @@ func (s *service) runStep(ctx context.Context, isNeeded func() bool, step func(c
 	defer waitGroup.Wait()
 	defer cancel(nil)
 	waitGroup.Go(func() {
-		for sleep(ctx, retryInterval) {
+		for wait.Sleep(ctx, retryInterval) == nil {
 			s.mu.Lock()
 			if !isNeeded() {
 				cancel(errObsolete)
@@ -249,7 +250,7 @@ func (s *service) runStep(ctx context.Context, isNeeded func() bool, step func(c
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, stepRetryInterval) {
+		if wait.Sleep(ctx, stepRetryInterval) != nil {
 			return context.Cause(ctx)
 		}
 		s.logger.Warn("repeating a step of a schema job", "error", err)

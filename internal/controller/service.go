@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/placement"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/store"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const quorumCheckInterval = time.Second
@@ -122,7 +123,7 @@ func (s *service) initializeCluster() {
 		if len(listVoters(route.GetPartition())) >= len(config.InitialAddresses) && !route.Partition.IsJoint() {
 			break
 		}
-		if !sleep(s.ctx, leadershipPollInterval) {
+		if wait.Sleep(s.ctx, leadershipPollInterval) != nil {
 			return
 		}
 	}
@@ -141,7 +142,7 @@ func (s *service) initializeCluster() {
 // checkQuorum ends a service that is cut off from its group, so that stores and
 // routers which can still reach it go and find the new leader.
 func (s *service) checkQuorum() {
-	for sleep(s.ctx, quorumCheckInterval) {
+	for wait.Sleep(s.ctx, quorumCheckInterval) == nil {
 		if err := s.confirmLeadership(s.ctx); err != nil {
 			s.cancel(fmt.Errorf("confirm the leadership: %w", err))
 		}
@@ -191,10 +192,7 @@ func (s semaphore) release() { <-s }
 type signal chan struct{}
 
 func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+	wait.Notify(s)
 }
 
 // wait returns after a notification or timeout, with false if ctx has ended.

@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -153,7 +154,7 @@ func (u *update) allocatePartitionIDs(count int) uint64 {
 // routes, which heartbeats would report again, and the ends of operators, which
 // a new leader would observe again.
 func (s *service) flushChanges() {
-	for sleep(s.ctx, minFlushInterval) && s.flushRequests.wait(s.ctx, maxFlushInterval) {
+	for wait.Sleep(s.ctx, minFlushInterval) == nil && s.flushRequests.wait(s.ctx, maxFlushInterval) {
 		err := s.commitUpdate(s.ctx, func(u *update) error {
 			for start, route := range s.directory.takeUnsavedRoutes(maxFlushedRoutes) {
 				if route == nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -118,7 +119,7 @@ func (h *watchHub) getRouterCount() int {
 func (h *watchHub) deliverChanges(ctx context.Context) {
 	for h.wakeups.wait(ctx, watchTimeoutJitter/8) {
 		answeredCount := h.answerWatches()
-		sleep(ctx, minWatchInterval+time.Duration(answeredCount)*watchIntervalPerRouter)
+		_ = wait.Sleep(ctx, minWatchInterval+time.Duration(answeredCount)*watchIntervalPerRouter)
 	}
 	h.mu.Lock()
 	watches := h.watches

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // reserveClass is the number of quarters at the end of the current segment that
@@ -76,10 +78,7 @@ func (l *Log) Write(batch *Batch) error {
 	}
 	err = l.writeRecord(w.changes, l.segments[0].sequence, class)
 	if l.needsReclaim() {
-		select {
-		case l.wakeReclaimer <- struct{}{}:
-		default:
-		}
+		wait.Notify(l.wakeReclaimer)
 	}
 	return err
 }

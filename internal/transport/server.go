@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -127,9 +128,7 @@ func (s *Server) acceptConnections(listener net.Listener) {
 			continue
 		}
 		s.logger.Warn("accept failed", "address", listener.Addr().String(), "error", err)
-		select {
-		case <-time.After(acceptRetryBackoff):
-		case <-s.ctx.Done():
+		if wait.Sleep(s.ctx, acceptRetryBackoff) != nil {
 			return
 		}
 	}

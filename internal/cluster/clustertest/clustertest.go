@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -205,11 +206,8 @@ func RunCommand(t testing.TB, arguments ...string) (string, error) {
 // error after timeout.
 func WaitUntil(t testing.TB, timeout time.Duration, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(timeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", timeout, err)
-		}
-		time.Sleep(50 * time.Millisecond)
+	// Not t.Context(), which has ended in a cleanup function.
+	if err := wait.Retry(context.Background(), timeout, 50*time.Millisecond, check); err != nil {
+		t.Fatalf("after %s: %v", timeout, err)
 	}
 }
