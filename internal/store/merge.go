@@ -49,7 +49,7 @@ func (r *replica) merge(ctx context.Context, left, right *protocol.Descriptor) *
 	if r.state.Load().MergeRight == nil {
 		prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
 		defer cancel()
-		if err := r.sendStepToAll(prepareCtx, protocol.MergeStep_MERGE_STEP_PREPARE, right); err != nil {
+		if err := errors.Join(r.sendStepToAll(prepareCtx, protocol.MergeStep_MERGE_STEP_PREPARE, right), r.waitForMembers(prepareCtx)); err != nil {
 			return newUnavailableFailure(err)
 		}
 		begin := &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_BeginMerge{BeginMerge: right}}
@@ -211,14 +211,22 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 // empties the memtable and, on the leader, waits until every member is up to date.
 func (r *replica) prepareFreeze(ctx context.Context, expected *protocol.Descriptor) error {
 	err := r.store.flush(ctx)
+	if err == nil {
+		err = r.waitForMembers(ctx)
+	}
+	if err == nil && (r.stopped.Load() || r.group.GetStatus().Recovering || r.getPartition().Generation > expected.Generation) {
+		err = fmt.Errorf("the replica of partition %d is not running at generation %d", r.id, expected.Generation)
+	}
+	return err
+}
+
+// waitForMembers waits, while r leads, until all members have applied what is committed now.
+func (r *replica) waitForMembers(ctx context.Context) (err error) {
 	commitIndex, members := r.group.PollProgress(false)
 	isBehind := func(member multiraft.MemberProgress) bool { return member.AppliedIndex < commitIndex }
 	for err == nil && r.group.GetStatus().Leading && slices.ContainsFunc(members, isBehind) {
 		err = sleep(ctx, mergePollPeriod)
 		_, members = r.group.PollProgress(false)
-	}
-	if err == nil && (r.stopped.Load() || r.group.GetStatus().Recovering || r.getPartition().Generation > expected.Generation) {
-		err = fmt.Errorf("the replica of partition %d is not running at generation %d", r.id, expected.Generation)
 	}
 	return err
 }
