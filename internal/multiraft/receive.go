@@ -61,9 +61,22 @@ func (n *Node) receiveMessage(p *peer, wire *protocol.RaftMessage) {
 		return
 	}
 	sender := g.identifySender(p, wire.From)
-	if sender != nil && g.admitMessage(sender, wire) {
+	if sender != nil && isWellFormed(wire) && g.admitMessage(sender, wire) {
 		g.step(decodeMessage(wire))
 	}
+}
+
+// isWellFormed reports whether wire has the form that the Raft library assumes. It
+// treats term 0 as a local message, and panics on entries that are not consecutive.
+func isWellFormed(wire *protocol.RaftMessage) bool {
+	previous := entryID{max(wire.LogTerm, 1), wire.Index}
+	for _, entry := range wire.Entries {
+		if entry.Index != previous.index+1 || entry.Term < previous.term || entry.Term > wire.Term {
+			return false
+		}
+		previous = entryID{entry.Term, entry.Index}
+	}
+	return wire.Term != 0 && wire.From != raft.None && wire.From != wire.To && !raft.IsLocalMsgTarget(wire.From)
 }
 
 // reportMissing tells p that its message for replicaID found no running replica.

@@ -168,7 +168,7 @@ func (g *Group) recordEntries(entries []*raftpb.Entry) {
 	}
 	for _, entry := range entries {
 		var payload protocol.LogEntry
-		if entry.GetType() == raftpb.EntryConfChangeV2 && decodeEntry(entry, &payload) == nil {
+		if entry.GetType() == raftpb.EntryConfChangeV2 && decodeEntry(entry, &payload) == nil && payload.Control.GetMembership() != nil {
 			g.pendingPartitions = append(g.pendingPartitions, payload.Control.GetMembership())
 		}
 	}

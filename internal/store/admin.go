@@ -1,14 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -90,9 +88,8 @@ func (s *Store) listAdminRoutes(request *protocol.AdminRequest) []*protocol.Rout
 
 func (s *Store) createReplica(ctx context.Context, create *protocol.CreateReplica) *protocol.Failure {
 	partition, storeID := create.Partition, s.config.Identity.StoreId
-	if partition.GetGeneration() == 0 || partition.Layout == nil || partition.FindReplicaOnStore(storeID) == nil || len(partition.Start) < hashvector.GroupPrefixLength ||
-		hashvector.GetGroupID(partition.Start) == hashvector.LocalGroupID || bytes.Compare(partition.Start, partition.End) >= 0 {
-		return newInvalidFailure(fmt.Errorf("descriptor %v is not a partition with a replica on store %d", partition, storeID))
+	if err := s.validateDescriptor(partition); err != nil {
+		return newInvalidFailure(err)
 	}
 	for _, member := range partition.Replicas {
 		partition.NextReplicaId = max(partition.NextReplicaId, member.ReplicaId+1)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func (p *snapshotPulls) cancelIfRemoved(newer *protocol.Descriptor, storeID uint
 
 // pullSnapshot implements multiraft.Host.PullSnapshot.
 func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
-	if notice.Partition.PartitionId != notice.PartitionId || notice.Partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId() != notice.To {
+	if !s.isPulledBy(notice.Partition, notice) {
 		return 0, 0
 	}
 	pulls := &s.pulls
@@ -106,6 +107,12 @@ func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalByt
 		})
 	}
 	return pull.copiedBytes.Load(), pull.totalBytes.Load()
+}
+
+// isPulledBy reports whether partition is valid and has the replica that notice addresses.
+func (s *Store) isPulledBy(partition *protocol.Descriptor, notice *protocol.RaftNotice) bool {
+	return s.validateDescriptor(partition) == nil && partition.PartitionId == notice.PartitionId && bytes.Equal(partition.Start, notice.Partition.Start) &&
+		partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId == notice.To
 }
 
 func (p *snapshotPull) run(ctx context.Context) error {
@@ -175,6 +182,9 @@ func (p *snapshotPull) openSource(ctx context.Context) (*protocol.Replica, *prot
 	for _, source := range candidates {
 		header, err := p.call(ctx, source, request, snapshotOpenTimeout)
 		if err == nil && header.Failure == nil {
+			if !s.isPulledBy(header.State.GetPartition(), notice) || header.Applied.GetTerm() == 0 || header.Applied.Index == 0 {
+				return nil, nil, fmt.Errorf("store %d sent the invalid snapshot header %v, %v", source.StoreId, header.State, header.Applied)
+			}
 			// The state outlives the response, whose buffer it would keep in memory.
 			return source, header.CloneVT(), nil
 		}

@@ -19,6 +19,12 @@ func (r *replica) split(ctx context.Context, partition *protocol.Descriptor, spl
 	if err := validateSplit(partition, split); err != nil {
 		return newInvalidFailure(err)
 	}
+	for _, id := range split.ChildIds {
+		// The child would overwrite that partition's records on every replica.
+		if other := r.store.replicas.get(id); other != nil && !partition.ContainsKey(other.start) {
+			return newInvalidFailure(fmt.Errorf("child id %d of partition %d belongs to another partition", id, r.id))
+		}
+	}
 	return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: &protocol.ControlCommand_Split{Split: split}})
 }
 
