@@ -135,10 +135,10 @@ func formatRate(rate float64) string {
 	return strconv.FormatFloat(rate, 'f', 0, 64)
 }
 
-func formatIDs(ids []uint64) string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = strconv.FormatUint(id, 10)
+// formatCount returns count and noun, which gets an s unless count is 1.
+func formatCount[Count int | int64 | uint64](count Count, noun string) string {
+	if count == 1 {
+		return "1 " + noun
 	}
-	return strings.Join(texts, ",")
+	return fmt.Sprintf("%d %ss", count, noun)
 }

@@ -93,10 +93,3 @@ func startLocalCluster(command *cobra.Command, output io.Writer, options cluster
 	fmt.Fprintf(output, "dashboard: http://%s/dashboard/\n", local.Routers[0].HTTPAddress)
 	return local, nil
 }
-
-func formatCount(count int, noun string) string {
-	if count == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
-}

@@ -57,7 +57,7 @@ func newPartitionsCommand() *cobra.Command {
 		}
 		return printTable(session.output, "PARTITION GROUP START END LEADER VOTERS LEARNERS SIZE WRITES/S READS/S PINNED", views, func(view partitionView) []any {
 			return []any{
-				fmt.Sprintf("p%d", view.ID), view.Group, view.Start, view.End, view.LeaderStoreID, formatIDs(view.Voters), formatIDs(view.Learners),
+				fmt.Sprintf("p%d", view.ID), view.Group, view.Start, view.End, view.LeaderStoreID, protocol.FormatIDs(view.Voters), protocol.FormatIDs(view.Learners),
 				humanize.IBytes(view.SizeBytes), formatRate(view.WritesPerSecond), formatRate(view.ReadsPerSecond), map[bool]string{true: "yes"}[view.IsPinned],
 			}
 		})

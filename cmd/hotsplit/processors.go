@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/store"
+	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
 const (
@@ -29,14 +29,14 @@ func adaptProcessorCount(ctx context.Context) {
 	}
 	ticker := time.NewTicker(processorSamplePeriod)
 	defer ticker.Stop()
-	count, lastSample, lastCPUTime, lastNeeded := maxCount, time.Now(), store.GetProcessCPUTime(), time.Time{}
+	count, lastSample, lastCPUTime, lastNeeded := maxCount, time.Now(), osutil.GetProcessCPUTime(), time.Time{}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now, cpuTime := time.Now(), store.GetProcessCPUTime()
+		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
 		usedCores := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample))
 		lastSample, lastCPUTime = now, cpuTime
 		needed := min(max(int(math.Ceil(usedCores/targetProcessorUtilization)), minProcessorCount), maxCount)

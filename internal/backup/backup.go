@@ -126,7 +126,7 @@ func (s *session) readAutoIncrements(ctx context.Context, manifest *protocol.Bac
 		ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 		next, err := s.Controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
 		if cancel(); err != nil {
-			return fmt.Errorf("read the AUTO_INCREMENT value of %s: %w", formatTableName(table), err)
+			return fmt.Errorf("read the AUTO_INCREMENT value of %s: %w", table.FormatName(), err)
 		}
 		manifest.NextAutoIncrements[table.Id] = next
 	}
@@ -138,8 +138,6 @@ func (s *session) getCatalog(ctx context.Context) (*protocol.Catalog, error) {
 	defer cancel()
 	return s.Controller.GetCatalog(ctx)
 }
-
-func formatTableName(table *protocol.Table) string { return table.Database + "." + table.Name }
 
 // runInParallel calls task for each element, and cancels the others after an error.
 func runInParallel[T any](ctx context.Context, elements []T, parallelism int, task func(context.Context, T) error) error {

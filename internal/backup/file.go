@@ -14,8 +14,10 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
@@ -161,7 +163,7 @@ func writeManifest(directory string, manifest *protocol.BackupManifest) error {
 		return err
 	}
 	// The data files must be durable before the manifest can be.
-	if err := syncDirectory(directory); err != nil {
+	if err := osutil.SyncDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	w, err := createFile(filepath.Join(directory, manifestName))
@@ -170,15 +172,7 @@ func writeManifest(directory string, manifest *protocol.BackupManifest) error {
 	}
 	writeErr := w.writeRecord(0, encoded)
 	_, closeErr := w.close()
-	return errors.Join(writeErr, closeErr, syncDirectory(directory), syncDirectory(filepath.Dir(filepath.Clean(directory))))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(writeErr, closeErr, osutil.SyncDirectory(vfs.Default, directory), osutil.SyncDirectory(vfs.Default, filepath.Dir(filepath.Clean(directory))))
 }
 
 // Verify checks the checksum of every file of the backup in directory, and returns its manifest.

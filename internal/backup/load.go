@@ -97,7 +97,7 @@ func (s *session) verifyBatch(ctx context.Context, batch []kvclient.Mutation) er
 		}
 		for index, row := range rows {
 			if !bytes.Equal(row, expectedRows[schema][index]) {
-				return fmt.Errorf("the row of %s at key %x is missing or differs from the backup", formatTableName(schema.Table), keys[schema][index])
+				return fmt.Errorf("the row of %s at key %x is missing or differs from the backup", schema.Table.FormatName(), keys[schema][index])
 			}
 		}
 	}
@@ -116,7 +116,7 @@ func (s *session) verifyRowCount(ctx context.Context, schema *rowcodec.Schema, e
 			return err
 		}
 		if rowCount != expected {
-			return fmt.Errorf("index %s of %s has %d rows and the backup has %d", index.Name, formatTableName(schema.Table), rowCount, expected)
+			return fmt.Errorf("index %s of %s has %d rows and the backup has %d", index.Name, schema.Table.FormatName(), rowCount, expected)
 		}
 	}
 	return nil

@@ -37,7 +37,7 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 	}
 	if len(existing.Tables) > 0 {
 		return Summary{}, fmt.Errorf("the cluster already has %d tables, such as %s; nothing was changed, restore into a cluster without tables",
-			len(existing.Tables), formatTableName(existing.Tables[0]))
+			len(existing.Tables), existing.Tables[0].FormatName())
 	}
 	if err := s.restoreInto(ctx, manifest, source, existing); err != nil {
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete: drop its databases before you try again", err)
@@ -119,7 +119,7 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 			request.PartitionCount = uint32(min(halfFullCount, 1<<16))
 		}
 		if err := s.Controller.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}); err != nil {
-			return nil, fmt.Errorf("create table %s: %w", formatTableName(table), err)
+			return nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
 		}
 	}
 	definition, err := s.getCatalog(ctx)
@@ -134,7 +134,7 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 	for _, table := range manifest.Catalog.Tables {
 		restored := restoredTable{source: source.GetTableByID(table.Id), target: target.GetTable(table.Database, table.Name)}
 		if restored.target == nil || len(restored.target.Columns) != len(table.Columns) {
-			return nil, fmt.Errorf("table %s was changed during the restore", formatTableName(table))
+			return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
 		}
 		tables[table.Id] = restored
 	}

@@ -45,7 +45,7 @@ func (u *update) editTable(tableID uint32) *protocol.Table {
 
 func (u *update) renameTable(record *protocol.JobRecord, request *protocol.RenameTable) error {
 	return u.alterTable(record, request.TableId, func(table *protocol.Table) error {
-		record.Description = fmt.Sprintf("rename table %s to %s.%s", formatTableName(table), request.Database, request.Name)
+		record.Description = fmt.Sprintf("rename table %s to %s.%s", table.FormatName(), request.Database, request.Name)
 		table.Database, table.Name = request.Database, request.Name
 		return u.service.claimTableName(table)
 	})
@@ -68,7 +68,7 @@ func (u *update) addColumn(record *protocol.JobRecord, request *protocol.AddColu
 		request.Column.Id = table.NextColumnId
 		table.NextColumnId++
 		table.Columns = slices.Insert(table.Columns, columnIndex, request.Column)
-		record.Description = fmt.Sprintf("add column %s to %s", request.Column.Name, formatTableName(table))
+		record.Description = fmt.Sprintf("add column %s to %s", request.Column.Name, table.FormatName())
 		return nil
 	})
 }
@@ -81,7 +81,7 @@ func (u *update) createIndex(record *protocol.JobRecord, request *protocol.Creat
 		request.Index.Id, request.Index.Public = u.allocateTableID(), false
 		table.Indexes = append(table.Indexes, request.Index)
 		record.BackfillIndexId = request.Index.Id
-		record.Description = fmt.Sprintf("create index %s on %s", request.Index.Name, formatTableName(table))
+		record.Description = fmt.Sprintf("create index %s on %s", request.Index.Name, table.FormatName())
 		return nil
 	})
 }
@@ -93,7 +93,7 @@ func (u *update) dropIndex(record *protocol.JobRecord, request *protocol.DropInd
 			return sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP '%s'; check that column/key exists", request.Name)
 		}
 		removeIndex(record, table, table.Indexes[position].Id)
-		record.Description = fmt.Sprintf("drop index %s on %s", request.Name, formatTableName(table))
+		record.Description = fmt.Sprintf("drop index %s on %s", request.Name, table.FormatName())
 		return nil
 	})
 }
@@ -109,7 +109,7 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 	return u.alterTable(record, requested.Id, func(table *protocol.Table) error {
 		requested := requested.CloneVT()
 		if requested.Version++; requested.Version != table.Version {
-			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition of %s has changed, please retry", formatTableName(table))
+			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition of %s has changed, please retry", table.FormatName())
 		}
 		table.Comment = requested.Comment
 		for position := range min(len(table.Columns), len(requested.Columns)) {
@@ -120,9 +120,9 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 			table.Indexes[position].Name = requested.Indexes[position].Name
 		}
 		if !table.EqualVT(requested) {
-			return sqlerror.New(sqlerror.NotSupported, "Can't alter %s: only names, comments and defaults can change in place", formatTableName(table))
+			return sqlerror.New(sqlerror.NotSupported, "Can't alter %s: only names, comments and defaults can change in place", table.FormatName())
 		}
-		record.Description = "alter table " + formatTableName(table)
+		record.Description = "alter table " + table.FormatName()
 		return nil
 	})
 }

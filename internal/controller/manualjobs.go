@@ -58,7 +58,7 @@ func (s *service) runManualJob(current *job) error {
 			if awaited == nil {
 				next.Reason, next.Urgent, isOwn = "requested: "+record.Description, true, true
 				u.addOperator(next, func(started *operator) { awaited = started })
-			} else if len(awaited.record.Voters) > 0 && s.checkNoRepairDue(listVoters(awaited.record.Partition)) == nil {
+			} else if len(awaited.record.Voters) > 0 && s.checkNoRepairDue(awaited.record.Partition.ListVoterStoreIDs()) == nil {
 				awaited.cancel(errCancelledByUser)
 			}
 			return nil
@@ -134,7 +134,7 @@ func (s *service) planSplitStep(record *protocol.JobRecord) (next *protocol.Oper
 // which a cancelled operator left unfinished in partition.
 func newStepFor(partition *protocol.Descriptor, step *protocol.OperatorRecord) *protocol.OperatorRecord {
 	if partition.IsJoint() {
-		return newMove(partition, listVoters(partition), 0)
+		return newMove(partition, partition.ListVoterStoreIDs(), 0)
 	}
 	return step
 }
@@ -149,7 +149,7 @@ func newMove(partition *protocol.Descriptor, voters []uint64, leaderStoreID uint
 
 // hasExactVoters reports whether partition has these voters and no other member.
 func hasExactVoters(partition *protocol.Descriptor, voters []uint64) bool {
-	return !partition.IsJoint() && len(partition.Replicas) == len(voters) && len(subtractIDs(voters, listVoters(partition))) == 0
+	return !partition.IsJoint() && len(partition.Replicas) == len(voters) && len(subtractIDs(voters, partition.ListVoterStoreIDs())) == 0
 }
 
 // planMergeStep moves the second partition to the first one's stores, then merges them.
@@ -166,7 +166,7 @@ func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.Operator
 	if neighbour == nil {
 		return nil, false
 	}
-	right, voters := neighbour.route.Partition, listVoters(left)
+	right, voters := neighbour.route.Partition, left.ListVoterStoreIDs()
 	for _, partition := range []*protocol.Descriptor{left, right} {
 		if !hasExactVoters(partition, voters) {
 			return newMove(partition, voters, 0), false
@@ -184,7 +184,7 @@ func (s *service) planMoveStep(record *protocol.JobRecord) (next *protocol.Opera
 				s.manualMoves = append(s.manualMoves, partition.PartitionId)
 				continue
 			}
-			voters := listVoters(partition)
+			voters := partition.ListVoterStoreIDs()
 			if !slices.Contains(voters, targetID) {
 				voters[s.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
 			}

@@ -146,16 +146,6 @@ func listAddresses(partition *protocol.Descriptor) []string {
 	return addresses
 }
 
-func listVoters(partition *protocol.Descriptor) []uint64 {
-	var storeIDs []uint64
-	for _, replica := range partition.GetReplicas() {
-		if replica.IsNewVoter() {
-			storeIDs = append(storeIDs, replica.StoreId)
-		}
-	}
-	return storeIDs
-}
-
 // isVoterOn reports whether storeID votes and is neither joining nor leaving.
 func isVoterOn(partition *protocol.Descriptor, storeID uint64) bool {
 	return slices.ContainsFunc(partition.GetReplicas(), func(replica *protocol.Replica) bool {

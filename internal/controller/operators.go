@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/placement"
@@ -125,9 +125,9 @@ func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilenc
 	if entry := s.directory.byID[partition.PartitionId]; entry != nil {
 		partition = entry.route.Partition
 	}
-	storeIDs := subtractIDs(record.Voters, listVoters(partition))
+	storeIDs := subtractIDs(record.Voters, partition.ListVoterStoreIDs())
 	if record.Right != nil {
-		storeIDs = listVoters(record.Right)
+		storeIDs = record.Right.ListVoterStoreIDs()
 	} else if record.LeaderStoreId != 0 {
 		storeIDs = append(storeIDs, record.LeaderStoreId)
 	}
@@ -190,7 +190,7 @@ func getMembershipChange(record *protocol.OperatorRecord) (sources, targets []ui
 	if len(record.Voters) == 0 {
 		return nil, nil
 	}
-	voters := listVoters(record.Partition)
+	voters := record.Partition.ListVoterStoreIDs()
 	return subtractIDs(voters, record.Voters), subtractIDs(record.Voters, voters)
 }
 
@@ -225,12 +225,5 @@ func describeOperator(record *protocol.OperatorRecord, pieceCount int) string {
 }
 
 func formatStores(storeIDs []uint64) string {
-	texts := make([]string, len(storeIDs))
-	for index, storeID := range storeIDs {
-		texts[index] = strconv.FormatUint(storeID, 10)
-	}
-	if len(texts) == 1 {
-		return "store " + texts[0]
-	}
-	return "stores " + strings.Join(texts, ",")
+	return english.PluralWord(len(storeIDs), "store", "") + " " + protocol.FormatIDs(storeIDs)
 }

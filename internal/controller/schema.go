@@ -117,7 +117,7 @@ func (u *update) dropTableGroup(record *protocol.JobRecord, name string) error {
 		return sqlerror.New(sqlerror.DropUnknownTable, "Unknown table group '%s'", name)
 	}
 	if tables := s.catalog.ListGroupTables(group.Id); len(tables) > 0 {
-		return sqlerror.New(sqlerror.WrongArguments, "Can't drop table group '%s': it holds table %s", name, formatTableName(tables[0].Table))
+		return sqlerror.New(sqlerror.WrongArguments, "Can't drop table group '%s': it holds table %s", name, tables[0].Table.FormatName())
 	}
 	u.removeGroup(record, group.Id)
 	record.Description, record.GroupId = "drop table group "+name, group.Id

@@ -120,7 +120,7 @@ func (s *service) initializeCluster() {
 	config := &s.controller.config
 	for {
 		route, _ := s.controller.getLeadership()
-		if len(listVoters(route.GetPartition())) >= len(config.InitialAddresses) && !route.Partition.IsJoint() {
+		if len(route.GetPartition().ListVoterStoreIDs()) >= len(config.InitialAddresses) && !route.Partition.IsJoint() {
 			break
 		}
 		if wait.Sleep(s.ctx, leadershipPollInterval) != nil {

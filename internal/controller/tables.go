@@ -14,10 +14,6 @@ import (
 
 const maxInitialPartitionCount = 65536
 
-func formatTableName(table *protocol.Table) string {
-	return table.Database + "." + table.Name
-}
-
 // findTable returns the current definition of a table. The caller holds mu.
 func (s *service) findTable(tableID uint32) (*protocol.Table, error) {
 	schema := s.catalog.GetTableByID(tableID)
@@ -71,7 +67,7 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 	if request.AutoIncrementStart > 1 {
 		u.putAutoIncrement(table.Id, request.AutoIncrementStart)
 	}
-	record.Description = "create table " + formatTableName(table)
+	record.Description = "create table " + table.FormatName()
 	return nil
 }
 
@@ -169,7 +165,7 @@ func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
 		return err
 	}
 	u.removeTable(record, table, false)
-	record.Description, record.GroupId = "drop table "+formatTableName(table), table.GroupId
+	record.Description, record.GroupId = "drop table "+table.FormatName(), table.GroupId
 	return nil
 }
 
@@ -206,6 +202,6 @@ func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error
 	}
 	u.removeTable(record, table, true)
 	u.addTable(record, table.CloneVT())
-	record.Description = "truncate table " + formatTableName(table)
+	record.Description = "truncate table " + table.FormatName()
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 
 	vitess "github.com/dolthub/vitess/go/mysql"
@@ -14,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
@@ -34,23 +34,15 @@ func BenchmarkListener(b *testing.B) {
 				}
 				server.start(b, listener)
 				b.ReportAllocs()
-				start := getCPUNanoseconds(b)
+				start := osutil.GetProcessCPUTime()
 				if output, err := exec.Command("sysbench", "oltp_point_select", "--mysql-host=127.0.0.1", "--mysql-user=root", "--threads=32", "--time=0",
 					fmt.Sprint("--mysql-port=", listener.Addr().(*net.TCPAddr).Port), fmt.Sprint("--events=", b.N), "--db-ps-mode="+protocol.mode, "run").CombinedOutput(); err != nil {
 					b.Fatalf("sysbench: %v\n%s", err, output)
 				}
-				b.ReportMetric(float64(getCPUNanoseconds(b)-start)/1000/float64(b.N), "cpu-µs/op")
+				b.ReportMetric(float64(osutil.GetProcessCPUTime()-start)/1000/float64(b.N), "cpu-µs/op")
 			})
 		}
 	}
-}
-
-func getCPUNanoseconds(b *testing.B) int64 {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
 var benchmarkRow = strings.Fields("88 1234567890 424242 7 0 1 2024-02-29T12:34:56 please-leave-it-at-the-door")

@@ -87,14 +87,7 @@ func (m *model) findProblem(p Partition, operator Operator) string {
 }
 
 func listVoters(descriptor *protocol.Descriptor) []uint64 {
-	var storeIDs []uint64
-	for _, replica := range descriptor.Replicas {
-		if replica.IsNewVoter() {
-			storeIDs = append(storeIDs, replica.StoreId)
-		}
-	}
-	slices.Sort(storeIDs)
-	return storeIDs
+	return slices.Sorted(slices.Values(descriptor.ListVoterStoreIDs()))
 }
 
 func (m *model) endOperators() {

@@ -35,6 +35,17 @@ func (d *Descriptor) FindReplica(replicaID uint64) *Replica {
 	return nil
 }
 
+// ListVoterStoreIDs returns the stores that vote once any joint configuration
+// ends, in the order of Replicas. A nil descriptor has none.
+func (d *Descriptor) ListVoterStoreIDs() (storeIDs []uint64) {
+	for _, replica := range d.GetReplicas() {
+		if replica.IsNewVoter() {
+			storeIDs = append(storeIDs, replica.StoreId)
+		}
+	}
+	return storeIDs
+}
+
 // IsJoint reports whether the membership is a joint configuration.
 func (d *Descriptor) IsJoint() bool {
 	for _, replica := range d.Replicas {

@@ -2,18 +2,13 @@ package raftlog
 
 import (
 	"fmt"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-)
 
-func getProcessCPUNanoseconds(b *testing.B) int64 {
-	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return usage.Utime.Nano() + usage.Stime.Nano()
-}
+	"github.com/hotsplit/hotsplit/internal/osutil"
+)
 
 // BenchmarkWrite syncs one 300-byte entry for each group, with truncation and
 // segment recycling included.
@@ -30,7 +25,7 @@ func BenchmarkWrite(b *testing.B) {
 			index := entries[0].Index
 			var batch Batch
 			b.ReportAllocs()
-			startCPU := getProcessCPUNanoseconds(b)
+			startCPU := osutil.GetProcessCPUTime()
 			for b.Loop() {
 				*index++
 				for groupID := range groupCount {
@@ -42,7 +37,7 @@ func BenchmarkWrite(b *testing.B) {
 				requireSuccess(b, log.Write(&batch))
 				batch.Clear()
 			}
-			b.ReportMetric(float64(getProcessCPUNanoseconds(b)-startCPU)/float64(*index*groupCount), "cpu-ns/entry")
+			b.ReportMetric(float64(osutil.GetProcessCPUTime()-startCPU)/float64(*index*groupCount), "cpu-ns/entry")
 		})
 	}
 }

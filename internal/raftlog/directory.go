@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
 const (
@@ -60,7 +62,7 @@ func (d *segmentDirectory) listSequences() ([]uint32, error) {
 		return nil, err
 	}
 	// An earlier process may have died between a rename and its sync.
-	if err := d.syncDirectory(d.options.Directory); err != nil {
+	if err := osutil.SyncDirectory(d.options.FS, d.options.Directory); err != nil {
 		return nil, err
 	}
 	names, err := d.options.FS.List(d.options.Directory)
@@ -86,15 +88,7 @@ func (d *segmentDirectory) createDirectory(path string) error {
 	if err := d.options.FS.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return d.syncDirectory(parent)
-}
-
-func (d *segmentDirectory) syncDirectory(path string) error {
-	directory, err := d.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return osutil.SyncDirectory(d.options.FS, parent)
 }
 
 // prepareSegment durably creates an empty segment that is about twice
@@ -165,7 +159,7 @@ func (d *segmentDirectory) installSegment(spare spareFile, sequence uint32) (*se
 	if err := d.options.FS.Rename(spare.path, d.getPath(sequence)); err != nil {
 		return nil, err
 	}
-	if err := d.syncDirectory(d.options.Directory); err != nil {
+	if err := osutil.SyncDirectory(d.options.FS, d.options.Directory); err != nil {
 		return nil, err
 	}
 	if s.file, err = d.options.FS.Open(d.getPath(sequence)); err != nil {

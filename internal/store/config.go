@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
@@ -73,7 +73,7 @@ func (c Config) withDefaults() Config {
 		c.Now = time.Now
 	}
 	if c.GetCPUTime == nil {
-		c.GetCPUTime = GetProcessCPUTime
+		c.GetCPUTime = osutil.GetProcessCPUTime
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
@@ -88,11 +88,4 @@ func (c Config) withDefaults() Config {
 
 func (c *Config) clampChunkBytes(chunkBytes int) int {
 	return min(max(chunkBytes, c.SnapshotChunkBytes), maxChunkGrowth*c.SnapshotChunkBytes)
-}
-
-// GetProcessCPUTime returns the user and system time of this process.
-func GetProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

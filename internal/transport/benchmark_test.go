@@ -4,18 +4,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
-)
 
-func getProcessCPUNanoseconds(b *testing.B) int64 {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return usage.Utime.Nano() + usage.Stime.Nano()
-}
+	"github.com/hotsplit/hotsplit/internal/osutil"
+)
 
 // BenchmarkCall echoes 200 bytes on loopback. The CPU time covers both ends.
 func BenchmarkCall(b *testing.B) {
@@ -30,7 +23,7 @@ func BenchmarkCall(b *testing.B) {
 			var group sync.WaitGroup
 			b.ReportAllocs()
 			b.ResetTimer()
-			startCPU := getProcessCPUNanoseconds(b)
+			startCPU := osutil.GetProcessCPUTime()
 			for caller := range shape.callerCount {
 				group.Go(func() {
 					for callCount.Add(1) <= int64(b.N) {
@@ -42,7 +35,7 @@ func BenchmarkCall(b *testing.B) {
 				})
 			}
 			group.Wait()
-			b.ReportMetric(float64(getProcessCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(osutil.GetProcessCPUTime()-startCPU)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }
@@ -51,12 +44,12 @@ func BenchmarkCall(b *testing.B) {
 func BenchmarkSparseCall(b *testing.B) {
 	_, address := startServer(b, TCP{})
 	pool, payload := newTestPool(b, TCP{}), make([]byte, 200)
-	startCPU := getProcessCPUNanoseconds(b)
+	startCPU := osutil.GetProcessCPUTime()
 	for b.Loop() {
 		time.Sleep(time.Millisecond)
 		if err := callEcho(b.Context(), pool, address, payload); err != nil {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(float64(getProcessCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(osutil.GetProcessCPUTime()-startCPU)/float64(b.N), "cpu-ns/op")
 }

@@ -11,10 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
 const (
@@ -25,18 +26,13 @@ const (
 
 // measureCPU runs operation in b's loop and reports the process's CPU time for each call.
 func measureCPU(b *testing.B, operation func() error) {
-	getCPUTime := func() time.Duration {
-		var usage unix.Rusage
-		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	start := getCPUTime()
+	start := osutil.GetProcessCPUTime()
 	for b.Loop() {
 		if err := operation(); err != nil {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(float64(getCPUTime()-start)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(osutil.GetProcessCPUTime()-start)/float64(b.N), "cpu-ns/op")
 }
 
 // blockingSocket bypasses the Go scheduler's poller.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/testmysql"
 )
 
 // startProcess returns a channel that delivers the result of the process.
@@ -54,14 +55,6 @@ func startLauncher(t *testing.T, directory string, arguments ...string) (manifes
 	}
 }
 
-func execute(t *testing.T, db *sql.DB, statements ...string) {
-	for _, statement := range statements {
-		if _, err := db.Exec(statement); err != nil {
-			t.Fatalf("%s: %v", statement, err)
-		}
-	}
-}
-
 func TestClusterStart(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("restarted nodes are found through /proc")
@@ -71,7 +64,7 @@ func TestClusterStart(t *testing.T) {
 	if len(manifest.Nodes) != 8 {
 		t.Fatalf("cluster.json lists %d nodes, expected 3 controllers, 4 stores and 1 router", len(manifest.Nodes))
 	}
-	execute(t, db, "CREATE DATABASE shop", "CREATE TABLE shop.t (id INT PRIMARY KEY)", "INSERT INTO shop.t VALUES (1)")
+	testmysql.Execute(t, db, "CREATE DATABASE shop", "CREATE TABLE shop.t (id INT PRIMARY KEY)", "INSERT INTO shop.t VALUES (1)")
 	if output, err := clustertest.RunCommand(t, "cluster", "start", "--dir", directory); err == nil || !strings.Contains(output, "stop the cluster") {
 		t.Errorf("a second start on the directory returned %v, %q; expected a refusal", err, output)
 	}
@@ -80,7 +73,7 @@ func TestClusterStart(t *testing.T) {
 	if err := syscall.Kill(store.PID, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	execute(t, db, "INSERT INTO shop.t VALUES (2)")
+	testmysql.Execute(t, db, "INSERT INTO shop.t VALUES (2)")
 	clustertest.WaitUntil(t, time.Minute, func() error {
 		if syscall.Kill(store.PID, 0) == nil {
 			return fmt.Errorf("pid %d still exists", store.PID)
