@@ -129,18 +129,17 @@ func TestReshapingWithOneReplicaAlwaysBehind(t *testing.T) {
 func TestMissedMergeAndSplitAtTheSameKey(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {
 		rightID := s.splitAtWatchedRow()
-		var heal func()
+		isCutOff := false
 		s.intercept = func(frame simnet.Frame) bool {
-			if heal == nil && hasCommand(frame, func(c *protocol.ControlCommand) bool { return c.GetCommitMerge() != 0 }) {
-				heal = s.isolate(s.getStore(3))
+			if hasCommand(frame, func(c *protocol.ControlCommand) bool { return c.GetCommitMerge() != 0 }) {
+				isCutOff = true
 			}
-			return heal != nil && frame.To == "store3"
+			return isCutOff && frame.To == "store3"
 		}
 		s.merge(rightID)
 		childID := s.splitAtWatchedRow()
 		s.outrunLog()
 		s.intercept = nil
-		heal()
 		waitFor("install the new child on store 3", func() bool {
 			route, _ := s.getStore(3).getLocalRoute(childID)
 			return route != nil
