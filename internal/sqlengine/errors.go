@@ -43,6 +43,15 @@ func convertChangeError(err error) error {
 	return convertError(err)
 }
 
+// convertErrorAfterCommit replaces error 1213, which would make the client repeat
+// a committed transaction. In MySQL, error 1205 undoes only the statement.
+func convertErrorAfterCommit(err error) error {
+	if err = convertError(err); sqlerror.HasCode(err, sqlerror.Retryable) {
+		return sqlerror.New(sqlerror.LockWaitTimeout, "the open transaction is committed, but the statement failed: %s", sqlerror.From(err).Message)
+	}
+	return err
+}
+
 func newStaleSchemaError(table *protocol.Table) error {
 	return fmt.Errorf("table '%s': %w", table.Name, kvclient.ErrStaleSchema)
 }

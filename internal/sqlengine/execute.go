@@ -46,6 +46,8 @@ type execution struct {
 	snapshot   *catalog.Snapshot
 	// isCatalogUnconfirmed says that the latest refresh of snapshot failed.
 	isCatalogUnconfirmed bool
+	// hasCommitted says that the statement began by committing the session's writes.
+	hasCommitted bool
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment
@@ -107,6 +109,9 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 		}
 		if *err != nil && x.isCatalogUnconfirmed {
 			*err = convertUnconfirmedError(*err)
+		}
+		if *err != nil && x.hasCommitted {
+			*err = convertErrorAfterCommit(*err)
 		}
 		if *err != nil {
 			*err = s.FailStatement(*err)

@@ -34,7 +34,7 @@ func (x *execution) runMaintenance(statement any) error {
 	case *ast.Analyze:
 		names = node.Tables
 	}
-	if err := x.Commit(x.ctx); err != nil {
+	if err := x.commitImplicitly(); err != nil {
 		return err
 	}
 	x.refreshCatalog()

@@ -57,7 +57,7 @@ func (x *execution) runSchemaChange(change func() error) (err error) {
 	if x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
-	if err := x.Commit(x.ctx); err != nil {
+	if err := x.commitImplicitly(); err != nil {
 		return err
 	}
 	if x.snapshot, err = x.engine.watcher.Refresh(x.ctx); err != nil {

@@ -96,6 +96,14 @@ func (s *Session) Commit(ctx context.Context) error {
 	return convertError(err)
 }
 
+// commitImplicitly commits the open transaction before a statement that can still fail.
+func (x *execution) commitImplicitly() error {
+	hasWrites := x.transaction != nil && x.transaction.GetSavepoint() > 0
+	err := x.Commit(x.ctx)
+	x.hasCommitted = x.hasCommitted || hasWrites && err == nil
+	return err
+}
+
 // Rollback discards the open transaction, if any.
 func (s *Session) Rollback() {
 	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
