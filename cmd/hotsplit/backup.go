@@ -65,6 +65,6 @@ func printBackupSummary(session *adminSession, verb string, summary backup.Summa
 	if summary.Pause > 0 {
 		pause = fmt.Sprintf("; writes paused for at most %v", summary.Pause.Round(time.Millisecond))
 	}
-	return session.printMessage("%s %d tables and %d rows (%s) as of %s%s",
-		verb, summary.TableCount, summary.RowCount, humanize.IBytes(summary.SizeBytes), summary.Time.Format(time.RFC3339), pause)
+	return session.printMessage("%s %s and %s (%s) as of %s%s",
+		verb, formatCount(summary.TableCount, "table"), formatCount(summary.RowCount, "row"), humanize.IBytes(summary.SizeBytes), summary.Time.Format(time.RFC3339), pause)
 }

@@ -36,11 +36,12 @@ status 1 if it finds a problem or cannot reach a store.`,
 			for _, problem := range report.Problems {
 				fmt.Fprintln(session.output, escapeText(problem))
 			}
-			err = session.printMessage("checked %d table groups, %d partitions, %d replicas, %d stores and %d keys: %d problems",
-				report.GroupCount, report.PartitionCount, report.ReplicaCount, report.StoreCount, report.KeyCount, len(report.Problems))
+			err = session.printMessage("checked %s, %s, %s, %s and %s: %s",
+				formatCount(report.GroupCount, "table group"), formatCount(report.PartitionCount, "partition"), formatCount(report.ReplicaCount, "replica"),
+				formatCount(report.StoreCount, "store"), formatCount(report.KeyCount, "key"), formatCount(len(report.Problems), "problem"))
 		}
 		if len(report.Problems) > 0 {
-			return fmt.Errorf("found %d problems", len(report.Problems))
+			return fmt.Errorf("found %s", formatCount(len(report.Problems), "problem"))
 		}
 		return err
 	})

@@ -14,8 +14,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-const drainPollInterval = 250 * time.Millisecond
-
 const forgetWarning = `Use it only if the disk will never return. Restarted replicas stop waiting for
 it, and so can no longer detect that their own disk was rolled back.`
 
@@ -25,7 +23,7 @@ func newStoreAdminCommands() []*cobra.Command {
 		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_UNDRAIN, "accepts replicas again", &cobra.Command{
 			Use: "undrain STORE", Short: "Let a drained store receive replicas again",
 		}),
-		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_REMOVE, "was removed; stop it and delete its data directory", &cobra.Command{
+		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_REMOVE, "was removed; delete its data directory once its process has exited", &cobra.Command{
 			Use: "remove STORE", Short: "Remove a store that has no replicas from the cluster",
 		}),
 		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt", &cobra.Command{
@@ -79,7 +77,7 @@ it. The drain continues if this command is interrupted.`,
 
 func (s *adminSession) waitUntilDrained(ctx context.Context, name string) error {
 	var printedCount uint32
-	for ; ; time.Sleep(drainPollInterval) {
+	for ; ; time.Sleep(statusPollInterval) {
 		status, err := s.getStatus(ctx)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -12,6 +13,12 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/controller"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+const (
+	firstHeartbeatTimeout = 2 * time.Second
+	statusPollInterval    = 250 * time.Millisecond
 )
 
 type statusView struct {
@@ -68,7 +75,7 @@ func newStatusCommand() *cobra.Command {
 		Short:   "Show the controllers, the stores and the moves in progress",
 		Example: "  hotsplit status --dir data\n  hotsplit status --controllers db1:7000 --cert-dir certs/admin --json",
 	}, func(ctx context.Context, session *adminSession, _ []string) error {
-		status, err := session.getStatus(ctx)
+		status, err := session.getSettledStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -83,6 +90,23 @@ func newStatusCommand() *cobra.Command {
 		fmt.Fprintf(session.output, "cluster %s: %s\n", view.ClusterID, controller.FormatSettings(status.Settings))
 		return view.printTables(session.output)
 	})
+}
+
+// getSettledStatus gives the stores time to reach a controller that has just
+// become the leader, which counts each of them as down until its first heartbeat.
+func (s *adminSession) getSettledStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	isAwaited := func(store *protocol.StoreStatus) bool {
+		return store.State == protocol.StoreState_STORE_DOWN && store.HeartbeatAgeNanoseconds == 0
+	}
+	for startTime := time.Now(); ; {
+		status, err := s.getStatus(ctx)
+		if err != nil || !slices.ContainsFunc(status.Stores, isAwaited) || time.Since(startTime) > firstHeartbeatTimeout {
+			return status, err
+		}
+		if err := wait.Sleep(ctx, statusPollInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func newStatusView(status *protocol.ClusterStatus) *statusView {

@@ -124,7 +124,9 @@ func exchangeHandshake(stream io.ReadWriter) error {
 		return fmt.Errorf("send handshake: %w", err)
 	}
 	received := make([]byte, HandshakeBytes)
-	if _, err := io.ReadFull(stream, received); err != nil {
+	if _, err := io.ReadFull(stream, received); errors.Is(err, io.EOF) {
+		return fmt.Errorf("receive handshake: %w; if the peer uses TLS, set --cert-dir", err)
+	} else if err != nil {
 		return fmt.Errorf("receive handshake: %w", err)
 	}
 	if string(received[:len(magic)]) != magic {
