@@ -1,0 +1,41 @@
+# Runs on separate machines
+
+The figures are in docs/scale.md. Power loss, network cuts and clock jumps found no wrong answer. The defects were all in
+liveness and speed, and none showed on one machine, where a round trip is free and all stores are equally fast.
+
+## The large move took five attempts
+
+An 11 GiB partition moves over a 500 Mbit/s link under constant writes.
+
+| Attempt | Result | Cause | Change |
+|---|---|---|---|
+| 1 | 15 MiB/s; stopped at 28% | The receiver asked for 256 KiB, wrote it, then asked again: 17 ms for each chunk. | Chunks grow to 2 MiB while one takes under 80 ms, and the next is fetched during the write. 36 to 43 MiB/s. |
+| 2 | After a 6 s cut at 5.4 GiB the copy started over. | The leader counted the silent learner as dead after 0.8 s and cut the log to 16 MiB. The transfer resumed, but its snapshot was useless. | A learner that has copied something keeps its log for a minute of silence. |
+| 3 | The copy resumed, but the catch-up failed 1.6 million writes. | The learner applied little more than the 20,000 writes/s that arrived. Lag was counted in entries, and a throttled leader writes as many entries, only smaller. The lag stayed at 124,000, and the throttle kept switching to 16 writes in flight. | Lag is counted in bytes. The admission limit halves after a period of growing lag, and otherwise rises by a quarter. |
+| 4 | At 10,000 writes/s the throttle still went to its floor. | The leader measured the lag on its own log, which it had truncated up to what the learner had received, not applied. | The log is kept until the learner has applied it. |
+| 5 | See docs/scale.md. | | |
+
+A fixed chunk of several MiB was not tried: it would miss the 15 s chunk timeout on a slow link, and requests queue behind it.
+
+## A hot seller's pieces fed their own load
+
+On 24 saturated stores a 35% seller went from 1 to 184 partitions in 18 s. A list of a seller's newest orders reads every
+piece, and each of those reads counts as load on the seller, so the planner saw 58 to 65% and cut each piece 16 or 32 ways
+again. A further cut now keeps the total near the store count, or halves the piece.
+
+That bounded the count (21 pieces where a comparable run had 68) but did not raise the sustained rate: at 36,000 requests/s
+the run before the change failed 0.6% of the hot seller's requests, and the run after it 37%. The two builds also differed in
+the pacing of log writes, and uniform load failed at a rate that it had passed, so the cause is not known. In both, the
+seller's three stores saturated at a share of 5 to 8%, before the first split, and were then too busy to copy the pieces.
+
+The first cut is still sized by the store count alone. On 300 stores the preload made the planner cut an ordinary seller
+256 ways, and its lists overloaded one slow machine for 45 s. Counting a scan once, not once for each piece, and weighing
+that cost when the number of pieces is chosen, are the next things to try.
+
+## Wrong guesses
+
+- **Throughput is limited by the store's CPU time.** On a saturated one-core machine the store had 25 to 35% of the core. The
+  rest went to the kernel, the virtual network and the host. Machines saturated at 9,000 to 16,000 TCP segments sent each second,
+  whatever the request rate, so the sustained rate is set by how many requests share a segment.
+- **A missing repair was a planner bug.** A partition stayed at two voters beside two empty stores. With
+  `--max-partition-size 100GiB` the planner reserves a tenth of each disk, which was more than those stores had free.
