@@ -36,6 +36,19 @@ from 0 to 6 ms with the utilization of the store's CPUs, and applies only after 
 Two choices were in the first version and were not measured alone: empty appends that only announce a commit are dropped (four
 messages for a write instead of eight), and a read asks one follower instead of all.
 
+### Copying a large hot seller
+
+A seller of about 800 MB, on one partition, steps to 35% of 6,000 requests/s on 12 stores of one CPU. Up to eight copies ran at once
+on each store. Snapshot reads and writes now share half of a store's CPUs, in 1 ms bursts. One run each, on a busy machine:
+
+| | Hot seller's read p99 | Write p99 | Last move ends after |
+|---|---|---|---|
+| Unpaced | 274 ms | 344 ms | 8 to 9 s |
+| Paced | 48 ms | 87 ms | 11 to 12 s |
+
+We chose the lower latency, although the gates are still missed during the copy and the spread now takes longer than 10 s on stores
+this small. A first attempt at this measurement showed nothing, because the preload itself had split the seller.
+
 ## Wrong guesses
 
 - **Duplicate checks were the main cost.** They were 18% of a saturated store's profile, but at moderate load the saving is inside

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hotspot"
@@ -127,7 +126,7 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 		statistics.CpuCoresUsed = float64(cpuTime-h.lastCPUTime) / float64(elapsed)
 	}
 	h.lastSent, h.lastCPUTime = now, cpuTime
-	statistics.CpuCount = uint32(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
+	statistics.CpuCount = uint32(getCPUCount())
 	if usage, err := h.config.FS.GetDiskUsage(h.config.Directory); err == nil {
 		statistics.DiskCapacityBytes, statistics.DiskAvailableBytes = usage.TotalBytes, usage.AvailBytes
 	}

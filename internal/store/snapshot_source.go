@@ -97,11 +97,13 @@ func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequ
 		session.userCount--
 		sources.mu.Unlock()
 	}()
-	return session.readChunk(ctx, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)))
+	turn := s.copySlots.acquire()
+	defer turn.release()
+	return session.readChunk(ctx, &turn, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)))
 }
 
 // readChunk returns about chunkBytes of the view's keys from resumeKey on.
-func (v view) readChunk(ctx context.Context, resumeKey []byte, chunkBytes int) (*protocol.SnapshotResponse, error) {
+func (v view) readChunk(ctx context.Context, turn *copyTurn, resumeKey []byte, chunkBytes int) (*protocol.SnapshotResponse, error) {
 	chunk := &protocol.SnapshotResponse{}
 	buffer := make([]byte, 0, chunkBytes+chunkBytes/8)
 	for _, span := range getReplicatedSpans(v.state.Partition) {
@@ -112,6 +114,7 @@ func (v view) readChunk(ctx context.Context, resumeKey []byte, chunkBytes int) (
 			continue
 		}
 		err := scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
+			turn.countKey()
 			start := len(buffer)
 			if start >= chunkBytes {
 				chunk.ResumeKey = bytes.Clone(key)

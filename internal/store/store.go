@@ -51,6 +51,7 @@ type Store struct {
 	replicas  replicaSet
 	flusher   flusher
 	sources   snapshotSources
+	copySlots copySlots
 	pulls     snapshotPulls
 	exports   exports
 	destroyer destroyer
@@ -90,6 +91,7 @@ func Open(config Config) (*Store, error) {
 	s.destroyer.initialize()
 	s.sources.sessions = map[uint64]*snapshotSession{}
 	s.pulls.initialize(config)
+	s.copySlots = newCopySlots()
 	if err := s.openFiles(); err != nil {
 		s.cancel()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
