@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // StateMachine applies the committed entries of one group. One goroutine calls
@@ -64,7 +65,7 @@ func (g *Group) queueApply(m *raftpb.Message) {
 
 func (n *Node) queueApplyTask(task applyTask) {
 	if len(n.applyQueue) == 0 {
-		wakeUp(n.applyWakeup)
+		wait.Notify(n.applyWakeup)
 	}
 	n.applyQueue = append(n.applyQueue, task)
 }

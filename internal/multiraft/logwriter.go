@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/raftlog"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const diskFullRetryInterval = 200 * time.Millisecond
@@ -40,7 +41,7 @@ func (g *Group) queueLogWrite(m *raftpb.Message) {
 func (n *Node) requestLogWrite() {
 	if !n.logQueue.isDue {
 		n.logQueue.isDue = true
-		wakeUp(n.logWakeup)
+		wait.Notify(n.logWakeup)
 	}
 }
 

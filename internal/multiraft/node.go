@@ -245,13 +245,6 @@ func (n *Node) tick() {
 	}
 }
 
-func wakeUp(wakeup chan struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
-
 // resetSlice empties values for reuse and releases what it referenced.
 func resetSlice[T any](values []T) []T {
 	clear(values)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -87,7 +88,7 @@ func (r *replica) waitForChecksum(ctx context.Context, checksumID uint64) *proto
 		if task := r.findChecksum(checksumID); task != nil && task.result != nil {
 			return task.result
 		}
-		if time.Since(start) > checksumWaitTimeout || sleep(ctx, checksumPollPeriod) != nil {
+		if time.Since(start) > checksumWaitTimeout || wait.Sleep(ctx, checksumPollPeriod) != nil {
 			return nil
 		}
 	}

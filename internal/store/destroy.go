@@ -12,6 +12,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const destroyRetryInterval = 50 * time.Millisecond
@@ -54,7 +55,7 @@ func (s *Store) learnDescriptor(partitionID uint64, newer *protocol.Descriptor, 
 		d.mu.Lock()
 		d.requests[partitionID] = destroyRequest{newer, isForSnapshot || d.requests[partitionID].isForSnapshot}
 		d.mu.Unlock()
-		wakeUp(d.wakeup)
+		wait.Notify(d.wakeup)
 	}
 }
 
@@ -84,7 +85,7 @@ func (s *Store) runDestroyer() {
 			return
 		}
 		// destroyReplicas leaves the requests that must wait.
-		if len(requests) > 0 && sleep(s.ctx, destroyRetryInterval) == nil {
+		if len(requests) > 0 && wait.Sleep(s.ctx, destroyRetryInterval) == nil {
 			for _, partitionID := range slices.Sorted(maps.Keys(requests)) {
 				s.learnDescriptor(partitionID, requests[partitionID].newer, requests[partitionID].isForSnapshot)
 			}
@@ -126,7 +127,7 @@ func (s *Store) destroyReplicas(requests map[uint64]destroyRequest) error {
 			return err
 		}
 	}
-	defer wakeUp(s.maintenanceWakeup)
+	defer wait.Notify(s.maintenanceWakeup)
 	return s.node.RunOnApplier(func() error {
 		for _, r := range destroyed {
 			s.replicas.remove(r)

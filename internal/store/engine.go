@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -38,7 +40,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		// Pebble retries a failed flush at once, which would spin on a full disk.
-		FS:                          vfs.OnDiskFull(pacedFS{s.config.FS, s}, func() { _ = sleep(s.ctx, diskFullRetryInterval) }),
+		FS:                          vfs.OnDiskFull(pacedFS{s.config.FS, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.MemoryBytes * cachePercent / 100,
@@ -51,7 +53,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		Logger:                      pebbleLogger{s},
 		EventListener: &pebble.EventListener{
-			FlushEnd: func(pebble.FlushInfo) { wakeUp(s.maintenanceWakeup) },
+			FlushEnd: func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },
 			BackgroundError: func(err error) {
 				if errors.Is(err, syscall.ENOSPC) {
 					diskFullLog.Do(func() { s.logger.Error("the disk is full", "error", err) })
@@ -119,7 +121,7 @@ func (s *Store) flush(ctx context.Context) error {
 	}
 	done := f.next
 	f.mu.Unlock()
-	wakeUp(f.wakeup)
+	wait.Notify(f.wakeup)
 	select {
 	case <-done:
 		return s.ctx.Err()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func (s *Store) runHeartbeats() {
 		if request.Full || len(request.Partitions)+len(request.Followers) > 0 || time.Since(h.lastSent) > idleHeartbeatInterval-busyHeartbeatInterval/2 {
 			h.send(request)
 		}
-		if sleep(s.ctx, busyHeartbeatInterval) != nil {
+		if wait.Sleep(s.ctx, busyHeartbeatInterval) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
@@ -88,7 +89,7 @@ func SaveIdentity(fileSystem vfs.FS, directory string, identity *protocol.StoreI
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := syncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+	if err := osutil.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
 		return err
 	}
 	return writeFile(fileSystem, directory, identityFileName, data)
@@ -137,7 +138,7 @@ func quarantine(fileSystem vfs.FS, directory string, names ...string) error {
 			}
 		}
 	}
-	return syncDirectory(fileSystem, directory)
+	return osutil.SyncDirectory(fileSystem, directory)
 }
 
 // writeFile replaces a file atomically and durably.
@@ -154,13 +155,5 @@ func writeFile(fileSystem vfs.FS, directory, name string, data []byte) error {
 	if err := fileSystem.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, directory)
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	handle, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return osutil.SyncDirectory(fileSystem, directory)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // A merge is driven by the left partition's leader, from that partition's state:
@@ -138,7 +139,7 @@ func (r *replica) sendStepToLeader(ctx context.Context, step protocol.MergeStep,
 			}
 			errs = append(errs, err)
 		}
-		if err := sleep(ctx, 4*mergePollPeriod); err != nil {
+		if err := wait.Sleep(ctx, 4*mergePollPeriod); err != nil {
 			return errors.Join(append(errs, err)...)
 		}
 	}
@@ -191,7 +192,7 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 	default:
 		var err error
 		for err == nil && (!r.isFrozenFor(request.LeftPartitionId, right) || r.findAbsorber() == nil) {
-			err = sleep(ctx, mergePollPeriod)
+			err = wait.Sleep(ctx, mergePollPeriod)
 		}
 		if err == nil {
 			err = s.flush(ctx)
@@ -225,7 +226,7 @@ func (r *replica) waitForMembers(ctx context.Context) (err error) {
 	commitIndex, members := r.group.PollProgress(false)
 	isBehind := func(member multiraft.MemberProgress) bool { return member.AppliedIndex < commitIndex }
 	for err == nil && r.group.GetStatus().Leading && slices.ContainsFunc(members, isBehind) {
-		err = sleep(ctx, mergePollPeriod)
+		err = wait.Sleep(ctx, mergePollPeriod)
 		_, members = r.group.PollProgress(false)
 	}
 	return err

@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
 
 const (
 	reclaimInterval = 3 * time.Second
@@ -15,7 +19,7 @@ const (
 // truncated table for good.
 func (s *Store) runReclaimer() {
 	var candidates map[*replica]int64
-	for sleep(s.ctx, reclaimInterval) == nil {
+	for wait.Sleep(s.ctx, reclaimInterval) == nil {
 		previous := candidates
 		candidates = map[*replica]int64{}
 		for _, r := range s.replicas.list() {

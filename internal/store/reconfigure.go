@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -68,7 +69,7 @@ func (r *replica) reconfigure(ctx context.Context, target *protocol.Reconfigure)
 				pollPeriod = minProgressPoll
 			}
 		}
-		if sleep(ctx, pollPeriod) != nil {
+		if wait.Sleep(ctx, pollPeriod) != nil {
 			return false, progress, nil
 		}
 	}
@@ -290,7 +291,7 @@ func (s *Store) Drain(ctx context.Context) {
 	s.node.StartDraining()
 	previousCount, lastProgress := 0, time.Now()
 	// The other voters refuse leadership if they are stopping too.
-	for time.Since(lastProgress) < reconfigureTimeout && sleep(ctx, maxProgressPoll) == nil {
+	for time.Since(lastProgress) < reconfigureTimeout && wait.Sleep(ctx, maxProgressPoll) == nil {
 		leaderCount := 0
 		for _, r := range s.replicas.list() {
 			if r.group.GetStatus().Leading && r.handOver() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -68,7 +69,7 @@ func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor,
 			}
 			return err
 		})
-		if !errors.Is(err, errSpanBusy) || time.Since(start) > spanTimeout || sleep(ctx, spanPollPeriod) != nil {
+		if !errors.Is(err, errSpanBusy) || time.Since(start) > spanTimeout || wait.Sleep(ctx, spanPollPeriod) != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -245,7 +246,7 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 		if err != nil {
 			// Starting over elsewhere is cheaper than waiting, unless much was copied.
 			timeout := min(snapshotOpenTimeout+time.Duration(p.copiedBytes.Load()>>20)*100*time.Millisecond, snapshotIdleTimeout)
-			if time.Since(lastProgress) > timeout || sleep(ctx, 200*time.Millisecond) != nil {
+			if time.Since(lastProgress) > timeout || wait.Sleep(ctx, 200*time.Millisecond) != nil {
 				return err
 			}
 			continue

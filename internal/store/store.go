@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/hotsplit/hotsplit/internal/multiraft"
+	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
@@ -139,7 +140,7 @@ func (s *Store) openFiles() (err error) {
 		return errors.Join(err, s.db.Close())
 	}
 	spool := fileSystem.PathJoin(directory, spoolDirectoryName)
-	if err = errors.Join(fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), syncDirectory(fileSystem, directory)); err != nil {
+	if err = errors.Join(fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory)); err != nil {
 		return errors.Join(err, s.log.Close(), s.db.Close())
 	}
 	return nil
@@ -290,20 +291,3 @@ func (h *raftHost) PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, total
 }
 
 func (h *raftHost) Fail(err error) { (*Store)(h).fail(err) }
-
-func wakeUp(wakeup chan struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// sleep waits for duration and returns ctx's error if it ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
