@@ -31,3 +31,16 @@ snapshot. It deletes nothing.
 
 A replica that learns of its removal is kept until it has applied what it knows to be committed. Otherwise a partition that
 splits and moves at once could be destroyed on two stores before its children exist there.
+
+A frozen replica is kept while the local left replica has yet to absorb it. The first test for that, "the left replica ends at
+its start key", made the same mistake as the first design: a store that missed a merge and a split at the same key kept the frozen
+replica for good, and never received the new child. The freeze now waits until every store has flushed the left partition's
+`begin_merge`, so the left replica's own state answers the question.
+
+## A child's log waits for its parent
+
+A split is not flushed, and its commit index is durable only with a later entry. After a crash a child can therefore have a log
+and no replica until its parent has a leader again. Such logs were dropped after ten minutes, on the guess that a replay takes
+seconds. With all stores crashed and one down for longer, the parent waited for that store, the other two dropped the child's log,
+and acknowledged writes were lost. Flushing at each split would delay the children of a hot split. Instead, no log ages while any
+replica has unapplied entries from before the start.
