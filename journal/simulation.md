@@ -32,7 +32,8 @@ What broke replay or the harness:
 | 120 | 12 | 1, 2, and limits of the harness |
 | 2,000 | 28 | 3 to 8 |
 | 3,000 | 12 | 2 again, 9, 10, and limits of the harness |
-RESULTS
+| 10,000 | 10 | 9 again, 11 to 13 |
+| The same 10,000, after those fixes | 1 | 14, open |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -43,16 +44,26 @@ RESULTS
 6. A lost store's report kept the log floor above both survivors.
 7. One flipped bit in the identity file left a node running that no peer accepted.
 8. A partition that was down to two voters could not recover from the loss of one disk.
-9. An uncommitted entry on a learner kept the log floor above every candidate.
+9. An uncommitted entry on a learner, and later on an incoming voter, kept the log floor above every candidate.
 10. The first controller starts as a group of one. With a corrupt log and no flush since, it came back as one and led beside the
     real group.
+11. After the fix for 3, a failover could leave a replaced controller in its group as a learner.
+12. A removed leader whose peers had all moved away was never told, and its span blocked other snapshots.
+13. A partition stayed at two replicas for ten minutes, because the only other stores had recently been full.
+14. **Open** (seed 11122 at ab27127). One voter of three was being demoted when a second lost its disk. The joint configuration's
+    new half then has one voter of two, and the partition stays unavailable although two replicas are running. The remedy for 8
+    does not apply inside a joint configuration.
+
+The last run acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
+A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
 
 None of these gave a client a wrong answer in a run, although 10 could have. I had expected the ownership checks to fail first;
 nearly all of the bugs were in recovery, and were found by requiring it to finish unattended.
 
 Three kinds of run were invalid, and are no longer drawn. A clone of a sole controller is a quorum by itself. A copy throttled to
 100 KB/s cannot finish with 32 KB of log retention. And losing a disk while another voter is demoted is a second failure, which
-needs the operator (8), so runs in which the controller can demote voters lose no store's disk.
+needs the operator (8), so runs with no spare store and a short dead-store timeout lose no store's disk. The controller can
+still demote a voter when the spare stores are unusable, which is probably how 14 arose.
 
 ## Planted bugs
 
