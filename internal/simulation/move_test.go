@@ -103,30 +103,6 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 	})
 }
 
-func TestCopyResumesAfterItsTargetWasCutOff(t *testing.T) {
-	configure := func(o *clusterOptions) { o.storeConfig.CatchUpRetentionBytes = 16 << 20 }
-	runScenario(t, 1, configure, func(s *scenario) {
-		s.insertOrders(100)
-		s.delayFrames(200*time.Millisecond, isSnapshotChunk)
-		delayChunk, snapshotCount := s.intercept, 0
-		s.intercept = func(frame simnet.Frame) bool {
-			if getOpenedPartition(frame) != 0 {
-				if snapshotCount++; snapshotCount == 1 {
-					// The cut outlasts the peers' liveness timeout, but not the connection timeout.
-					time.AfterFunc(time.Second, func() { time.AfterFunc(2800*time.Millisecond, s.cut(s.stores[3:4], s.stores[:3])) })
-				}
-			}
-			return delayChunk(frame)
-		}
-		stop := runInBackground(func() { s.insertOrders(1) })
-		s.move(s.parentID, 1, 2, 4)
-		stop()
-		if snapshotCount != 1 {
-			failf("the move took %d snapshots, expected 1", snapshotCount)
-		}
-	})
-}
-
 func TestCrawlingCopyPinsBoundedLog(t *testing.T) {
 	const maxLogBytes = 1 << 20
 	runScenario(t, 1, nil, func(s *scenario) {

@@ -120,6 +120,34 @@ func TestStoreThatMissedSplitsCatchesUpBySnapshots(t *testing.T) {
 	}
 }
 
+func TestLogIsKeptForLearnerThatFellSilentDuringItsCopy(t *testing.T) {
+	c := startTestCluster(t, 4, 3, func(config *Config) {
+		useTinyLog(config)
+		config.SnapshotBytesPerSecond = 1 // The copy stalls after its first chunks.
+	})
+	for number := range 64 {
+		c.put(makeKey(number), strings.Repeat("x", 1024))
+	}
+	target := &protocol.Reconfigure{Replicas: []*protocol.Replica{c.getMember(0), c.getMember(1), c.getMember(2), c.getMember(3)}}
+	c.waitUntil("the leader sees the copy's progress", func() bool {
+		leader, partition := c.findLeader(makeKey(0))
+		if leader == nil {
+			return false
+		}
+		_, progress, _ := leader.replicas.get(partition.PartitionId).reconfigure(t.Context(), target)
+		return len(progress) > 0 && progress[0].CopiedBytes > 0
+	})
+	leader, _ := c.findLeader(makeKey(0))
+	before, _ := leader.log.GetState(1)
+
+	c.stop(3)
+	c.put(makeKey(0), "written after the snapshot")
+	c.truncateLogs()
+	if after, _ := leader.log.GetState(1); after.BaseIndex > before.LastIndex {
+		t.Errorf("the log starts at index %d, expected at most %d, from which the copy can continue", after.BaseIndex, before.LastIndex)
+	}
+}
+
 func (c *testCluster) copyDisk(from, to string) {
 	if err := errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))); err != nil {
 		c.t.Fatal(err)
