@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 )
 
 // minPresplitCount is the least number of partitions worth creating up front.
@@ -148,7 +149,11 @@ func (s *session) restorePrivileges(ctx context.Context, privileges []byte) erro
 		if err != nil {
 			return err
 		}
-		isDone, err = watcher.SetPrivileges(ctx, watcher.Get().Catalog.PrivilegesVersion, privileges)
+		current := watcher.Get().Catalog
+		restored, err := accounts.KeepRootPassword(privileges, current.Privileges)
+		if err == nil {
+			isDone, err = watcher.SetPrivileges(ctx, current.PrivilegesVersion, restored)
+		}
 		if watcher.Close(); err != nil {
 			return fmt.Errorf("restore users and grants: %w", err)
 		}

@@ -8,6 +8,7 @@ package accounts
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -69,6 +70,33 @@ func EncodeRoot(password string, allowsRemote bool) ([]byte, error) {
 	defer editor.Close()
 	database.AddSuperUser(editor, "root", map[bool]string{false: localHost, true: "%"}[allowsRemote], password)
 	err := database.Persist(sql.NewEmptyContext(), editor)
+	return persisted.encoded, err
+}
+
+// KeepRootPassword returns restored, with the root accounts of current if restored
+// has a root without a password. A restore must not unprotect a cluster.
+func KeepRootPassword(restored, current []byte) ([]byte, error) {
+	result, restoredErr := Decode(restored)
+	existing, currentErr := Decode(current)
+	if err := errors.Join(restoredErr, currentErr); err != nil {
+		return nil, err
+	}
+	persisted := &persister{}
+	result.database.SetPersister(persisted)
+	editor, reader := result.database.Editor(), existing.database.Reader()
+	defer editor.Close()
+	defer reader.Close()
+	replaced, kept := slices.Clone(editor.GetUsersByUsername("root")), reader.GetUsersByUsername("root")
+	if len(kept) == 0 || !slices.ContainsFunc(replaced, func(account *mysql_db.User) bool { return account.AuthString == "" }) {
+		return restored, nil
+	}
+	for _, account := range replaced {
+		editor.RemoveUser(mysql_db.UserPrimaryKey{User: account.User, Host: account.Host})
+	}
+	for _, account := range kept {
+		editor.PutUser(account)
+	}
+	err := result.database.Persist(sql.NewEmptyContext(), editor)
 	return persisted.encoded, err
 }
 
