@@ -78,6 +78,9 @@ func (u *update) beginHotValueSplit(record *protocol.JobRecord, group *protocol.
 	if columnCount < int(layout.ColumnCount) {
 		pieceLimit = min(maxManualPieceCount, 1<<min(30, hashvector.GetHashBits(layout, columnCount)))
 	}
+	if pieceCount > 1 && columnCount == int(layout.ColumnCount) {
+		return sqlerror.New(sqlerror.WrongArguments, "cannot split a value of all %d partition columns of table group '%s' into %d partitions: a hot value is split on the next column of PARTITION BY KEY; use EXTRACT TO PARTITION to isolate it", columnCount, group.Name, pieceCount)
+	}
 	if pieceCount < 1 || pieceCount > pieceLimit {
 		return sqlerror.New(sqlerror.WrongArguments, "invalid partition count %d: a value of %d of the %d partition columns can have 1 to %d partitions", pieceCount, columnCount, layout.ColumnCount, pieceLimit)
 	}

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -76,6 +77,9 @@ func convertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 
 // errConflict is immutable, like all errors.
 var errConflict error = sqlerror.New(sqlerror.Retryable, "rows that the transaction read have changed; not applied, try restarting transaction")
+
+// IsConflict reports whether err says that rows changed after a transaction read them.
+func IsConflict(err error) bool { return errors.Is(err, errConflict) }
 
 // schemaSet holds the newest schema of each table that a request names, to be
 // pushed to a partition that lacks it.

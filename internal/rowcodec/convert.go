@@ -29,7 +29,7 @@ func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 	case sqlerror.OutOfRange:
 		return Value{}, sqlerror.New(code, "Out of range value for column '%s' at row %d", c.Name, rowNumber)
 	case sqlerror.DataTruncated:
-		return Value{}, sqlerror.New(code, "Data truncated for column '%s' at row %d", c.Name, rowNumber)
+		return Value{}, sqlerror.New(code, "Data truncated for column '%s' at row %d: '%s' is not a valid value", c.Name, rowNumber, formatForMessage(value))
 	case sqlerror.DataTooLong:
 		return Value{}, sqlerror.New(code, "Data too long for column '%s' at row %d", c.Name, rowNumber)
 	default:

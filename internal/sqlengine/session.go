@@ -38,6 +38,7 @@ type Session struct {
 	grantsVersion uint64
 	database      string
 	activity      activity
+	backoff       conflictBackoff
 	sessionState
 }
 

@@ -42,6 +42,7 @@ func (s *Session) GetTransaction() *kvclient.Transaction {
 }
 
 func (s *Session) startTransaction() {
+	s.backoff.waitToStart()
 	s.current, s.next = s.getCharacteristics(), nil
 	s.transaction = s.engine.kv.Begin()
 }
@@ -87,6 +88,7 @@ func (s *Session) Commit(ctx context.Context) error {
 	generatedKeys := s.generatedKeys
 	s.Rollback()
 	err := transaction.Commit(ctx)
+	s.backoff.recordCommit(kvclient.IsConflict(err))
 	if s.engine.DiscardUsedBlocks(ctx, err, generatedKeys) {
 		return errGeneratedIDUsed
 	}

@@ -150,3 +150,22 @@ func TestGeneratedIDSkipsExplicitValues(t *testing.T) {
 	requireNoError(t, insertInTransaction(f.db))
 	requireEqual(t, queryText(t, f.db, "SELECT COUNT(*), SUM(n) FROM tickets"), "6|4")
 }
+
+func TestQueryAboveValidationLimitReturnsEachRowOnce(t *testing.T) {
+	const rowCount = 30_000
+	f := startShop(t, cluster.Options{})
+	var rows []string
+	for orderID := range rowCount {
+		rows = append(rows, fmt.Sprintf("(7, %d, 1, 1)", orderID))
+	}
+	f.Execute(f.db, "INSERT INTO order_items VALUES "+strings.Join(rows, ","))
+	for _, query := range []string{
+		"SELECT order_id FROM order_items WHERE seller_id = 7",
+		"SELECT order_id FROM order_items WHERE seller_id = 7 ORDER BY order_id DESC",
+		"SELECT order_id + 0 FROM order_items",
+	} {
+		text := queryText(t, f.db, query)
+		requireEqual(t, strings.Count(text, "\n")+1, rowCount)
+		requireEqual(t, sumLines(t, text), rowCount*(rowCount-1)/2)
+	}
+}
