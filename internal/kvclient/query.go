@@ -27,7 +27,7 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 	}()
 	for attemptCount := 1; ; attemptCount++ {
 		reads := &ReadSet{client: c}
-		if err := body(reads.Attach(ctx), reads); err != nil || reads.IsAbandoned() || reads.hasSingleVersion() {
+		if err := body(reads.Attach(ctx), reads); err != nil || reads.IsAbandoned() || reads.hasSingleVersion() || reads.exceedsPartitionLimit() {
 			return err
 		}
 		if attemptCount == 1 {
@@ -38,7 +38,7 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		if list != nil {
 			err = list.rereadRows(ctx)
 		} else {
-			err = reads.validateQuery(ctx)
+			err = reads.validateQuery(ctx, len(locks) > 0)
 		}
 		if !errors.Is(err, errConflict) {
 			return err
@@ -107,10 +107,12 @@ func (s *ReadSet) buildWorkload() (work workload, schemas schemaSet) {
 //
 // Reading the rows again would not prove that: a balance can change and change
 // back. So either no partition has applied anything, or a commit checks the reads
-// under locks.
-func (s *ReadSet) validateQuery(ctx context.Context) error {
-	if changed, err := s.findChangedReads(ctx); err != nil || len(changed) == 0 {
-		return err
+// under locks. If isContended, the former is not worth a round trip.
+func (s *ReadSet) validateQuery(ctx context.Context, isContended bool) error {
+	if !isContended {
+		if changed, err := s.findChangedReads(ctx); err != nil || len(changed) == 0 {
+			return err
+		}
 	}
 	attempt := commitAttempt{client: s.client}
 	if attempt.work, attempt.schemas = s.buildWorkload(); len(attempt.work.rangeChecks) == 0 {

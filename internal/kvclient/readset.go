@@ -18,6 +18,10 @@ const (
 	maxQueryBytes = 8 << 20
 )
 
+// maxQueryPartitions limits the partitions that RunQuery validates. Locking more
+// takes so long that writers time out. One hot value has at most 256 by default.
+const maxQueryPartitions = 512
+
 // maxRetainedReads limits the pages and keys of a read set from NewReadSet.
 const maxRetainedReads = 250_000
 
@@ -147,6 +151,18 @@ func (s *ReadSet) hasSingleVersion() bool {
 		}
 	}
 	return true
+}
+
+// exceedsPartitionLimit reports whether the reads span more than maxQueryPartitions.
+func (s *ReadSet) exceedsPartitionLimit() bool {
+	if len(s.reads) <= maxQueryPartitions {
+		return false
+	}
+	partitionIDs := map[uint64]bool{}
+	for index := range s.reads {
+		partitionIDs[s.reads[index].version.partitionID] = true
+	}
+	return len(partitionIDs) > maxQueryPartitions
 }
 
 // findChangedReads returns the reads whose partitions may have applied anything
