@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -18,13 +20,15 @@ func (g *Group) isProxied(partition *protocol.Descriptor, member *protocol.Repli
 	if !g.node.forgotten[member.StoreId] || member == self || member.Role == protocol.ReplicaRole_ROLE_LEARNER {
 		return false
 	}
-	for _, other := range partition.Replicas {
-		sharesQuorum := (member.IsOldVoter() && other.IsOldVoter()) || (member.IsNewVoter() && other.IsNewVoter())
-		if other != member && other != self && sharesQuorum {
-			return false
-		}
+	// Every quorum of a joint configuration, and of its successor, is one of the new
+	// half. The old half decides only for a member that is not in the new one.
+	isVoter := (*protocol.Replica).IsNewVoter
+	if !member.IsNewVoter() {
+		isVoter = (*protocol.Replica).IsOldVoter
 	}
-	return (!member.IsOldVoter() || self.IsOldVoter()) && (!member.IsNewVoter() || self.IsNewVoter())
+	return isVoter(self) && !slices.ContainsFunc(partition.Replicas, func(other *protocol.Replica) bool {
+		return other != member && other != self && isVoter(other)
+	})
 }
 
 // answerAsProxy steps the response that an up-to-date voter would give to request.
