@@ -5,7 +5,7 @@ liveness and speed, and none showed on one machine, where a round trip is free a
 
 ## The large move took five attempts
 
-An 11 GiB partition moves over a 500 Mbit/s link under constant writes.
+A partition of 10 to 11 GiB moves over a 500 Mbit/s link under constant writes.
 
 | Attempt | Result | Cause | Change |
 |---|---|---|---|
@@ -13,7 +13,7 @@ An 11 GiB partition moves over a 500 Mbit/s link under constant writes.
 | 2 | After a 6 s cut at 5.4 GiB the copy started over. | The leader counted the silent learner as dead after 0.8 s and cut the log to 16 MiB. The transfer resumed, but its snapshot was useless. | A learner that has copied something keeps its log for a minute of silence. |
 | 3 | The copy resumed, but the catch-up failed 1.6 million writes. | The learner applied little more than the 20,000 writes/s that arrived. Lag was counted in entries, and a throttled leader writes as many entries, only smaller. The lag stayed at 124,000, and the throttle kept switching to 16 writes in flight. | Lag is counted in bytes. The admission limit halves after a period of growing lag, and otherwise rises by a quarter. |
 | 4 | At 10,000 writes/s the throttle still went to its floor. | The leader measured the lag on its own log, which it had truncated up to what the learner had received, not applied. | The log is kept until the learner has applied it. |
-| 5 | See docs/scale.md. | | |
+| 5 | At 10,000 writes/s: one snapshot, no failure, longest request 0.61 s. | | |
 
 A fixed chunk of several MiB was not tried: it would miss the 15 s chunk timeout on a slow link, and requests queue behind it.
 
