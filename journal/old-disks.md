@@ -43,3 +43,7 @@ go to that address.
 With three replicas, a restart while another voter is down blocks the partition until that voter returns, is removed,
 or is forgotten by the operator. A replica that arrives by snapshot waits in the same way, because a rolled-back disk may
 have lost the whole replica.
+
+At first every snapshot started that wait. A store that had only been cut off then could not restore a quorum while another was
+down, although nothing had restarted. A snapshot that replaces a recovered replica now keeps its floors, and the children of a split
+that such a replica missed do not wait, unless the split may precede the store's start.

@@ -39,6 +39,9 @@ type GroupConfig struct {
 	// Recover must be set unless the replica provably did not exist before this
 	// process started. See recovery.
 	Recover bool
+	// Predecessor is the removed group that a snapshot replaces, or nil. If it had
+	// recovered, its floors still hold and Recover is ignored.
+	Predecessor *Group
 	// Campaign starts an election at once.
 	Campaign bool
 }
@@ -190,7 +193,10 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	n.groups[g.id] = g
 	n.groupsMu.Unlock()
 
-	if config.Recover {
+	if previous := config.Predecessor; previous != nil && previous.replicaID == g.replicaID && !previous.recovery.waiting {
+		g.recovery, g.leaseGrantTime = previous.recovery, previous.leaseGrantTime
+		g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, g.hardState.Term)
+	} else if config.Recover {
 		g.leaseGrantTime = g.startTime
 		g.startRecovery()
 	} else if config.Campaign {

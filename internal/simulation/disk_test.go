@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 )
 
@@ -139,6 +140,22 @@ func TestIdleGroupsFailOver(t *testing.T) {
 		if elapsed := time.Since(start); elapsed > failoverLimit {
 			failf("all groups had failed over after %v, expected at most %v", elapsed, failoverLimit)
 		}
+		restore()
+	})
+}
+
+// Store 3 has not restarted, so neither the parent nor the child waits for a report from store 2.
+func TestSnapshotRestoresQuorumWhileAPeerIsDown(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		heal := s.isolate(s.getStore(3))
+		s.outrunLog()
+		s.splitAtWatchedRow()
+		s.outrunLog()
+		restore := s.getStore(2).cutPower()
+		heal()
+		s.writeWatchedRow()
+		checksum := &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartChecksum{StartChecksum: &protocol.StartChecksum{ChecksumId: 1}}}
+		waitUntil("commit an entry of the parent", stepTimeout, func() error { return s.tryAdminister(s.parentID, checksum) })
 		restore()
 	})
 }

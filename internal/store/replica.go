@@ -162,7 +162,11 @@ func (s *Store) loadReplica(partitionID uint64) error {
 	if state.Partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId() != applied.ReplicaId {
 		return fmt.Errorf("partition %d has no replica %d on store %d: the tables belong to another store", partitionID, applied.ReplicaId, s.config.Identity.StoreId)
 	}
-	_, err := s.startReplica(state, applied, nil, multiraft.GroupConfig{Recover: true})
+	config := multiraft.GroupConfig{Recover: !s.isChildOfMissedSplit(state.Partition)}
+	if replaced := s.replicas.get(partitionID); replaced != nil {
+		config.Predecessor = replaced.group
+	}
+	_, err := s.startReplica(state, applied, nil, config)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -15,6 +16,8 @@ const (
 	// spanTimeout is how long a snapshot waits for obsolete replicas to be destroyed.
 	spanTimeout    = time.Second
 	spanPollPeriod = 20 * time.Millisecond
+	// maxMissedParents bounds Store.missedParents. The children of an evicted one recover.
+	maxMissedParents = 1024
 )
 
 // errSpanBusy reports a span that obsolete replicas are about to release.
@@ -75,6 +78,18 @@ func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor,
 	}
 }
 
+// isChildOfMissedSplit reports whether partition was created after this process
+// started, so that its replica need not recover. It runs on the applier.
+//
+// Invariant: each of missedParents had applied everything committed before the
+// start. A partition keeps its start key for life, so a newer one that starts
+// inside such a parent was split off afterwards.
+func (s *Store) isChildOfMissedSplit(partition *protocol.Descriptor) bool {
+	return slices.ContainsFunc(s.missedParents, func(parent *protocol.Descriptor) bool {
+		return partition.Generation > parent.Generation && parent.ContainsKey(partition.Start) && !bytes.Equal(parent.Start, partition.Start)
+	})
+}
+
 // installSnapshot atomically replaces the partition's replica with the spooled one.
 func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaState, applied *protocol.AppliedState, spool *spool) error {
 	partition := state.Partition
@@ -88,6 +103,9 @@ func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaStat
 			old.stop()
 			if end := old.getPartition().End; bytes.Compare(end, replaced.End) > 0 {
 				replaced.End = end
+				if !old.group.MustChildRecover(old.appliedIndex.Load() + 1) {
+					s.missedParents = append(s.missedParents[max(0, len(s.missedParents)+1-maxMissedParents):], old.getPartition())
+				}
 			}
 		}
 		s.replicas.setReserved(partition.PartitionId, replaced)

@@ -48,6 +48,8 @@ type Store struct {
 	pool          *transport.Pool // For merges.
 	// responses is a buffer of the applier.
 	responses []*protocol.WriteResponse
+	// missedParents is owned by the applier; see isChildOfMissedSplit.
+	missedParents []*protocol.Descriptor
 
 	replicas  replicaSet
 	flusher   flusher
