@@ -165,9 +165,12 @@ func TestPausedRouterRecovers(t *testing.T) {
 	stale, current := s.OpenDatabase(3, mysqlclient.DefaultDatabase), s.OpenDatabase(0, mysqlclient.DefaultDatabase)
 	const rowCount = 300
 	s.Execute(stale, createNotes)
-	for orderID := range rowCount {
-		s.Execute(stale, fmt.Sprintf("INSERT INTO notes VALUES (%d, %d, 0)", bench.FirstHotSeller, orderID))
+	// One statement, because a run of inserts would itself make the seller hot.
+	rows := make([]string, rowCount)
+	for orderID := range rows {
+		rows[orderID] = fmt.Sprintf("(%d, %d, 0)", bench.FirstHotSeller, orderID)
 	}
+	s.Execute(stale, "INSERT INTO notes VALUES "+strings.Join(rows, ","))
 	s.Routers[3].Pause()
 	s.offerLoad(nil)
 	s.Execute(current, fmt.Sprintf("UPDATE notes SET version = 1 WHERE seller_id = %d", bench.FirstHotSeller))
