@@ -40,6 +40,9 @@ const (
 	// minPieceCost keeps a small value on a large cluster from being cut into
 	// pieces that have almost no load.
 	minPieceCost = 10
+	// Above maxLightPieceCount, each piece must be worth a split by itself: on a large,
+	// quiet cluster a bulk load would otherwise cut an ordinary seller 256 ways.
+	maxLightPieceCount = 32
 )
 
 // cut is the part of a split that concerns one value.
@@ -134,6 +137,7 @@ func (r *round) planCut(v *value, index int, currentLoad load, growthFactor, tar
 	// A power of two divides a narrow last hash evenly.
 	pieceCost := max(minPieceCost, targetFraction*r.meanUsage[currentLoadDimension])
 	neededCount := uint(min(maxPieceCount, math.Ceil(c.projectedLoad.getLeaderCost()/pieceCost)))
+	neededCount = min(neededCount, max(maxLightPieceCount, uint(c.projectedLoad.getLeaderCost()/minHotCost)))
 	// A scan of the value reads all its pieces, so their total stays near the store
 	// count. Otherwise each cut adds the load that justifies the next.
 	allowedCount := 1 << max(1, bits.Len(uint(len(r.activeStores)))-bits.Len(uint(len(v.partitions)-1)))
