@@ -163,3 +163,19 @@ func TestOldSnapshotRequestDiscardsNoEntries(t *testing.T) {
 		s.readDirectly(time.Second, 2, 3)
 	})
 }
+
+// Store 1 misses the move and still leads the old members, whose stores are live
+// but have destroyed their replicas. Only a pre-vote can tell it of a higher term.
+func TestLeaderThatMissedAMoveGrantsItsVote(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeCount = 5 }, func(s *scenario) {
+		heal := s.isolate(s.getStore(1))
+		s.waitForLeader(s.parentID, 1)
+		s.move(s.parentID, 4, 5, 1)
+		time.Sleep(3 * time.Second)
+		restore := s.getStore(4).cutPower()
+		s.network.ResetConnections("store1") // The messages of store 4 must not arrive later.
+		heal()
+		s.waitForLeader(s.parentID, 1, 4)
+		restore()
+	})
+}
