@@ -17,6 +17,21 @@ A partition of 10 to 11 GiB moves over a 500 Mbit/s link under constant writes.
 
 A fixed chunk of several MiB was not tried: it would miss the 15 s chunk timeout on a slow link, and requests queue behind it.
 
+## At 20,000 writes/s the limit is the applier
+
+Three more moves ran at 20,000 writes/s with three voters. Each finished with one snapshot, but only single-row inserts kept
+every request under 2 s. Nothing was changed.
+
+- **Updates and orders saturate the leader's applier during the copy,** when the catch-up throttle is not active. In 4 s profiles it
+  used 3.8 s and 4.0 s of CPU, while 40 to 55% of the machine was idle. Two thirds of that went to Pebble seeks for the row that a
+  write replaces or must not duplicate, and a fifth to memtable inserts. The leader under updates also lost 16% of its CPU to its
+  host. The orders stayed overloaded after the move, at about 13,000 writes/s with 28 million keys. More headroom needs the
+  seeks of one log entry to run in parallel, or before the applier reaches it.
+- **One cutover delayed requests by up to 1.9 s.** Under inserts, the new leader refused 150,000 attempts as overloaded in its first
+  seconds, and p99 was above 250 ms for three seconds. The cause is not known. Four later leadership transfers under that load,
+  two of them to the same store, left every request under 80 ms, so the transfer alone does not explain it. That store's table files
+  were growing as in a compaction. A member counts as caught up after one 100 ms interval; requiring several is the next thing to try.
+
 ## A hot seller's pieces fed their own load
 
 On 24 saturated stores a 35% seller went from 1 to 184 partitions in 18 s. A list of a seller's newest orders reads every
