@@ -163,9 +163,7 @@ func (s *service) flushChanges() {
 					u.putRecord(newKey(routeTag, []byte(start)...), route)
 				}
 			}
-			for _, operatorID := range s.endedOperators {
-				u.deleteRecord(newIDKey(operatorTag, operatorID))
-			}
+			s.deleteEndedOperators(u)
 			for _, event := range s.events.queued {
 				u.addEvent(event)
 			}
@@ -175,5 +173,14 @@ func (s *service) flushChanges() {
 		if err != nil {
 			s.cancel(err)
 		}
+	}
+}
+
+// deleteEndedOperators adds the ends of operators to u. Every update that saves an
+// operator includes them: otherwise a new leader could resume an ended move beside
+// a later one, and undo it. The caller holds mu.
+func (s *service) deleteEndedOperators(u *update) {
+	for _, operatorID := range s.endedOperators {
+		u.deleteRecord(newIDKey(operatorTag, operatorID))
 	}
 }
