@@ -88,6 +88,6 @@ timed.
   as the sale lasts. `FOR SHARE` asks for validation, and `READ COMMITTED` declines it inside a transaction.
 - **`AUTO_INCREMENT` comes in blocks for each router**, to keep the controller off the data path. The first version let `REPLACE`
   overwrite a row that another router had stored with an explicit value from this router's block. Such a statement now asserts
-  that its generated key is absent.
+  that its generated key is absent. That was not enough: see [auto-increment.md](auto-increment.md).
 - **`LOAD DATA` is atomic unless `hotsplit_load_batch_rows` is set**, so that a bad line leaves nothing half loaded. MySQL turns
   bad values of a local file into warnings; here they are errors that name the line.

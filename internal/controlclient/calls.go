@@ -54,6 +54,14 @@ func (c *Client) AllocateAutoIncrement(ctx context.Context, tableID uint32, coun
 	return response.GetFirst(), err
 }
 
+// RaiseAutoIncrement raises a table's next value to minimum. Of the values below
+// next, routers can generate only those in [blocksStart, blocksEnd), now or later.
+func (c *Client) RaiseAutoIncrement(ctx context.Context, tableID uint32, minimum uint64) (next, blocksStart, blocksEnd uint64, err error) {
+	request := &protocol.AllocateAutoIncrementRequest{TableId: tableID, Minimum: minimum}
+	response, err := callLeader[protocol.AllocateAutoIncrementResponse](ctx, c, protocol.MethodAllocateAutoIncrement, requestTimeout, request)
+	return response.GetFirst(), response.GetBlocksStart(), response.GetFirst() - response.GetSkippedCount(), err
+}
+
 // ChangePartitions runs one manual split, extraction, merge or move to
 // completion. It assigns request.RequestId.
 func (c *Client) ChangePartitions(ctx context.Context, request *protocol.ChangePartitionsRequest) error {

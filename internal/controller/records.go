@@ -126,7 +126,7 @@ func (s *service) loadState() (err error) {
 func (s *service) loadRecord(tag byte, value []byte) error {
 	switch tag {
 	case autoIncrementTag:
-		return decodeRecord(value, func(record *protocol.AutoIncrementRecord) { s.autoIncrements[record.TableId] = record.NextValue })
+		return decodeRecord(value, func(record *protocol.AutoIncrementRecord) { s.autoIncrements[record.TableId] = record })
 	case clusterTag:
 		return decodeRecord(value, func(record *protocol.ClusterRecord) { s.cluster = record })
 	case eventTag:

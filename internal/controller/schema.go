@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
@@ -40,6 +39,8 @@ func (s *service) changeSchema(ctx context.Context, request *protocol.ChangeSche
 			return u.dropIndex(record, operation.DropIndex)
 		case *protocol.ChangeSchemaRequest_UpdateTable:
 			return u.updateTable(record, operation.UpdateTable)
+		case *protocol.ChangeSchemaRequest_RevokeBlocks:
+			return u.revokeBlocks(record, operation.RevokeBlocks)
 		default:
 			return sqlerror.New(sqlerror.NotSupported, "unknown schema change; upgrade the controllers first")
 		}
@@ -176,25 +177,4 @@ func (s *service) setPrivileges(ctx context.Context, request *protocol.SetPrivil
 		return nil, errBusy
 	}
 	return &protocol.SetPrivilegesResponse{Swapped: true}, err
-}
-
-// allocateAutoIncrement is not deduplicated: a repeated request leaves a gap.
-func (s *service) allocateAutoIncrement(ctx context.Context, request *protocol.AllocateAutoIncrementRequest) (*protocol.AllocateAutoIncrementResponse, error) {
-	response := &protocol.AllocateAutoIncrementResponse{}
-	return response, s.commitUpdate(ctx, func(u *update) error {
-		if _, err := s.findTable(request.TableId); err != nil {
-			return err
-		}
-		response.First = max(1, s.autoIncrements[request.TableId], request.Minimum)
-		if request.Count > math.MaxUint64-response.First {
-			return sqlerror.New(sqlerror.AutoIncrementExhausted, "Failed to read auto-increment value from storage engine")
-		}
-		u.putAutoIncrement(request.TableId, response.First+request.Count)
-		return nil
-	})
-}
-
-func (u *update) putAutoIncrement(tableID uint32, nextValue uint64) {
-	u.putRecord(newIDKey(autoIncrementTag, uint64(tableID)), &protocol.AutoIncrementRecord{TableId: tableID, NextValue: nextValue})
-	u.afterCommit(func() { u.service.autoIncrements[tableID] = nextValue })
 }

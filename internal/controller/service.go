@@ -47,7 +47,7 @@ type service struct {
 	cluster        *protocol.ClusterRecord
 	catalog        *catalog.Snapshot
 	groups         map[uint32]*protocol.GroupRecord
-	autoIncrements map[uint32]uint64
+	autoIncrements map[uint32]*protocol.AutoIncrementRecord
 	stores         map[uint64]*storeState
 	directory      *directory
 	pins           []*protocol.KeySpan
@@ -70,7 +70,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		controller: c, store: c.store.Load(), logger: c.config.Logger, term: term, clusterID: c.identity.Load().ClusterId, startTime: time.Now(),
 		updateLock: make(semaphore, 1), membershipLock: make(semaphore, 1),
 		planRequests: make(signal, 1), flushRequests: make(signal, 1),
-		groups: map[uint32]*protocol.GroupRecord{}, autoIncrements: map[uint32]uint64{},
+		groups: map[uint32]*protocol.GroupRecord{}, autoIncrements: map[uint32]*protocol.AutoIncrementRecord{},
 		stores: map[uint64]*storeState{}, operators: map[uint64]*operator{}, jobs: map[uint64]*job{}, runningJobs: map[uint64]*job{},
 		valueTexts: map[string]*valueText{}, events: eventLog{appended: make(chan struct{})},
 	}

@@ -65,7 +65,7 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 	table.GroupId, table.Layout = group.Id, group.Layout
 	u.addTable(record, table)
 	if request.AutoIncrementStart > 1 {
-		u.putAutoIncrement(table.Id, request.AutoIncrementStart)
+		u.putAutoIncrement(&protocol.AutoIncrementRecord{TableId: table.Id, NextValue: request.AutoIncrementStart, BlocksStart: request.AutoIncrementStart})
 	}
 	record.Description = "create table " + table.FormatName()
 	return nil
@@ -96,7 +96,7 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 
 // addTable gives table and its indexes new ids and adds it to the catalog.
 func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) {
-	table.Id, table.Version = u.allocateTableID(), 1
+	table.Id, table.Version, table.AutoIncrementFloor = u.allocateTableID(), 1, 0
 	for _, index := range table.Indexes {
 		index.Id, index.Public = u.allocateTableID(), true
 	}

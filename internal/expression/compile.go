@@ -37,6 +37,8 @@ func CompileAssignments(code []byte, schema *rowcodec.Schema, assignments []Assi
 	c := compiler{code: code, schema: schema, parameters: parameters}
 	for _, assignment := range assignments {
 		c.compileTarget(assignment.ColumnIndex, 0)
+		// The router must see a new AUTO_INCREMENT value, so that it is never generated.
+		c.require(c.isUnsupported || !schema.Columns[assignment.ColumnIndex].Definition.AutoIncrement)
 		c.compile(assignment.Value)
 	}
 	for columnIndex, column := range schema.Columns {

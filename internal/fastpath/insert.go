@@ -2,6 +2,7 @@ package fastpath
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
@@ -163,12 +164,12 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 	return result, nil
 }
 
-// reserveIDs generates the AUTO_INCREMENT values of all rows, or raises the
-// table's counter above their explicit values. It returns the first generated
+// reserveIDs generates the AUTO_INCREMENT values of all rows, or keeps routers
+// from generating their explicit values. It returns the first generated
 // id, or 0, and the id that the client is told: that one, or the last explicit one.
 func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (generatedID, reportedID uint64, err error) {
 	var generatedCount int
-	var maxID uint64
+	minID, maxID := uint64(math.MaxUint64), uint64(0)
 	for _, valueIndexes := range i.rows {
 		value := e.values[valueIndexes[i.autoIncrementColumn]]
 		switch {
@@ -178,15 +179,19 @@ func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (generat
 			if _, err := e.schema.Columns[i.autoIncrementColumn].Convert(value, 1); err != nil {
 				return 0, 0, ErrUnsupported
 			}
-			reportedID, maxID = value.Uint(), max(maxID, value.Uint())
+			reportedID, minID, maxID = value.Uint(), min(minID, value.Uint()), max(maxID, value.Uint())
 		default:
 			return 0, 0, ErrUnsupported
 		}
 	}
 	switch {
 	case generatedCount == 0:
-		return 0, reportedID, e.engine.ObserveAutoIncrement(ctx, e.schema.Table, maxID)
-	// Another router may have stored a generated id explicitly. INSERT then fails,
+		isObserved, err := e.engine.TryObserveAutoIncrement(ctx, e.schema.Table, minID, maxID, len(i.rows))
+		if err == nil && !isObserved {
+			err = ErrUnsupported
+		}
+		return 0, reportedID, err
+	// Another session may store a generated id first. INSERT then fails,
 	// but REPLACE would overwrite that row; the engine guards against it.
 	case generatedCount == len(i.rows) && i.kind == kvclient.Insert:
 		generatedID, err = e.engine.AllocateAutoIncrement(ctx, e.schema.Table, generatedCount)

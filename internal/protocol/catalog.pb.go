@@ -419,8 +419,11 @@ type Table struct {
 	NextColumnId        uint32     `protobuf:"varint,11,opt,name=next_column_id,json=nextColumnId,proto3" json:"next_column_id,omitempty"`
 	Collation           string     `protobuf:"bytes,12,opt,name=collation,proto3" json:"collation,omitempty"`
 	Comment             string     `protobuf:"bytes,13,opt,name=comment,proto3" json:"comment,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A write with this version must not generate AUTO_INCREMENT values below
+	// this one: the blocks that hold them are revoked.
+	AutoIncrementFloor uint64 `protobuf:"varint,14,opt,name=auto_increment_floor,json=autoIncrementFloor,proto3" json:"auto_increment_floor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -542,6 +545,13 @@ func (x *Table) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *Table) GetAutoIncrementFloor() uint64 {
+	if x != nil {
+		return x.AutoIncrementFloor
+	}
+	return 0
 }
 
 type TableGroup struct {
@@ -790,7 +800,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"column_ids\x18\x03 \x03(\rR\tcolumnIds\x12\x16\n" +
 	"\x06unique\x18\x04 \x01(\bR\x06unique\x12\x16\n" +
-	"\x06public\x18\x05 \x01(\bR\x06public\"\xc5\x03\n" +
+	"\x06public\x18\x05 \x01(\bR\x06public\"\xf7\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -805,7 +815,8 @@ const file_catalog_proto_rawDesc = "" +
 	" \x03(\v2\x0f.hotsplit.IndexR\aindexes\x12$\n" +
 	"\x0enext_column_id\x18\v \x01(\rR\fnextColumnId\x12\x1c\n" +
 	"\tcollation\x18\f \x01(\tR\tcollation\x12\x18\n" +
-	"\acomment\x18\r \x01(\tR\acomment\"\xc5\x01\n" +
+	"\acomment\x18\r \x01(\tR\acomment\x120\n" +
+	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\"\xc5\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

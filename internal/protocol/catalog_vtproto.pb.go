@@ -114,6 +114,7 @@ func (m *Table) CloneVT() *Table {
 	r.NextColumnId = m.NextColumnId
 	r.Collation = m.Collation
 	r.Comment = m.Comment
+	r.AutoIncrementFloor = m.AutoIncrementFloor
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -441,6 +442,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.Comment != that.Comment {
+		return false
+	}
+	if this.AutoIncrementFloor != that.AutoIncrementFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -887,6 +891,11 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AutoIncrementFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AutoIncrementFloor))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Comment) > 0 {
 		i -= len(m.Comment)
@@ -1391,6 +1400,9 @@ func (m *Table) SizeVT() (n int) {
 	l = len(m.Comment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AutoIncrementFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AutoIncrementFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2689,6 +2701,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Comment = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutoIncrementFloor", wireType)
+			}
+			m.AutoIncrementFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AutoIncrementFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4491,6 +4522,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Comment = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutoIncrementFloor", wireType)
+			}
+			m.AutoIncrementFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AutoIncrementFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

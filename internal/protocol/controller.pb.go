@@ -855,8 +855,11 @@ func (x *AllocateAutoIncrementRequest) GetMinimum() uint64 {
 }
 
 type AllocateAutoIncrementResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// As in AutoIncrementRecord, before this request's block is added.
+	BlocksStart   uint64 `protobuf:"varint,2,opt,name=blocks_start,json=blocksStart,proto3" json:"blocks_start,omitempty"`
+	SkippedCount  uint64 `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +901,20 @@ func (x *AllocateAutoIncrementResponse) GetFirst() uint64 {
 	return 0
 }
 
+func (x *AllocateAutoIncrementResponse) GetBlocksStart() uint64 {
+	if x != nil {
+		return x.BlocksStart
+	}
+	return 0
+}
+
+func (x *AllocateAutoIncrementResponse) GetSkippedCount() uint64 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
 // ChangeSchemaRequest starts one DDL operation, or reports on the one that has
 // the same request_id. Names are compared as package catalog compares them.
 type ChangeSchemaRequest struct {
@@ -918,6 +935,7 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_CreateIndex
 	//	*ChangeSchemaRequest_DropIndex
 	//	*ChangeSchemaRequest_UpdateTable
+	//	*ChangeSchemaRequest_RevokeBlocks
 	Operation     isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1075,6 +1093,15 @@ func (x *ChangeSchemaRequest) GetUpdateTable() *Table {
 	return nil
 }
 
+func (x *ChangeSchemaRequest) GetRevokeBlocks() *RevokeBlocks {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeSchemaRequest_RevokeBlocks); ok {
+			return x.RevokeBlocks
+		}
+	}
+	return nil
+}
+
 type isChangeSchemaRequest_Operation interface {
 	isChangeSchemaRequest_Operation()
 }
@@ -1132,6 +1159,10 @@ type ChangeSchemaRequest_UpdateTable struct {
 	UpdateTable *Table `protobuf:"bytes,13,opt,name=update_table,json=updateTable,proto3,oneof"`
 }
 
+type ChangeSchemaRequest_RevokeBlocks struct {
+	RevokeBlocks *RevokeBlocks `protobuf:"bytes,14,opt,name=revoke_blocks,json=revokeBlocks,proto3,oneof"`
+}
+
 func (*ChangeSchemaRequest_CreateDatabase) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropDatabase) isChangeSchemaRequest_Operation() {}
@@ -1156,6 +1187,62 @@ func (*ChangeSchemaRequest_DropIndex) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_UpdateTable) isChangeSchemaRequest_Operation() {}
 
+func (*ChangeSchemaRequest_RevokeBlocks) isChangeSchemaRequest_Operation() {}
+
+// RevokeBlocks ends once no router can generate an AUTO_INCREMENT value up to
+// value, which must be below the table's next value.
+type RevokeBlocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Value         uint64                 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeBlocks) Reset() {
+	*x = RevokeBlocks{}
+	mi := &file_controller_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeBlocks) ProtoMessage() {}
+
+func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeBlocks.ProtoReflect.Descriptor instead.
+func (*RevokeBlocks) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RevokeBlocks) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *RevokeBlocks) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 type CreateTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The controller assigns id, version, group_id, layout and index ids. If
@@ -1173,7 +1260,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_controller_proto_msgTypes[14]
+	mi := &file_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1272,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[14]
+	mi := &file_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1285,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{14}
+	return file_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateTable) GetTable() *Table {
@@ -1240,7 +1327,7 @@ type RenameTable struct {
 
 func (x *RenameTable) Reset() {
 	*x = RenameTable{}
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1339,7 @@ func (x *RenameTable) String() string {
 func (*RenameTable) ProtoMessage() {}
 
 func (x *RenameTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1352,7 @@ func (x *RenameTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameTable.ProtoReflect.Descriptor instead.
 func (*RenameTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{15}
+	return file_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenameTable) GetTableId() uint32 {
@@ -1303,7 +1390,7 @@ type AddColumn struct {
 
 func (x *AddColumn) Reset() {
 	*x = AddColumn{}
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1402,7 @@ func (x *AddColumn) String() string {
 func (*AddColumn) ProtoMessage() {}
 
 func (x *AddColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1415,7 @@ func (x *AddColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddColumn.ProtoReflect.Descriptor instead.
 func (*AddColumn) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{16}
+	return file_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddColumn) GetTableId() uint32 {
@@ -1370,7 +1457,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1469,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1482,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{17}
+	return file_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateIndex) GetTableId() uint32 {
@@ -1422,7 +1509,7 @@ type DropIndex struct {
 
 func (x *DropIndex) Reset() {
 	*x = DropIndex{}
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1521,7 @@ func (x *DropIndex) String() string {
 func (*DropIndex) ProtoMessage() {}
 
 func (x *DropIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1534,7 @@ func (x *DropIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndex.ProtoReflect.Descriptor instead.
 func (*DropIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{18}
+	return file_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropIndex) GetTableId() uint32 {
@@ -1475,7 +1562,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1574,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1587,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{19}
+	return file_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JobResponse) GetDone() bool {
@@ -1528,7 +1615,7 @@ type ChangePartitionsRequest struct {
 
 func (x *ChangePartitionsRequest) Reset() {
 	*x = ChangePartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1627,7 @@ func (x *ChangePartitionsRequest) String() string {
 func (*ChangePartitionsRequest) ProtoMessage() {}
 
 func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1640,7 @@ func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{20}
+	return file_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangePartitionsRequest) GetRequestId() uint64 {
@@ -1657,7 +1744,7 @@ type SplitHotValue struct {
 
 func (x *SplitHotValue) Reset() {
 	*x = SplitHotValue{}
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1756,7 @@ func (x *SplitHotValue) String() string {
 func (*SplitHotValue) ProtoMessage() {}
 
 func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1769,7 @@ func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHotValue.ProtoReflect.Descriptor instead.
 func (*SplitHotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{21}
+	return file_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitHotValue) GetPrefix() []byte {
@@ -1716,7 +1803,7 @@ type MergePartitions struct {
 
 func (x *MergePartitions) Reset() {
 	*x = MergePartitions{}
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1815,7 @@ func (x *MergePartitions) String() string {
 func (*MergePartitions) ProtoMessage() {}
 
 func (x *MergePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1828,7 @@ func (x *MergePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergePartitions.ProtoReflect.Descriptor instead.
 func (*MergePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{22}
+	return file_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergePartitions) GetPartitionIds() []uint64 {
@@ -1763,7 +1850,7 @@ type MovePartitions struct {
 
 func (x *MovePartitions) Reset() {
 	*x = MovePartitions{}
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1862,7 @@ func (x *MovePartitions) String() string {
 func (*MovePartitions) ProtoMessage() {}
 
 func (x *MovePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1875,7 @@ func (x *MovePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePartitions.ProtoReflect.Descriptor instead.
 func (*MovePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{23}
+	return file_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MovePartitions) GetPartitionIds() []uint64 {
@@ -1816,7 +1903,7 @@ type ChangeStoreRequest struct {
 
 func (x *ChangeStoreRequest) Reset() {
 	*x = ChangeStoreRequest{}
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1915,7 @@ func (x *ChangeStoreRequest) String() string {
 func (*ChangeStoreRequest) ProtoMessage() {}
 
 func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1928,7 @@ func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStoreRequest.ProtoReflect.Descriptor instead.
 func (*ChangeStoreRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{24}
+	return file_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeStoreRequest) GetStore() string {
@@ -1881,7 +1968,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1980,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1993,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{25}
+	return file_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreStatus) GetStoreId() uint64 {
@@ -2005,7 +2092,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2104,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2117,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{26}
+	return file_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControllerStatus) GetControllerId() uint64 {
@@ -2082,7 +2169,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2181,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2194,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{27}
+	return file_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OperatorStatus) GetOperatorId() uint64 {
@@ -2188,7 +2275,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2287,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2300,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{28}
+	return file_controller_proto_rawDescGZIP(), []int{29}
 }
 
 type ClusterStatus struct {
@@ -2240,7 +2327,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2339,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2352,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{29}
+	return file_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -2357,7 +2444,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2456,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2469,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{30}
+	return file_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -2420,7 +2507,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2519,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2532,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{31}
+	return file_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2485,7 +2572,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2584,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2597,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -2532,7 +2619,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2631,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2644,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -2599,7 +2686,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2698,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2711,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -2707,7 +2794,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2806,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2819,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -2764,7 +2851,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2863,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2876,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -2871,7 +2958,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2970,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2983,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -2936,7 +3023,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3035,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3048,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -2982,7 +3069,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3081,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3094,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3030,7 +3117,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3129,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3142,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3091,7 +3178,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3190,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3203,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3135,7 +3222,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3234,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3247,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3225,9 +3312,11 @@ const file_controller_proto_rawDesc = "" +
 	"\x1cAllocateAutoIncrementRequest\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
-	"\aminimum\x18\x03 \x01(\x04R\aminimum\"5\n" +
+	"\aminimum\x18\x03 \x01(\x04R\aminimum\"}\n" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"\xc3\x05\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
+	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\x82\x06\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -3245,8 +3334,12 @@ const file_controller_proto_rawDesc = "" +
 	"\fcreate_index\x18\v \x01(\v2\x15.hotsplit.CreateIndexH\x00R\vcreateIndex\x124\n" +
 	"\n" +
 	"drop_index\x18\f \x01(\v2\x13.hotsplit.DropIndexH\x00R\tdropIndex\x124\n" +
-	"\fupdate_table\x18\r \x01(\v2\x0f.hotsplit.TableH\x00R\vupdateTableB\v\n" +
-	"\toperation\"\xae\x01\n" +
+	"\fupdate_table\x18\r \x01(\v2\x0f.hotsplit.TableH\x00R\vupdateTable\x12=\n" +
+	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocksB\v\n" +
+	"\toperation\"?\n" +
+	"\fRevokeBlocks\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xae\x01\n" +
 	"\vCreateTable\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -3433,7 +3526,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -3451,87 +3544,89 @@ var file_controller_proto_goTypes = []any{
 	(*AllocateAutoIncrementRequest)(nil),  // 13: hotsplit.AllocateAutoIncrementRequest
 	(*AllocateAutoIncrementResponse)(nil), // 14: hotsplit.AllocateAutoIncrementResponse
 	(*ChangeSchemaRequest)(nil),           // 15: hotsplit.ChangeSchemaRequest
-	(*CreateTable)(nil),                   // 16: hotsplit.CreateTable
-	(*RenameTable)(nil),                   // 17: hotsplit.RenameTable
-	(*AddColumn)(nil),                     // 18: hotsplit.AddColumn
-	(*CreateIndex)(nil),                   // 19: hotsplit.CreateIndex
-	(*DropIndex)(nil),                     // 20: hotsplit.DropIndex
-	(*JobResponse)(nil),                   // 21: hotsplit.JobResponse
-	(*ChangePartitionsRequest)(nil),       // 22: hotsplit.ChangePartitionsRequest
-	(*SplitHotValue)(nil),                 // 23: hotsplit.SplitHotValue
-	(*MergePartitions)(nil),               // 24: hotsplit.MergePartitions
-	(*MovePartitions)(nil),                // 25: hotsplit.MovePartitions
-	(*ChangeStoreRequest)(nil),            // 26: hotsplit.ChangeStoreRequest
-	(*StoreStatus)(nil),                   // 27: hotsplit.StoreStatus
-	(*ControllerStatus)(nil),              // 28: hotsplit.ControllerStatus
-	(*OperatorStatus)(nil),                // 29: hotsplit.OperatorStatus
-	(*GetStatusRequest)(nil),              // 30: hotsplit.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 31: hotsplit.ClusterStatus
-	(*ListPartitionsRequest)(nil),         // 32: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 33: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 34: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 35: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 36: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 37: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 38: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 39: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 40: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 41: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 42: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 43: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 44: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 45: hotsplit.Route
-	(*Catalog)(nil),                       // 46: hotsplit.Catalog
-	(*Database)(nil),                      // 47: hotsplit.Database
-	(*TableGroup)(nil),                    // 48: hotsplit.TableGroup
-	(*Table)(nil),                         // 49: hotsplit.Table
-	(*Column)(nil),                        // 50: hotsplit.Column
-	(*Index)(nil),                         // 51: hotsplit.Index
-	(*StoreStatistics)(nil),               // 52: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 53: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 54: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 55: hotsplit.StoreIdentity
+	(*RevokeBlocks)(nil),                  // 16: hotsplit.RevokeBlocks
+	(*CreateTable)(nil),                   // 17: hotsplit.CreateTable
+	(*RenameTable)(nil),                   // 18: hotsplit.RenameTable
+	(*AddColumn)(nil),                     // 19: hotsplit.AddColumn
+	(*CreateIndex)(nil),                   // 20: hotsplit.CreateIndex
+	(*DropIndex)(nil),                     // 21: hotsplit.DropIndex
+	(*JobResponse)(nil),                   // 22: hotsplit.JobResponse
+	(*ChangePartitionsRequest)(nil),       // 23: hotsplit.ChangePartitionsRequest
+	(*SplitHotValue)(nil),                 // 24: hotsplit.SplitHotValue
+	(*MergePartitions)(nil),               // 25: hotsplit.MergePartitions
+	(*MovePartitions)(nil),                // 26: hotsplit.MovePartitions
+	(*ChangeStoreRequest)(nil),            // 27: hotsplit.ChangeStoreRequest
+	(*StoreStatus)(nil),                   // 28: hotsplit.StoreStatus
+	(*ControllerStatus)(nil),              // 29: hotsplit.ControllerStatus
+	(*OperatorStatus)(nil),                // 30: hotsplit.OperatorStatus
+	(*GetStatusRequest)(nil),              // 31: hotsplit.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 32: hotsplit.ClusterStatus
+	(*ListPartitionsRequest)(nil),         // 33: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 34: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 35: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 36: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 37: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 38: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 39: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 40: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 41: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 42: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 43: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 44: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 45: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 46: hotsplit.Route
+	(*Catalog)(nil),                       // 47: hotsplit.Catalog
+	(*Database)(nil),                      // 48: hotsplit.Database
+	(*TableGroup)(nil),                    // 49: hotsplit.TableGroup
+	(*Table)(nil),                         // 50: hotsplit.Table
+	(*Column)(nil),                        // 51: hotsplit.Column
+	(*Index)(nil),                         // 52: hotsplit.Index
+	(*StoreStatistics)(nil),               // 53: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 54: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 55: hotsplit.PartitionLoad
+	(*StoreIdentity)(nil),                 // 56: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	45, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
-	46, // 1: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	46, // 2: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	45, // 3: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	47, // 4: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	48, // 5: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
-	16, // 6: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
-	17, // 7: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
-	18, // 8: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
-	19, // 9: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
-	20, // 10: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	49, // 11: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
-	49, // 12: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	50, // 13: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	51, // 14: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	23, // 15: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	24, // 16: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	25, // 17: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 18: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 19: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	52, // 20: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	53, // 21: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 22: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	28, // 23: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	27, // 24: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	29, // 25: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	45, // 26: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	54, // 27: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	33, // 28: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	36, // 29: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	38, // 30: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	55, // 31: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	45, // 32: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	55, // 33: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	46, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	47, // 1: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	47, // 2: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	46, // 3: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	48, // 4: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	49, // 5: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	17, // 6: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
+	18, // 7: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
+	19, // 8: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
+	20, // 9: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
+	21, // 10: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
+	50, // 11: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	16, // 12: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
+	50, // 13: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	51, // 14: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	52, // 15: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	24, // 16: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	25, // 17: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	26, // 18: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 19: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	0,  // 20: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	53, // 21: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	54, // 22: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 23: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	29, // 24: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	28, // 25: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	30, // 26: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	46, // 27: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	55, // 28: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	34, // 29: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	37, // 30: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	39, // 31: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	56, // 32: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	46, // 33: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	56, // 34: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -3556,9 +3651,10 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_CreateIndex)(nil),
 		(*ChangeSchemaRequest_DropIndex)(nil),
 		(*ChangeSchemaRequest_UpdateTable)(nil),
+		(*ChangeSchemaRequest_RevokeBlocks)(nil),
 	}
-	file_controller_proto_msgTypes[16].OneofWrappers = []any{}
-	file_controller_proto_msgTypes[20].OneofWrappers = []any{
+	file_controller_proto_msgTypes[17].OneofWrappers = []any{}
+	file_controller_proto_msgTypes[21].OneofWrappers = []any{
 		(*ChangePartitionsRequest_SplitHotValue)(nil),
 		(*ChangePartitionsRequest_SplitPartitionId)(nil),
 		(*ChangePartitionsRequest_MergePartitions)(nil),
@@ -3570,7 +3666,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

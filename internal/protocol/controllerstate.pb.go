@@ -302,10 +302,14 @@ func (x *GroupRecord) GetLastHashBits() uint32 {
 	return 0
 }
 
+// AutoIncrementRecord bounds the blocks that routers can still use by
+// [blocks_start, next_value - skipped_count). Absent fields give the widest range.
 type AutoIncrementRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	NextValue     uint64                 `protobuf:"varint,2,opt,name=next_value,json=nextValue,proto3" json:"next_value,omitempty"`
+	BlocksStart   uint64                 `protobuf:"varint,3,opt,name=blocks_start,json=blocksStart,proto3" json:"blocks_start,omitempty"`
+	SkippedCount  uint64                 `protobuf:"varint,4,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +354,20 @@ func (x *AutoIncrementRecord) GetTableId() uint32 {
 func (x *AutoIncrementRecord) GetNextValue() uint64 {
 	if x != nil {
 		return x.NextValue
+	}
+	return 0
+}
+
+func (x *AutoIncrementRecord) GetBlocksStart() uint64 {
+	if x != nil {
+		return x.BlocksStart
+	}
+	return 0
+}
+
+func (x *AutoIncrementRecord) GetSkippedCount() uint64 {
+	if x != nil {
+		return x.SkippedCount
 	}
 	return 0
 }
@@ -785,11 +803,13 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x126\n" +
 	"\x17initial_partition_count\x18\x02 \x01(\rR\x15initialPartitionCount\x12\x1a\n" +
 	"\bcreating\x18\x03 \x01(\bR\bcreating\x12$\n" +
-	"\x0elast_hash_bits\x18\x04 \x01(\rR\flastHashBits\"O\n" +
+	"\x0elast_hash_bits\x18\x04 \x01(\rR\flastHashBits\"\x97\x01\n" +
 	"\x13AutoIncrementRecord\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x1d\n" +
 	"\n" +
-	"next_value\x18\x02 \x01(\x04R\tnextValue\"\x90\x04\n" +
+	"next_value\x18\x02 \x01(\x04R\tnextValue\x12!\n" +
+	"\fblocks_start\x18\x03 \x01(\x04R\vblocksStart\x12#\n" +
+	"\rskipped_count\x18\x04 \x01(\x04R\fskippedCount\"\x90\x04\n" +
 	"\x0eOperatorRecord\x12\x1f\n" +
 	"\voperator_id\x18\x01 \x01(\x04R\n" +
 	"operatorId\x12\x12\n" +

@@ -104,6 +104,8 @@ func (m *AutoIncrementRecord) CloneVT() *AutoIncrementRecord {
 	r := new(AutoIncrementRecord)
 	r.TableId = m.TableId
 	r.NextValue = m.NextValue
+	r.BlocksStart = m.BlocksStart
+	r.SkippedCount = m.SkippedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -382,6 +384,12 @@ func (this *AutoIncrementRecord) EqualVT(that *AutoIncrementRecord) bool {
 		return false
 	}
 	if this.NextValue != that.NextValue {
+		return false
+	}
+	if this.BlocksStart != that.BlocksStart {
+		return false
+	}
+	if this.SkippedCount != that.SkippedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -910,6 +918,16 @@ func (m *AutoIncrementRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BlocksStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlocksStart))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.NextValue != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextValue))
 		i--
@@ -1431,6 +1449,12 @@ func (m *AutoIncrementRecord) SizeVT() (n int) {
 	}
 	if m.NextValue != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextValue))
+	}
+	if m.BlocksStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlocksStart))
+	}
+	if m.SkippedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2368,6 +2392,44 @@ func (m *AutoIncrementRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextValue |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksStart", wireType)
+			}
+			m.BlocksStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlocksStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedCount", wireType)
+			}
+			m.SkippedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4357,6 +4419,44 @@ func (m *AutoIncrementRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextValue |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksStart", wireType)
+			}
+			m.BlocksStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlocksStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedCount", wireType)
+			}
+			m.SkippedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

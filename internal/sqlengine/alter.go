@@ -57,7 +57,7 @@ func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
 		if !next.Kind().IsInteger() || next.ToDouble() < 0 {
 			return sqlerror.New(sqlerror.Syntax, "syntax error: AUTO_INCREMENT = %s is not an unsigned integer", next)
 		}
-		return x.engine.ObserveAutoIncrement(x.ctx, table, max(next.Uint(), 1)-1)
+		return x.engine.setMinAutoIncrement(x.ctx, table, next.Uint())
 	}
 	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn)
 	if err != nil || request == nil {

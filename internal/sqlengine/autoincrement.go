@@ -27,25 +27,37 @@ const (
 
 // sequence is this router's block of one table's AUTO_INCREMENT values.
 type sequence struct {
-	// lock is a mutex that may be held across a controller call.
+	// lock guards all fields. It may be held across a controller call.
 	lock chan struct{}
-	// Invariant: this router owns [next, end), and every value that it has
-	// generated or observed is below next. Guarded by lock.
-	next, end   uint64
-	blockSize   uint64
-	reserveTime time.Time
+	// Invariant: no other router generates a value in [start, end), and every one
+	// of them that this router has generated or observed is below next.
+	start, next, end uint64
+	blockSize        uint64
+	reserveTime      time.Time
+	// Invariant: of the values below horizon, routers can generate only those in
+	// [blocksStart, blocksEnd). The controller's next value never decreases, so
+	// this stays true however old it is.
+	horizon, blocksStart, blocksEnd uint64
+	// explicitCount is the number of explicit values since the latest generated one.
+	explicitCount uint64
 }
 
+// skipTo discards the block's values below minimum.
+func (s *sequence) skipTo(minimum uint64) { s.next = min(max(s.next, minimum), s.end) }
+
 // AllocateAutoIncrement returns the first of count consecutive values that no
-// router has generated before.
+// router has generated or stored before. The caller must write them with this
+// version of table, so that the stores refuse them if their block is revoked.
 func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error) {
 	state, err := e.lockSequence(ctx, table)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { <-state.lock }()
+	state.skipTo(table.AutoIncrementFloor)
+	state.explicitCount = 0
 	if state.end-state.next < uint64(count) {
-		if err := e.reserveBlock(ctx, table, state, uint64(count), 0); err != nil {
+		if err := e.reserveBlock(ctx, table, state, uint64(count)); err != nil {
 			return 0, err
 		}
 	}
@@ -54,29 +66,11 @@ func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Tabl
 	return first, nil
 }
 
-// ObserveAutoIncrement keeps the values that this router generates, and all
-// blocks that are reserved later, above an explicitly stored value.
-func (e *Engine) ObserveAutoIncrement(ctx context.Context, table *protocol.Table, value uint64) error {
-	state, err := e.lockSequence(ctx, table)
-	if err != nil {
-		return err
-	}
-	defer func() { <-state.lock }()
-	switch {
-	case value == 0 || value < state.next:
-	case value < state.end:
-		state.next = value + 1
-	default:
-		err = e.reserveBlock(ctx, table, state, 0, min(value, math.MaxUint64-1)+1)
-	}
-	return err
-}
-
-var errGeneratedIDUsed = sqlerror.New(sqlerror.Retryable, "another router stored a generated AUTO_INCREMENT value explicitly; not applied, retry for a new value")
+var errGeneratedIDUsed = sqlerror.New(sqlerror.Retryable, "another session stored a generated AUTO_INCREMENT value explicitly; not applied, retry for a new value")
 
 // DiscardUsedBlocks reports whether the failure err of a write is due to one of
-// keys, which another router has stored explicitly. It then discards this
-// router's block of that table; the next block lies above every explicit value.
+// keys, which another session has stored explicitly since it was generated. It then
+// discards this router's block of that table; the next lies above every explicit value.
 func (e *Engine) DiscardUsedBlocks(ctx context.Context, err error, keys []query.GeneratedKey) (isUsed bool) {
 	if len(keys) == 0 || !sqlerror.HasCode(err, sqlerror.DuplicateKey) {
 		return false
@@ -133,32 +127,40 @@ func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequ
 	}
 }
 
-// reserveBlock leaves at least count values in state, none below minimum.
-func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *sequence, count, minimum uint64) error {
+// reserveBlock leaves at least count values in state.
+func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *sequence, count uint64) error {
 	maxValue := getMaxAutoIncrement(table)
-	if time.Since(state.reserveTime) < targetBlockLifetime && minimum < state.end+state.blockSize {
+	if time.Since(state.reserveTime) < targetBlockLifetime && state.horizon <= state.end {
 		state.blockSize *= 2
 	}
 	state.blockSize = min(max(state.blockSize, initialBlockSize), maxBlockSize, maxValue/minBlocksPerRange+1)
-	size := min(count+state.blockSize-1, math.MaxUint64-max(minimum, state.end))
+	size := min(count+state.blockSize-1, math.MaxUint64-max(state.horizon, state.end))
 	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
-	first, err := e.controller.AllocateAutoIncrement(ctx, table.Id, size, minimum)
-	if sqlerror.HasCode(err, sqlerror.UnknownTable) {
-		return newStaleSchemaError(table)
-	} else if err != nil {
-		return convertError(err)
+	first, err := e.controller.AllocateAutoIncrement(ctx, table.Id, size, 0)
+	if err != nil {
+		return convertSequenceError(err, table)
 	}
-	// A block that continues the previous one leaves no gap.
-	if first != state.end || minimum != 0 {
+	switch {
+	case first == state.end: // The block continues the previous one and leaves no gap.
+	case first == state.horizon && state.blocksEnd == state.end: // No other block lies between them.
 		state.next = first
+	default:
+		state.start, state.next = first, first
 	}
 	state.end, state.reserveTime = first+size, time.Now()
-	if count > 0 && (state.end-state.next < count || state.next+count-1 > maxValue) {
+	if state.end-state.next < count || state.next+count-1 > maxValue {
 		state.next = state.end
 		return sqlerror.New(sqlerror.AutoIncrementExhausted, "AUTO_INCREMENT of table '%s' has reached its maximum %d", table.Name, maxValue)
 	}
 	return nil
+}
+
+func convertSequenceError(err error, table *protocol.Table) error {
+	if sqlerror.HasCode(err, sqlerror.UnknownTable) {
+		return newStaleSchemaError(table)
+	}
+	return convertError(err)
 }
 
 // peekAutoIncrement returns a value above all generated ones, or zero if the

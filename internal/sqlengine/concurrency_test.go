@@ -64,12 +64,17 @@ func testAutoIncrementAcrossEngines(t *testing.T, f *fixture, c *client) {
 		c.expect("SELECT n FROM t WHERE id = LAST_INSERT_ID()", "1")
 	}
 	// The client already knows the value of an insert in a transaction, so it must retry.
-	useNextValues()
-	for _, expected := range []string{"error 1213", "affected 0"} {
+	neighbor := f.connect(t, 0, "root")
+	neighbor.mustRun("USE " + c.GetDatabase())
+	for _, competitor := range []*client{neighbor, other} {
 		c.mustRun("BEGIN")
 		c.mustRun(statements[0])
-		c.expect("COMMIT", expected)
+		competitor.mustRun("INSERT INTO t VALUES (?, 7)", rowcodec.NewUint(c.lastInsertID))
+		c.expect("COMMIT", "error 1213")
 	}
+	c.mustRun("BEGIN")
+	c.mustRun(statements[0])
+	c.mustRun("COMMIT")
 	c.expect("SELECT SUM(n = 7), SUM(n = 1) FROM t WHERE id > 1000001", fmt.Sprint(2*len(statements)+2, " | ", len(statements)+1))
 	c.expect("INSERT INTO t VALUES (NULL, 0), (1000000, 0)", "error 1062")
 

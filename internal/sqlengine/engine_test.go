@@ -20,6 +20,9 @@ func TestEngine(t *testing.T) {
 	}{
 		{"AccessPaths", testAccessPaths},
 		{"AutoIncrement", testAutoIncrementAcrossEngines},
+		{"ExplicitValueInOtherBlock", testExplicitValueInOtherBlock},
+		{"RevokedBlock", testRevokedBlock},
+		{"ExplicitValuesKeepBlocks", testExplicitValuesKeepBlocks},
 		{"ConcurrentTransfers", testConcurrentTransfers},
 		{"Explain", testExplain},
 		{"Kill", testKill},

@@ -31,22 +31,27 @@ func startFixture(t *testing.T) *fixture {
 	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
 	f := &fixture{processes: processes}
 	for index := range f.engines {
-		pool := transport.NewPool(transport.TCP{})
-		t.Cleanup(pool.Close)
-		controller := controlclient.New(pool, []string{processes.Controllers[0].Address})
-		kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller})
-		t.Cleanup(kv.Close)
-		watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(watcher.Close)
-		config := Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes}
-		if f.engines[index], err = New(t.Context(), config); err != nil {
-			t.Fatal(err)
-		}
+		f.engines[index] = f.startEngine(t)
 	}
 	return f
+}
+
+func (f *fixture) startEngine(t *testing.T) *Engine {
+	pool := transport.NewPool(transport.TCP{})
+	t.Cleanup(pool.Close)
+	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
+	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller})
+	t.Cleanup(kv.Close)
+	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(watcher.Close)
+	engine, err := New(t.Context(), Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return engine
 }
 
 // client is a session that reports outcomes as text.
@@ -58,11 +63,15 @@ type client struct {
 }
 
 func (f *fixture) connect(t *testing.T, engineIndex int, user string) *client {
+	return f.connectToEngine(t, f.engines[engineIndex], user)
+}
+
+func (f *fixture) connectToEngine(t *testing.T, engine *Engine, user string) *client {
 	c := &client{t: t}
-	if _, found := f.engines[engineIndex].GetCredential(user, "127.0.0.1"); !found {
+	if _, found := engine.GetCredential(user, "127.0.0.1"); !found {
 		t.Fatalf("user %q has no account", user)
 	}
-	c.Session = f.engines[engineIndex].NewSession(SessionOptions{
+	c.Session = engine.NewSession(SessionOptions{
 		ConnectionID: f.connectionID.Add(1), User: user, Host: "127.0.0.1",
 		OpenLocalFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.fileContent)), nil },
 	})

@@ -1,7 +1,6 @@
 package clients
 
 import (
-	"database/sql"
 	"fmt"
 	"os/exec"
 	"strconv"
@@ -136,19 +135,21 @@ func TestGeneratedIDSkipsExplicitValues(t *testing.T) {
 		f.Execute(f.db, insert)
 		f.Execute(other, "INSERT INTO tickets SELECT MAX(id) + 1, 0 FROM tickets WHERE n = 1")
 	}
-	insertInTransaction := func(db *sql.DB) error {
-		transaction, err := db.BeginTx(t.Context(), nil)
+	insertInTransaction := func(usesID bool) error {
+		transaction, err := f.db.BeginTx(t.Context(), nil)
 		requireNoError(t, err)
-		_, err = transaction.Exec(insert)
+		result, err := transaction.Exec(insert)
 		requireNoError(t, err)
+		if id, _ := result.LastInsertId(); usesID {
+			f.Execute(other, fmt.Sprintf("INSERT INTO tickets VALUES (%d, 0)", id))
+		}
 		return transaction.Commit()
 	}
 	useNextID()
 	f.Execute(f.db, insert)
-	useNextID()
-	requireErrorCode(t, insertInTransaction(f.db), sqlerror.Retryable)
-	requireNoError(t, insertInTransaction(f.db))
-	requireEqual(t, queryText(t, f.db, "SELECT COUNT(*), SUM(n) FROM tickets"), "6|4")
+	requireErrorCode(t, insertInTransaction(true), sqlerror.Retryable)
+	requireNoError(t, insertInTransaction(false))
+	requireEqual(t, queryText(t, f.db, "SELECT COUNT(*), SUM(n) FROM tickets"), "5|3")
 }
 
 func TestQueryAboveValidationLimitReturnsEachRowOnce(t *testing.T) {

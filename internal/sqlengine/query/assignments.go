@@ -123,8 +123,8 @@ func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int
 		switch {
 		case hasOnUpdate(column) && !slices.ContainsFunc(t.assignments, func(a assignment) bool { return a.columnIndex == index }):
 			newRow[index], err = t.ConvertForStorage(column, t.GetNow(column.Scale), rowNumber)
-		case column.Definition.AutoIncrement && value != oldRow[index] && (value.Kind() == rowcodec.KindUint || value.Int() > 0):
-			err = t.AutoIncrement.ObserveAutoIncrement(t.Context, t.schema.Table, value.Uint())
+		case column.Definition.AutoIncrement && value != oldRow[index]:
+			err = t.AutoIncrement.ObserveAutoIncrement(t.Context, t.schema, index, newRow)
 		}
 		if err != nil {
 			return err

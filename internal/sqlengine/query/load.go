@@ -154,7 +154,15 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 }
 
 func (l *Load) writeBatch() error {
+	generatedID := l.result.GeneratedID
 	counts, err := l.writeRows(l.kind, nil)
+	// The file cannot be read again, so the batch continues with the new version.
+	for revoked := (*RevokedError)(nil); errors.As(err, &revoked); counts, err = l.writeRows(l.kind, nil) {
+		for _, row := range l.generatedRows {
+			row[l.autoIncrementIndex] = rowcodec.Value{}
+		}
+		l.schema, l.generatedRows, l.result.GeneratedID = revoked.Schema, nil, generatedID
+	}
 	if err == nil {
 		l.counts.Add(counts)
 		l.writtenRowCount = l.rowCount

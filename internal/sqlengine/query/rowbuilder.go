@@ -1,7 +1,6 @@
 package query
 
 import (
-	"math"
 	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -120,7 +119,7 @@ func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byt
 	for _, row := range b.generatedRows {
 		b.GeneratedKeys = append(b.GeneratedKeys, GeneratedKey{b.schema, b.schema.AppendKey(nil, row)})
 	}
-	// Another router may have stored a generated value explicitly. That row must
+	// Another session may store a generated value before this commits. That row must
 	// not be taken for the duplicate to replace, update or keep.
 	if kind == kvclient.Insert {
 		b.generatedRows = nil
@@ -171,15 +170,8 @@ func (b *rowBuilder) assignAutoIncrement() error {
 }
 
 func (b *rowBuilder) observeValues(rows [][]rowcodec.Value) error {
-	var largest uint64
-	for _, row := range rows {
-		value := row[b.autoIncrementIndex]
-		b.result.InsertID = value.Uint()
-		if value.Kind() == rowcodec.KindUint || value.Uint() <= math.MaxInt64 {
-			largest = max(largest, value.Uint())
-		}
-	}
-	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema.Table, largest)
+	b.result.InsertID = rows[len(rows)-1][b.autoIncrementIndex].Uint()
+	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, rows...)
 }
 
 func (b *rowBuilder) generateValues(rows [][]rowcodec.Value) error {

@@ -36,8 +36,19 @@ type Tables interface {
 // AutoIncrement generates AUTO_INCREMENT values.
 type AutoIncrement interface {
 	AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error)
-	ObserveAutoIncrement(ctx context.Context, table *protocol.Table, value uint64) error
+	ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Schema, columnIndex int, rows ...[]rowcodec.Value) error
 }
+
+// RevokedError says that observing a value has changed the table's version, and
+// nothing else of its definition.
+type RevokedError struct{ Schema *rowcodec.Schema }
+
+func (e *RevokedError) Error() string {
+	return "the AUTO_INCREMENT blocks of table '" + e.Schema.Table.Name + "' were revoked"
+}
+
+// Unwrap makes the statement start again with the new version.
+func (e *RevokedError) Unwrap() error { return kvclient.ErrStaleSchema }
 
 // GeneratedKey is a primary key that contains a generated AUTO_INCREMENT value.
 type GeneratedKey struct {
