@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/poller"
 )
 
 // Command codes.
@@ -32,6 +32,9 @@ const (
 	commandResetConnection = 0x1f
 )
 
+// errSuspended reports that the poller will resume the connection at its next command.
+var errSuspended = errors.New("connection is suspended")
+
 // connection is one client. Only close and interruptRead may be called from
 // other goroutines.
 type connection struct {
@@ -40,8 +43,10 @@ type connection struct {
 	id     uint32
 	// tcpSocket is the socket below TLS. Unlike packetStream.socket, it never changes.
 	tcpSocket net.Conn
-	ctx       context.Context
-	cancel    context.CancelFunc
+	// polled is tcpSocket if the connection needs no goroutine between commands.
+	polled *poller.Socket
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	capabilities uint32
 	scramble     []byte
@@ -53,7 +58,12 @@ type connection struct {
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{packetStream: packetStream{socket: transport.WrapSocket(socket)}, server: server, tcpSocket: socket}
+	c := &connection{packetStream: packetStream{socket: socket}, server: server, tcpSocket: socket}
+	if server.poller != nil {
+		if polled, err := server.poller.Adopt(socket, c.run); err == nil {
+			c.socket, c.tcpSocket, c.polled = polled, polled, polled
+		}
+	}
 	c.writer.connection = c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -77,24 +87,39 @@ func (c *connection) closeSession() {
 	}
 }
 
-func (c *connection) serve() {
-	defer c.closeSession()
+// run serves the connection until it is suspended or ends.
+func (c *connection) run() {
+	if isSuspended := c.serve(); !isSuspended {
+		c.closeSession()
+		c.server.removeConnection(c)
+	}
+}
+
+// serve performs the handshake if necessary, and answers commands. After it has
+// suspended the connection, another goroutine may already be serving that.
+func (c *connection) serve() (isSuspended bool) {
 	defer func() {
 		// A broken invariant in one statement must not end the other connections.
 		if cause := recover(); cause != nil {
 			c.server.config.Logger.Error("panic in SQL connection", "connection_id", c.id, "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	err := c.performHandshake()
-	if err != nil {
-		c.sendError(err)
+	var err error
+	if !c.isAuthenticated {
+		if err = c.performHandshake(); err != nil {
+			c.sendError(err)
+		}
 	}
 	for err == nil {
 		err = c.serveCommand()
 	}
+	if errors.Is(err, errSuspended) {
+		return true
+	}
 	if !errors.Is(err, io.EOF) {
 		c.server.config.Logger.Debug("SQL connection ended", "connection_id", c.id, "error", err)
 	}
+	return false
 }
 
 // serveCommand waits for one command and answers it. An error ends the connection.
@@ -105,6 +130,13 @@ func (c *connection) serveCommand() error {
 		c.sequence = 1
 		return c.refusePacket(errShutdown)
 	}
+	if c.polled != nil && c.inputOffset == len(c.input) {
+		c.releaseBuffers()
+		if c.polled.Suspend() {
+			return errSuspended
+		}
+	}
+	c.acquireBuffers()
 	if err := c.waitForInput(); errors.Is(err, errInterrupted) {
 		return nil
 	}

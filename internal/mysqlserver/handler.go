@@ -34,8 +34,8 @@ type Client struct {
 	Disconnect func()
 }
 
-// Session runs the SQL of one connection. Its methods are called from one
-// goroutine. An error that wraps a *sqlerror.Error keeps that code.
+// Session runs the SQL of one connection. Its methods are never called
+// concurrently. An error that wraps a *sqlerror.Error keeps that code.
 type Session interface {
 	UseDatabase(ctx context.Context, name string) error
 	// Query runs one statement. If it returns rows, it writes them to writer.

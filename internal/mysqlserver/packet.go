@@ -6,7 +6,10 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
 const (
@@ -17,7 +20,8 @@ const (
 
 	initialBufferBytes = 1 << 10
 	// maxIdleBufferBytes is the largest buffer that is kept between commands.
-	maxIdleBufferBytes = 16 << 10
+	maxIdleBufferBytes    = 16 << 10
+	maxIdleParameterCount = 256
 	// flushThresholdBytes of buffered rows are sent before the result is complete.
 	flushThresholdBytes = 48 << 10
 	// writeTimeout limits how long a client may leave a large result unread.
@@ -45,7 +49,11 @@ type packetStream struct {
 	// produce. It keeps the start of a TLS handshake in the socket.
 	inputLimit int
 
-	output     []byte
+	output []byte
+	// pooled carries the buffers between bufferPool and this stream.
+	pooled *buffers
+	// parameters holds the values of the running COM_STMT_EXECUTE.
+	parameters []rowcodec.Value
 	flushCount uint64
 	// err is the first failure to read or write. The stream is unusable after it.
 	err error
@@ -204,5 +212,34 @@ func (s *packetStream) releaseLargeBuffers() {
 	}
 	if cap(s.input) > maxIdleBufferBytes && s.inputOffset == len(s.input) {
 		s.input, s.inputOffset = nil, 0
+	}
+	if cap(s.parameters) > maxIdleParameterCount {
+		s.parameters = nil
+	}
+}
+
+// buffers is the memory that a connection needs only during a command.
+type buffers struct {
+	input, output []byte
+	parameters    []rowcodec.Value
+}
+
+// bufferPool gives a command the buffers that its CPU used last.
+var bufferPool = sync.Pool{New: func() any { return &buffers{} }}
+
+// releaseBuffers requires that all input is consumed and all output is sent.
+func (s *packetStream) releaseBuffers() {
+	if s.pooled != nil {
+		*s.pooled = buffers{s.input[:0], s.output, s.parameters}
+		bufferPool.Put(s.pooled)
+	}
+	s.pooled, s.input, s.inputOffset, s.output, s.parameters = nil, nil, 0, nil, nil
+}
+
+// acquireBuffers does nothing if the stream has an input buffer.
+func (s *packetStream) acquireBuffers() {
+	if s.pooled == nil && s.input == nil {
+		s.pooled = bufferPool.Get().(*buffers)
+		s.input, s.output, s.parameters = s.pooled.input, s.pooled.output, s.pooled.parameters
 	}
 }

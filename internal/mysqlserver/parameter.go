@@ -18,23 +18,21 @@ type parameterBinder struct {
 	types []byte
 	// longData holds the values sent ahead of the next execution, by index.
 	longData map[int][]byte
-	values   []rowcodec.Value
 }
 
-// decodeParameters reads the parameter block of COM_STMT_EXECUTE. The values
-// alias the payload and are valid until the next call.
-func (b *parameterBinder) decodeParameters(fields *decoder) (values []rowcodec.Value, isValid bool) {
+// decodeParameters reads the parameter block of COM_STMT_EXECUTE and appends it
+// to values. The values alias the payload.
+func (b *parameterBinder) decodeParameters(values []rowcodec.Value, fields *decoder) (_ []rowcodec.Value, isValid bool) {
 	if b.parameterCount == 0 {
-		return nil, !fields.isMalformed
+		return values, !fields.isMalformed
 	}
 	nullBitmap := fields.readBytes(uint64(b.parameterCount+7) / 8)
 	if hasTypes := fields.readUint(1) != 0; hasTypes {
 		b.types = append(b.types[:0], fields.readBytes(2*uint64(b.parameterCount))...)
 	}
 	if fields.isMalformed || len(b.types) == 0 {
-		return nil, false
+		return values, false
 	}
-	b.values = b.values[:0]
 	for index := range b.parameterCount {
 		fieldType, isUnsigned := b.types[2*index], b.types[2*index+1]&parameterUnsignedFlag != 0
 		var value rowcodec.Value
@@ -43,9 +41,9 @@ func (b *parameterBinder) decodeParameters(fields *decoder) (values []rowcodec.V
 		} else if nullBitmap[index/8]&(1<<(index%8)) == 0 {
 			value = decodeParameter(fields, fieldType, isUnsigned)
 		}
-		b.values = append(b.values, value)
+		values = append(values, value)
 	}
-	return b.values, !fields.isMalformed
+	return values, !fields.isMalformed
 }
 
 func decodeParameter(fields *decoder, fieldType FieldType, isUnsigned bool) rowcodec.Value {

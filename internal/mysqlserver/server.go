@@ -1,10 +1,10 @@
 // Package mysqlserver speaks the server side of the MySQL client/server
 // protocol and leaves SQL to a Handler.
 //
-// Each connection has one goroutine, which reads a command, runs it and sends
-// the response with one write. Results larger than the output buffer are
-// streamed. See journal/mysql-listener.md for why the listener of
-// go-mysql-server is not used.
+// One goroutine reads a command, runs it and sends the response with one write.
+// Results larger than the output buffer are streamed. On Linux, a connection
+// without TLS holds neither a goroutine nor buffers between commands. See
+// journal/mysql-listener.md for why the listener of go-mysql-server is not used.
 //
 // Byte slices that the server passes to a Session or Statement alias the
 // connection's buffers and are valid only until the call returns.
@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/poller"
 )
 
 // Default limits; see Config.
@@ -58,7 +60,9 @@ type Server struct {
 	listener   net.Listener
 	isDraining atomic.Bool
 	// done is closed when the accept loop and all connections have ended.
-	done chan struct{}
+	done    chan struct{}
+	running sync.WaitGroup // Counts the connections.
+	poller  *poller.Poller // Nil if the system has none. Used only by the accept loop.
 
 	mu               sync.Mutex
 	connections      map[*connection]struct{} // Guarded by mu.
@@ -78,9 +82,14 @@ func Start(listener net.Listener, config Config) *Server {
 }
 
 func (s *Server) acceptConnections() {
-	var running sync.WaitGroup
 	defer close(s.done)
-	defer running.Wait()
+	var err error
+	if s.poller, err = poller.New(); err == nil {
+		defer s.poller.Close()
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		s.config.Logger.Warn("serving each SQL connection from its own goroutine", "error", err)
+	}
+	defer s.running.Wait()
 	for {
 		socket, err := s.listener.Accept()
 		if err != nil {
@@ -98,11 +107,7 @@ func (s *Server) acceptConnections() {
 			c.close()
 			continue
 		}
-		running.Go(func() {
-			defer c.close()
-			defer s.removeConnection(c)
-			c.serve()
-		})
+		go c.run()
 	}
 }
 
@@ -118,13 +123,16 @@ func (s *Server) addConnection(c *connection) error {
 	s.lastConnectionID++
 	c.id = s.lastConnectionID
 	s.connections[c] = struct{}{}
+	s.running.Add(1)
 	return nil
 }
 
 func (s *Server) removeConnection(c *connection) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	delete(s.connections, c)
+	s.mu.Unlock()
+	c.close()
+	s.running.Done()
 }
 
 // GetConnectionCount returns the number of open connections.

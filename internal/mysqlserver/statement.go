@@ -94,7 +94,8 @@ func (c *connection) executeStatement(payload []byte) error {
 	}
 	defer c.statements.clearLongData(prepared)
 	fields.readBytes(5) // Cursor flags and the iteration count.
-	parameters, isValid := prepared.binder.decodeParameters(&fields)
+	parameters, isValid := prepared.binder.decodeParameters(c.parameters[:0], &fields)
+	c.parameters = parameters
 	defer clear(parameters) // They would keep a large input buffer alive.
 	if prepared.longDataErr != nil {
 		return prepared.longDataErr

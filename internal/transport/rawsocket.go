@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
 // maxRawTransferBytes bounds a system call that the Go scheduler cannot preempt.
@@ -27,15 +29,6 @@ type rawSocket struct {
 	unwritten           []byte
 }
 
-// WrapSocket gives a plain TCP connection of another protocol the cheaper system
-// calls of rawSocket. It returns any other socket unchanged.
-func WrapSocket(socket net.Conn) net.Conn {
-	if raw := newRawSocket(socket); raw != nil {
-		return raw
-	}
-	return socket
-}
-
 // newRawSocket returns nil unless socket is a plain TCP connection.
 func newRawSocket(socket net.Conn) *rawSocket {
 	tcp, isTCP := socket.(*net.TCPConn)
@@ -49,13 +42,13 @@ func newRawSocket(socket net.Conn) *rawSocket {
 	s := &rawSocket{TCPConn: tcp, descriptor: descriptor}
 	s.readOnce = func(descriptor uintptr) bool {
 		for {
-			if s.readBytes, s.readErr = readDescriptor(descriptor, s.readBuffer); !errors.Is(s.readErr, syscall.EINTR) {
+			if s.readBytes, s.readErr = osutil.ReadSocket(descriptor, s.readBuffer); !errors.Is(s.readErr, syscall.EINTR) {
 				return !errors.Is(s.readErr, syscall.EAGAIN)
 			}
 		}
 	}
 	s.writeOnce = func(descriptor uintptr) bool {
-		if writtenBytes, err := writeDescriptor(descriptor, s.unwritten); err == nil {
+		if writtenBytes, err := osutil.WriteSocket(descriptor, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[writtenBytes:]
 		}
 		return true
