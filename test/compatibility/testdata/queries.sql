@@ -1,0 +1,10 @@
+SELECT * FROM shop.orders ORDER BY seller_id, order_id;
+SELECT * FROM shop.order_items ORDER BY seller_id, order_id, item_id;
+SELECT order_id FROM shop.orders WHERE seller_id = 7 AND status = 'paid' ORDER BY order_id;
+SELECT order_id FROM shop.orders WHERE seller_id = 7 ORDER BY order_id DESC LIMIT 20;
+SELECT id, name, price, weight, HEX(code), body, document, day, opens, changed FROM shop.products ORDER BY id;
+SELECT id FROM shop.products WHERE name = 'KÄSE';
+SELECT * FROM shop.tickets ORDER BY id;
+SHOW TABLES FROM shop;
+SHOW CREATE TABLE shop.orders;
+SHOW GRANTS FOR reader;
