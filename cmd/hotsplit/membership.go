@@ -112,11 +112,15 @@ func newControllerAdminCommands() []*cobra.Command {
 	forget := newAdminCommand(&cobra.Command{
 		Use:   "forget ADDRESS",
 		Short: "Declare a stopped controller gone for good, even without a leader",
-		Long:  "Tell every running controller that a stopped one is gone for good, then remove it.\n" + forgetWarning,
+		Long:  "Tell every running controller that a stopped one is gone for good, then remove it.\nIf a controller with an empty disk runs at ADDRESS, it replaces the forgotten one.\n" + forgetWarning,
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, session *adminSession, arguments []string) error {
-		if err := session.forgetController(ctx, arguments[0]); err != nil {
+		hasSuccessor, err := session.forgetController(ctx, arguments[0])
+		if err != nil {
 			return err
+		}
+		if hasSuccessor {
+			return session.printMessage("the earlier disk of controller %s is gone for good; the running controller replaces it", arguments[0])
 		}
 		return session.removeController(ctx, arguments[0])
 	})
@@ -140,33 +144,40 @@ func (s *adminSession) removeController(ctx context.Context, address string) err
 }
 
 // forgetController tells each member that it can reach, since a group that
-// waits for the missing one has no leader to pass the message on.
-func (s *adminSession) forgetController(ctx context.Context, address string) error {
-	addresses, isMember := s.controller.GetAddresses(), false
+// waits for the missing one has no leader to pass the message on. It reports
+// whether a successor with another disk runs at address.
+func (s *adminSession) forgetController(ctx context.Context, address string) (hasSuccessor bool, err error) {
+	addresses, request := s.controller.GetAddresses(), &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}}
 	var recipients []string
+	var memberIDs []uint64 // At address.
 	for index := 0; index < len(addresses); index++ {
 		probe, err := s.controller.ProbeController(ctx, addresses[index], &protocol.ProbeControllerRequest{})
 		if err != nil {
 			continue
 		}
 		if addresses[index] == address {
-			return fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
+			hasSuccessor, request.SuccessorId = true, probe.Identity.GetStoreId()
 		}
 		recipients = append(recipients, addresses[index])
 		for _, member := range probe.Route.GetPartition().GetReplicas() {
-			isMember = isMember || member.Address == address
+			if member.Address == address {
+				memberIDs = append(memberIDs, member.StoreId)
+			}
 			if !slices.Contains(addresses, member.Address) {
 				addresses = append(addresses, member.Address)
 			}
 		}
 	}
-	if !isMember {
-		return fmt.Errorf("none of the %d controllers that answered has a member at %q", len(recipients), address)
+	if len(memberIDs) == 0 {
+		return false, fmt.Errorf("none of the %d controllers that answered has a member at %q", len(recipients), address)
+	}
+	if !slices.ContainsFunc(memberIDs, func(memberID uint64) bool { return memberID != request.SuccessorId }) {
+		return false, fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
 	}
 	var errs []error
 	for _, recipient := range recipients {
-		_, err := s.controller.ProbeController(ctx, recipient, &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}})
+		_, err := s.controller.ProbeController(ctx, recipient, request)
 		errs = append(errs, err)
 	}
-	return errors.Join(errs...)
+	return hasSuccessor, errors.Join(errs...)
 }

@@ -20,7 +20,6 @@ const (
 	// empty disk is a new member.
 	founderID = 1 << 32
 
-	memberProbeInterval  = 500 * time.Millisecond
 	bootstrapLogInterval = 5 * time.Second
 )
 
@@ -138,28 +137,10 @@ func (c *Controller) joinGroup(ctx context.Context) error {
 	return c.client.JoinController(ctx, c.identity.Load())
 }
 
-// forgetReplacedMembers stops a restarted replica from waiting for a member
-// whose address now answers with an empty or different disk. Without this, the
-// group could not elect the leader that would replace that member.
-func (c *Controller) forgetReplacedMembers(ctx context.Context) {
-	for wait.Sleep(ctx, memberProbeInterval) == nil {
-		route, _ := c.getLeadership()
-		if route == nil {
-			continue
-		}
-		replicas := route.Partition.Replicas
-		for index, probe := range c.probeControllers(ctx, listAddresses(route.Partition)) {
-			if probe != nil && probe.Identity.GetStoreId() != replicas[index].StoreId {
-				c.store.Load().ForgetStores([]uint64{replicas[index].StoreId})
-			}
-		}
-	}
-}
-
 func (c *Controller) answerProbe(request *protocol.ProbeControllerRequest) *protocol.ProbeControllerResponse {
 	route, _ := c.getLeadership()
 	for _, replica := range route.GetPartition().GetReplicas() {
-		if replica.Address != c.config.Address && slices.Contains(request.ForgetAddresses, replica.Address) {
+		if replica.Address != c.config.Address && replica.StoreId != request.SuccessorId && slices.Contains(request.ForgetAddresses, replica.Address) {
 			c.config.Logger.Warn("forgetting a controller at the operator's request", "address", replica.Address)
 			c.store.Load().ForgetStores([]uint64{replica.StoreId})
 		}

@@ -138,7 +138,6 @@ func (c *Controller) runMember(ctx context.Context) error {
 		return err
 	}
 	c.waitGroup.Go(func() { c.reportFailure(ctx, c.joinGroup(ctx)) })
-	c.waitGroup.Go(func() { c.forgetReplacedMembers(ctx) })
 	c.waitGroup.Go(func() {
 		select {
 		case err := <-c.store.Load().Failed():

@@ -22,6 +22,16 @@ func (c *testCluster) waitForVoters(nodes ...*testNode) {
 	})
 }
 
+// forgetController does what "hotsplit controller forget" does while a successor runs.
+func (c *testCluster) forgetController(node *testNode) {
+	probe, err := c.client.ProbeController(c.ctx, node.address, &protocol.ProbeControllerRequest{})
+	require.NoError(c.t, err)
+	for _, address := range c.addresses {
+		_, err := c.client.ProbeController(c.ctx, address, &protocol.ProbeControllerRequest{ForgetAddresses: []string{node.address}, SuccessorId: probe.Identity.GetStoreId()})
+		require.NoError(c.t, err)
+	}
+}
+
 func TestNothingIsServedUntilAllInitialControllersRun(t *testing.T) {
 	runEmptyCluster(t, func(c *testCluster) {
 		c.startController(c.controllers[0])
@@ -51,6 +61,9 @@ func TestEmptyControllerRejoins(t *testing.T) {
 						c.startController(node)
 					}
 				}
+				// The restarted members wait for the earlier disk, until the operator gives it up.
+				c.assertUnavailable()
+				c.forgetController(c.controllers[index])
 				c.waitForVoters(c.controllers...)
 				c.controllers[2].kill()
 				require.Equal(c.t, clusterID, c.getStatus().ClusterId)
@@ -74,6 +87,13 @@ func TestRolledBackControllerCannotUndoACommit(t *testing.T) {
 		c.startController(rolledBack)
 		c.startController(lagging)
 		c.assertUnavailable()
+		// Nor does it help that the witness starts on the wrong, empty directory.
+		ownDisk := witness.disk
+		witness.disk = simdisk.New()
+		c.startController(witness)
+		c.assertUnavailable()
+		witness.kill()
+		witness.disk = ownDisk
 		c.startController(witness)
 		require.True(c.t, sqlerror.HasCode(c.changeSchema(newCreateDatabase("shop")), sqlerror.DatabaseExists))
 	})

@@ -112,10 +112,14 @@ func newStoreEvent(record *protocol.StoreRecord, outcome string) *protocol.Clust
 }
 
 // updateForgottenStores recomputes the list for heartbeat responses. The caller holds mu.
+//
+// Invariant: only the operator's forget or remove puts a store on the list. A
+// superseded store may have been started on the wrong directory, and its own disk
+// may hold the only copy of writes that a rolled-back peer has lost.
 func (s *service) updateForgottenStores() {
 	s.forgottenStoreIDs = slices.Clone(s.cluster.RemovedStoreIds)
 	for storeID, state := range s.stores {
-		if isLost(state.record) {
+		if state.record.Forgotten {
 			s.forgottenStoreIDs = append(s.forgottenStoreIDs, storeID)
 		}
 	}

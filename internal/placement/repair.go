@@ -35,7 +35,9 @@ func (r *round) repairPartitions() {
 			continue
 		}
 		if !p.isStable {
-			damaged = append(damaged, p)
+			if !r.demoteLostVoter(p) {
+				damaged = append(damaged, p)
+			}
 			continue
 		}
 		minConflictCount, isKnown := minConflictCounts[len(p.voters)]
@@ -62,6 +64,24 @@ func (r *round) repairPartitions() {
 			r.repairMembership(o, p)
 		}
 	}
+}
+
+// demoteLostVoter makes the lost one of three voters a learner, and reports whether
+// it did. That copies nothing, so it does not queue behind the repair. While the lost
+// store is a voter, a restart of either other one blocks the partition until the
+// operator forgets the store.
+func (r *round) demoteLostVoter(p *partition) bool {
+	lostIndex := slices.IndexFunc(p.voters, func(s *store) bool { return s.State == StoreLost })
+	if lostIndex < 0 || len(p.voters) != 3 || p.descriptor.IsJoint() || r.isAtOperatorLimit() {
+		return false
+	}
+	lost := p.voters[lostIndex]
+	target := placement{voters: removeStore(p.voters, lost)}
+	if p.leader != lost {
+		target.leader = p.leader
+	}
+	r.addMove(p, target, Operator{Learners: []uint64{lost.ID}, Reason: r.describeDamage(p, false)})
+	return true
 }
 
 // getMinConflictCount returns the conflicts of the best possible placement.

@@ -130,6 +130,22 @@ func TestLostStoreIsReplacedOnceThereIsASpare(t *testing.T) {
 	m.checkMembership(3, 1)
 }
 
+func TestLostVoterIsDemotedWithoutWaitingForCopies(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 4, partitionCount: 40})
+	m.getStore(2).State = StoreLost
+	expectedCount := 0
+	for _, p := range m.cluster.Partitions {
+		if p.Route.Partition.FindReplicaOnStore(2) != nil {
+			expectedCount++
+		}
+	}
+	m.runFor(roundInterval)
+	demotions := slices.DeleteFunc(m.takeOperators(), func(operator Operator) bool { return !slices.Equal(operator.Learners, []uint64{2}) })
+	if len(demotions) != expectedCount {
+		t.Errorf("the first round demoted store 2 in %d partitions, expected %d", len(demotions), expectedCount)
+	}
+}
+
 func TestSurvivorOfTwoVotersIsRepaired(t *testing.T) {
 	m := newModel(t, modelOptions{storeCount: 3})
 	m.getStore(2).State = StoreDead

@@ -3063,8 +3063,10 @@ type ProbeControllerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Controllers that are gone for good; restarted members stop waiting for them.
 	ForgetAddresses []string `protobuf:"bytes,1,rep,name=forget_addresses,json=forgetAddresses,proto3" json:"forget_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The controller that now runs at one of forget_addresses. It is not forgotten.
+	SuccessorId   uint64 `protobuf:"varint,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeControllerRequest) Reset() {
@@ -3102,6 +3104,13 @@ func (x *ProbeControllerRequest) GetForgetAddresses() []string {
 		return x.ForgetAddresses
 	}
 	return nil
+}
+
+func (x *ProbeControllerRequest) GetSuccessorId() uint64 {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return 0
 }
 
 type ProbeControllerResponse struct {
@@ -3485,9 +3494,10 @@ const file_controller_proto_rawDesc = "" +
 	"\x06latest\x18\x03 \x01(\bR\x06latest\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\"D\n" +
 	"\x12ListEventsResponse\x12.\n" +
-	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"C\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"f\n" +
 	"\x16ProbeControllerRequest\x12)\n" +
-	"\x10forget_addresses\x18\x01 \x03(\tR\x0fforgetAddresses\"\xa2\x01\n" +
+	"\x10forget_addresses\x18\x01 \x03(\tR\x0fforgetAddresses\x12!\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\"\xa2\x01\n" +
 	"\x17ProbeControllerResponse\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12%\n" +
 	"\x05route\x18\x02 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12+\n" +

@@ -1096,6 +1096,7 @@ func (m *ProbeControllerRequest) CloneVT() *ProbeControllerRequest {
 		return (*ProbeControllerRequest)(nil)
 	}
 	r := new(ProbeControllerRequest)
+	r.SuccessorId = m.SuccessorId
 	if rhs := m.ForgetAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2829,6 +2830,9 @@ func (this *ProbeControllerRequest) EqualVT(that *ProbeControllerRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SuccessorId != that.SuccessorId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5623,6 +5627,11 @@ func (m *ProbeControllerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuccessorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuccessorId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.ForgetAddresses) > 0 {
 		for iNdEx := len(m.ForgetAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ForgetAddresses[iNdEx])
@@ -6923,6 +6932,9 @@ func (m *ProbeControllerRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SuccessorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuccessorId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13256,6 +13268,25 @@ func (m *ProbeControllerRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForgetAddresses = append(m.ForgetAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorId", wireType)
+			}
+			m.SuccessorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuccessorId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19971,6 +20002,25 @@ func (m *ProbeControllerRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ForgetAddresses = append(m.ForgetAddresses, stringValue)
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorId", wireType)
+			}
+			m.SuccessorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuccessorId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

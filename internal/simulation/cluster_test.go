@@ -185,8 +185,13 @@ func newCallContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), callTimeout)
 }
 
-// checkHealth requires every server to be up and every partition to be fully replicated.
-func (c *cluster) checkHealth() error {
+// checkHealth is checkReplication, and requires that no job is running.
+func (c *cluster) checkHealth() error { return c.checkStatus(false) }
+
+// checkReplication requires every server to be up and every partition to be fully replicated.
+func (c *cluster) checkReplication() error { return c.checkStatus(true) }
+
+func (c *cluster) checkStatus(areJobsAllowed bool) error {
 	var errs []error
 	for _, n := range c.listServers() {
 		errs = append(errs, n.checkReady())
@@ -206,7 +211,7 @@ func (c *cluster) checkHealth() error {
 			upCount++
 		}
 	}
-	if upCount != len(c.stores) || len(status.Controllers) != len(c.controllers) || status.UnderReplicatedCount > 0 || len(status.Jobs) > 0 {
+	if upCount != len(c.stores) || len(status.Controllers) != len(c.controllers) || status.UnderReplicatedCount > 0 || len(status.Jobs) > 0 && !areJobsAllowed {
 		return fmt.Errorf("%d stores are up, %d controllers are members, %d partitions are under-replicated; jobs %q, operators %v",
 			upCount, len(status.Controllers), status.UnderReplicatedCount, status.Jobs, status.Operators)
 	}

@@ -124,6 +124,32 @@ func TestClonedDiskServesNothing(t *testing.T) {
 	runForgetfulDisk(t, func(s *scenario) *simdisk.Disk { return s.getStore(3).disk.CloneAfterPowerLoss(0) })
 }
 
+// As above, but store 2 starts on an empty directory by mistake. Its own disk is
+// intact and has the only copy of the writes, so the others must wait for it.
+func TestEmptyNodeAtAPeersAddressEndsNoWait(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		first, second := s.getStore(1), s.getStore(2)
+		oldDisk := first.disk.CloneAfterPowerLoss(0)
+		heal := s.isolate(s.getStore(3))
+		s.writeWatchedRow()
+		first.kill()
+		second.kill()
+		s.network.ResetConnections("store3") // The writes in flight must not arrive later.
+		heal()
+		ownDisk := second.disk
+		first.replaceDisk(oldDisk)
+		second.replaceDisk(simdisk.New())
+		for _, n := range s.listServers() {
+			n.start()
+		}
+		s.readDirectly(15*time.Second, 1, 3)
+		second.kill()
+		second.replaceDisk(ownDisk)
+		second.start()
+		waitFor("read the watched row", func() bool { return <-s.startDirectRead(1) || <-s.startDirectRead(2) || <-s.startDirectRead(3) })
+	})
+}
+
 // The limit is in simulated time, so it measures the protocol's timeouts, not speed.
 func TestIdleGroupsFailOver(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {

@@ -42,9 +42,9 @@ type injector struct {
 	*cluster
 	conditions simnet.Conditions // Without faults.
 	isBusy     map[string]bool   // By node name: a process or disk fault is in progress.
-	// hasLostData is set for a role once a node has lost synced data. A second loss
+	// dataLosses holds, by role, the node that has lost synced data. A second loss
 	// before the first is repaired could exceed what replication tolerates.
-	hasLostData map[string]bool
+	dataLosses map[string]*node
 }
 
 // sleepDuringFault favors short faults, and sometimes outlasts the dead-store timeout.
@@ -71,8 +71,8 @@ func (j *injector) withDataLoss(inject func(*node)) {
 	j.withNode(j.listWeightedServers(), func(n *node) {
 		role := strings.TrimRight(n.name, "0123456789")
 		isTolerated := role == "store" && !j.mayDemoteVoters() || role == "controller" && len(j.controllers) > 1
-		if isTolerated && !j.hasLostData[role] {
-			j.hasLostData[role] = true
+		if isTolerated && j.dataLosses[role] == nil {
+			j.dataLosses[role] = n
 			j.counts["data-losses"]++
 			inject(n)
 		}
@@ -83,7 +83,11 @@ func (j *injector) withDataLoss(inject func(*node)) {
 // voters, which it does for a dead store when there is no spare one. Losing a
 // disk would then be the second failure of that partition.
 func (j *injector) mayDemoteVoters() bool {
-	return len(j.stores) <= int(j.options.settings.ReplicationFactor) && time.Duration(j.options.settings.StoreDeadTimeoutNanoseconds) < faultPeriod
+	return len(j.stores) <= int(j.options.settings.ReplicationFactor) && j.hasShortDeadTimeout()
+}
+
+func (j *injector) hasShortDeadTimeout() bool {
+	return time.Duration(j.options.settings.StoreDeadTimeoutNanoseconds) < faultPeriod
 }
 
 func (j *injector) listWeightedServers() []*node { return slices.Concat(j.listServers(), j.stores) }

@@ -40,7 +40,8 @@ type node struct {
 	diskFaults  simdisk.Faults
 	clockOffset time.Duration
 
-	current *instance // Nil while the process is not running.
+	current    *instance // Nil while the process is not running.
+	startCount int
 	// mayFail is set from an injected disk error until the next clean start.
 	mayFail          bool
 	isDamaged        bool
@@ -91,6 +92,7 @@ func (n *node) start() {
 		return
 	}
 	logf("start %s", n.name)
+	n.startCount++
 	n.mayFail = false
 	n.setDiskFaults(n.diskFaults)
 	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: newLogger(n.name)}

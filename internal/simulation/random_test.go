@@ -46,7 +46,7 @@ func runRandomFaults() {
 	options := drawOptions()
 	logf("%d controllers, %d stores, %v", options.controllerCount, options.storeCount, controller.FormatSettings(options.settings))
 	c := startCluster(options)
-	j := &injector{cluster: c, isBusy: map[string]bool{}, hasLostData: map[string]bool{}}
+	j := &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
 	j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)}
 	c.network.SetConditions(j.conditions)
 	c.workloads.start(chooseOne(30*time.Millisecond, 100*time.Millisecond))
@@ -73,17 +73,29 @@ func runRandomFaults() {
 		})
 	}
 	tasks.Wait()
+	j.forgetLostDisksIfBlocked()
 	c.verifyAndReport()
+}
+
+// listCounts returns, by name, the counts in the last lines of several runs.
+func listCounts(summaries []string) map[string][]int {
+	counts := map[string][]int{}
+	for _, summary := range summaries {
+		for field := range strings.FieldsSeq(summary) {
+			if name, text, isCount := strings.Cut(field, "="); isCount {
+				count, _ := strconv.Atoi(text)
+				counts[name] = append(counts[name], count)
+			}
+		}
+	}
+	return counts
 }
 
 func TestRandomFaults(t *testing.T) {
 	totals := map[string]int{}
-	for _, summary := range runSeeds(t, 12, runRandomFaults) {
-		for field := range strings.FieldsSeq(summary) {
-			if name, text, isCount := strings.Cut(field, "="); isCount {
-				count, _ := strconv.Atoi(text)
-				totals[name] += count
-			}
+	for name, counts := range listCounts(runSeeds(t, 12, runRandomFaults)) {
+		for _, count := range counts {
+			totals[name] += count
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {

@@ -112,6 +112,25 @@ func TestEmptyControllerRejoinsAndALostOneIsForgotten(t *testing.T) {
 	require.Empty(t, s.verifyOrders())
 }
 
+func TestControllerWithALostDiskIsForgottenAfterAFullRestart(t *testing.T) {
+	s := startShop(t, cluster.Options{})
+	cluster.KillNodes(s.Controllers...)
+	require.NoError(t, os.RemoveAll(s.Controllers[0].DataDirectory))
+	for _, controller := range s.Controllers {
+		require.NoError(t, controller.Start())
+	}
+	_, err := s.tryCommand("status", "--timeout", "3s")
+	require.Error(t, err)
+	output, err := s.tryCommand("controller", "forget", s.Controllers[1].Address)
+	require.Error(t, err)
+	require.Contains(t, output, "is running")
+
+	s.runCommand("controller", "forget", s.Controllers[0].Address)
+	require.NoError(t, s.WaitUntilReady(t.Context()))
+	s.waitForStatus("three controllers vote", func(status *protocol.ClusterStatus) bool { return len(status.Controllers) == 3 })
+	require.Empty(t, s.verifyOrders())
+}
+
 // The controller package kills the leader at every single step in virtual time.
 // Here SIGKILL arrives a few milliseconds into each kind of change.
 func TestPartitionChangesSurviveTheControllerLeader(t *testing.T) {
