@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -110,6 +111,16 @@ func (g *Group) tickElection(now time.Time) bool {
 		g.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	return true
+}
+
+// hastenCampaign makes the replica campaign at the next tick if a candidate's log ends
+// before its own. That candidate cannot get its vote, but would give one. The replica
+// may have begun earlier, and be backing off from the time when the other still had a leader.
+func (g *Group) hastenCampaign(candidateEnd entryID) {
+	isLonger := cmp.Or(cmp.Compare(g.lastQueued.term, candidateEnd.term), cmp.Compare(g.lastQueued.index, candidateEnd.index)) > 0
+	if isLonger && g.state == raft.StatePreCandidate {
+		g.electionDeadline = g.node.lastTick
+	}
 }
 
 func (g *Group) canCampaign() bool {

@@ -138,7 +138,11 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		// A pre-vote is for the term after the candidate's own. If that is above this
 		// replica's, its leader is deposed, and may have no member left to tell it so.
 		isAhead := wire.Term-1 > g.hardState.Term
-		return (isAhead || !g.isLeaderStable(sender)) && g.recovery.admitsVote(wire)
+		if !isAhead && g.isLeaderStable(sender) {
+			return false
+		}
+		g.hastenCampaign(entryID{wire.LogTerm, wire.Index})
+		return g.recovery.admitsVote(wire)
 	case raftpb.MsgVote:
 		// The candidate gets time to win before this replica campaigns. Without the
 		// random part, two candidates that split the vote would do so again.

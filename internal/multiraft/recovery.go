@@ -130,6 +130,9 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 	if g := n.groups[probe.PartitionId]; g != nil {
 		g.raiseTerm(probe.Term)
 		g.processReady()
+		// An idle leader believes that the prober is up to date, and an old descriptor
+		// may not name this replica, so that no ping of the prober reaches it.
+		g.sendHeartbeats()
 		report.From, report.Term = g.replicaID, g.hardState.Term
 		report.LogTerm, report.Index = g.lastQueued.term, g.lastQueued.index
 		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)

@@ -7,10 +7,8 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 )
-
-// failoverLimit is the promised time from a store's death until writes resume.
-const failoverLimit = 2 * time.Second
 
 // cutAllStores uses one survivalRate, because a replica that keeps a write would
 // hide its loss on the others.
@@ -183,5 +181,27 @@ func TestSnapshotRestoresQuorumWhileAPeerIsDown(t *testing.T) {
 		checksum := &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartChecksum{StartChecksum: &protocol.StartChecksum{ChecksumId: 1}}}
 		waitUntil("commit an entry of the parent", stepTimeout, func() error { return s.tryAdminister(s.parentID, checksum) })
 		restore()
+	})
+}
+
+// The old disk's descriptor does not name the leader, and no write wakes that leader.
+func TestOldDiskCatchesUpWithAnIdleLeaderThatItDoesNotKnow(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		third := s.getStore(3)
+		oldDisk := third.disk.CloneAfterPowerLoss(0)
+		s.move(s.parentID, 4, 2, 3)
+		time.Sleep(time.Second)
+		third.kill()
+		third.replaceDisk(oldDisk)
+		// The leader's heartbeats after the restart reach a replica that still waits.
+		s.intercept = func(frame simnet.Frame) bool { return frame.From == "store2" && frame.To == "store3" }
+		third.start()
+		time.Sleep(2 * time.Second)
+		s.intercept = nil
+		waitFor("catch up", func() bool {
+			route, _ := third.getLocalRoute(s.parentID)
+			return route.GetLeaderStoreId() == 4 && route.Partition.FindReplicaOnStore(4) != nil
+		})
 	})
 }

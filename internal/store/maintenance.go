@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -65,7 +64,6 @@ func (m *maintainer) tick() error {
 	}
 	m.sources.closeIdle(snapshotIdleTimeout)
 	m.exports.closeIdle(exportIdleTimeout)
-	m.resumeOperations()
 
 	logBytes, _ := m.log.GetUsage()
 	m.flushedLogBytes = min(m.flushedLogBytes, logBytes)
@@ -80,27 +78,6 @@ func (m *maintainer) tick() error {
 		return m.truncateLogs()
 	}
 	return nil
-}
-
-// resumeOperations finishes the merges and joint configurations that an earlier
-// leader or a failed request left behind.
-func (s *Store) resumeOperations() {
-	for _, r := range s.replicas.list() {
-		state := r.state.Load()
-		if (state.MergeRight == nil && !state.Partition.IsJoint()) || !r.group.GetStatus().Leading || r.isBusy.Load() {
-			continue
-		}
-		s.spawn(func() {
-			ctx, cancel := context.WithTimeout(s.ctx, 4*freezeTimeout)
-			defer cancel()
-			if state.MergeRight == nil {
-				r.finishJoint(ctx)
-			} else if r.isBusy.CompareAndSwap(false, true) {
-				defer r.isBusy.Store(false)
-				r.driveMerge(ctx)
-			}
-		})
-	}
 }
 
 // truncateLogs discards the entries, and the logs of destroyed replicas, that

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,13 +26,13 @@ import (
 //
 // If step 2 or 3 fails, left commits abort_merge, then right commits unfreeze,
 // then left commits clear_merge. Right never lifts a freeze by itself, so it
-// cannot serve keys that left has taken over.
+// cannot serve keys that left has taken over. An interrupted merge is aborted and
+// not continued: a second freezeTimeout would add to the failover that interrupted it.
 const (
 	// freezeTimeout keeps a request for the right partition from waiting two seconds.
-	freezeTimeout    = 800 * time.Millisecond
-	prepareTimeout   = 5 * time.Second
-	mergeStepTimeout = 500 * time.Millisecond
-	mergePollPeriod  = 5 * time.Millisecond
+	freezeTimeout   = 800 * time.Millisecond
+	prepareTimeout  = 5 * time.Second
+	mergePollPeriod = 5 * time.Millisecond
 )
 
 func (r *replica) merge(ctx context.Context, left, right *protocol.Descriptor) *protocol.Failure {
@@ -42,23 +43,34 @@ func (r *replica) merge(ctx context.Context, left, right *protocol.Descriptor) *
 		return r.newBusyFailure()
 	}
 	defer r.isBusy.Store(false)
-	for _, member := range left.Replicas {
-		if !r.store.node.IsStoreLive(member.StoreId) {
-			return newUnavailableFailure(fmt.Errorf("partition %d cannot merge while store %d is down", r.id, member.StoreId))
+	if r.state.Load().MergeRight != nil {
+		return r.abortMerge(ctx, errMergeInterrupted)
+	}
+	if err := r.store.checkMembersLive(left); err != nil {
+		return newUnavailableFailure(err)
+	}
+	prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	if err := errors.Join(r.sendStepToAll(prepareCtx, protocol.MergeStep_MERGE_STEP_PREPARE, right), r.waitForMembers(prepareCtx)); err != nil {
+		return newUnavailableFailure(err)
+	}
+	begin := &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_BeginMerge{BeginMerge: right}}
+	if failure := r.proposeControl(ctx, begin); failure != nil {
+		return failure
+	}
+	if err := r.freezeRight(ctx, right); err != nil {
+		return r.abortMerge(ctx, err)
+	}
+	return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_CommitMerge{CommitMerge: right.Generation}})
+}
+
+func (s *Store) checkMembersLive(partition *protocol.Descriptor) error {
+	for _, member := range partition.Replicas {
+		if !s.node.IsStoreLive(member.StoreId) {
+			return fmt.Errorf("partition %d cannot merge while store %d is down", partition.PartitionId, member.StoreId)
 		}
 	}
-	if r.state.Load().MergeRight == nil {
-		prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
-		defer cancel()
-		if err := errors.Join(r.sendStepToAll(prepareCtx, protocol.MergeStep_MERGE_STEP_PREPARE, right), r.waitForMembers(prepareCtx)); err != nil {
-			return newUnavailableFailure(err)
-		}
-		begin := &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_BeginMerge{BeginMerge: right}}
-		if failure := r.proposeControl(ctx, begin); failure != nil {
-			return failure
-		}
-	}
-	return r.driveMerge(ctx)
+	return nil
 }
 
 func validateMerge(left, right *protocol.Descriptor) error {
@@ -75,19 +87,15 @@ func validateMerge(left, right *protocol.Descriptor) error {
 	return nil
 }
 
-// driveMerge takes the merge in progress to its end. It returns nil if it commits.
-func (r *replica) driveMerge(ctx context.Context) *protocol.Failure {
+// abortMerge undoes the merge in progress, and returns the failure to report.
+func (r *replica) abortMerge(ctx context.Context, cause error) *protocol.Failure {
 	state := r.state.Load()
 	right := state.MergeRight
 	if right == nil {
 		return newUnavailableFailure(fmt.Errorf("partition %d has no merge in progress", r.id))
 	}
 	generation := state.Partition.Generation
-	cause := errors.New("an earlier attempt failed")
 	if !state.MergeAborted {
-		if cause = r.freezeRight(ctx, right); cause == nil {
-			return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: generation, Command: &protocol.ControlCommand_CommitMerge{CommitMerge: right.Generation}})
-		}
 		if failure := r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: generation, Command: &protocol.ControlCommand_AbortMerge{AbortMerge: right.Generation}}); failure != nil {
 			return failure
 		}
@@ -104,6 +112,10 @@ func (r *replica) driveMerge(ctx context.Context) *protocol.Failure {
 }
 
 func (r *replica) freezeRight(ctx context.Context, right *protocol.Descriptor) error {
+	// Step 3 needs every store, so without one the freeze would only delay requests.
+	if err := r.store.checkMembersLive(right); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, freezeTimeout)
 	defer cancel()
 	if err := r.sendStepToLeader(ctx, protocol.MergeStep_MERGE_STEP_FREEZE, right); err != nil {
@@ -123,26 +135,28 @@ func (r *replica) sendStepToAll(ctx context.Context, step protocol.MergeStep, ri
 	return group.Wait()
 }
 
-// sendStepToLeader tries the right partition's live replicas until one succeeds.
+// sendStepToLeader repeats step on all of the right partition's replicas until one,
+// its leader, answers for good. A silent store thus delays no other attempt.
 func (r *replica) sendStepToLeader(ctx context.Context, step protocol.MergeStep, right *protocol.Descriptor) error {
-	for {
-		var errs []error
-		for _, member := range right.Replicas {
-			if !r.store.node.IsStoreLive(member.StoreId) {
-				continue
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	errs := make([]error, len(right.Replicas))
+	var attempts sync.WaitGroup
+	for index, member := range right.Replicas {
+		attempts.Go(func() {
+			for isRetrying := true; isRetrying; isRetrying = wait.Sleep(ctx, 4*mergePollPeriod) == nil {
+				var code protocol.FailureCode
+				if code, errs[index] = r.sendMergeStep(ctx, member, step, right); errs[index] == nil || code == protocol.FailureCode_STALE_GENERATION {
+					cancel()
+				}
 			}
-			attemptCtx, cancel := context.WithTimeout(ctx, mergeStepTimeout)
-			code, err := r.sendMergeStep(attemptCtx, member, step, right)
-			cancel()
-			if err == nil || code == protocol.FailureCode_STALE_GENERATION {
-				return err
-			}
-			errs = append(errs, err)
-		}
-		if err := wait.Sleep(ctx, 4*mergePollPeriod); err != nil {
-			return errors.Join(append(errs, err)...)
-		}
+		})
 	}
+	attempts.Wait()
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(errs...)
 }
 
 func (r *replica) sendMergeStep(ctx context.Context, member *protocol.Replica, step protocol.MergeStep, right *protocol.Descriptor) (protocol.FailureCode, error) {

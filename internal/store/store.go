@@ -114,6 +114,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runFlusher)
 	s.spawn(s.runDestroyer)
 	s.spawn(s.runMaintenance)
+	s.spawn(s.runResumer)
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHeartbeats)
 	return s, nil

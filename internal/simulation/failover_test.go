@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+// The limits in this file are in simulated time, so they measure the protocol's
+// timeouts, not speed.
+
+// failoverLimit is the promised time from a store's death until writes resume.
+const failoverLimit = 2 * time.Second
+
+// probeWrites starts a write of a new row from drawID every interval, whether or
+// not the earlier ones have ended. It fails the run unless each is acknowledged
+// within failoverLimit. stop returns the sorted latencies.
+func (c *cluster) probeWrites(interval time.Duration, drawID func() rowID) (stop func() []time.Duration) {
+	var latencies []time.Duration
+	var probes sync.WaitGroup
+	stopStarting := runInBackground(func() {
+		probes.Go(func() {
+			r, id, start := chooseOne(c.routers...).current.router, drawID(), time.Now()
+			_, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.Replace, id, 1))
+			latency := time.Since(start)
+			if latencies = append(latencies, latency); err != nil || latency > failoverLimit {
+				failf("write of %v (key %x) through %s took %v, expected success within %v: %v", id, r.encodeKey(id), r.name, latency, failoverLimit, err)
+			}
+		})
+		time.Sleep(interval - time.Millisecond)
+	})
+	return func() []time.Duration {
+		stopStarting()
+		probes.Wait()
+		slices.Sort(latencies)
+		return latencies
+	}
+}
+
+// drawProbeID returns a row that no workload uses.
+func drawProbeID() rowID {
+	return rowID{table: "counters", seller: drawSeller(), id: -2 - rand.Int64N(64)}
+}
+
+// failStore stops n in a random way, and brings it back after up to 3 s with its
+// own disk, oldDisk or an empty one.
+func (c *cluster) failStore(n *node, oldDisk *simdisk.Disk) {
+	downtime := rand.N(chooseOne(500*time.Millisecond, 1500*time.Millisecond, 3*time.Second))
+	restore, kind := n.start, chooseOne("kill", "kill", "power-loss", "power-loss", "pause", "isolation")
+	logf("fail %s by %s for %v", n.name, kind, downtime)
+	switch kind {
+	case "kill":
+		n.kill()
+	case "power-loss":
+		// A host without power does not retransmit, as one behind a cut would.
+		restore = combineFunctions(func() { c.network.ResetConnections(n.name) }, n.cutPower())
+	case "pause":
+		restore = n.pause()
+	case "isolation":
+		restore = c.isolate(n)
+	}
+	if disk := chooseOne(nil, oldDisk, oldDisk, simdisk.New()); disk != nil && n.current == nil {
+		logf("replace the disk of %s, empty = %t", n.name, disk != oldDisk)
+		n.replaceDisk(disk)
+	}
+	time.Sleep(downtime)
+	restore()
+}
+
+// waitForRandomStep returns shortly after a step of a split, merge or move was
+// proposed, or after 3 s. Those steps are too short to be hit by chance.
+func (c *cluster) waitForRandomStep() {
+	isCommand := func(isSelected func(*protocol.ControlCommand) bool) func(simnet.Frame) bool {
+		return func(frame simnet.Frame) bool { return hasCommand(frame, isSelected) }
+	}
+	isStep := chooseOne(
+		isCommand(func(command *protocol.ControlCommand) bool { return command.GetSplit() != nil }),
+		isCommand(func(command *protocol.ControlCommand) bool { return command.GetBeginMerge() != nil }),
+		isCommand(func(command *protocol.ControlCommand) bool { return command.GetFreeze() != 0 }),
+		isCommand(func(command *protocol.ControlCommand) bool { return command.GetCommitMerge() != 0 }),
+		func(frame simnet.Frame) bool {
+			return hasMessage(frame, func(m *protocol.RaftMessage) bool {
+				return m.Type == int32(raftpb.MsgTimeoutNow) || slices.ContainsFunc(m.Entries, func(entry *protocol.RaftEntry) bool { return entry.Type != 0 })
+			})
+		},
+	)
+	reached := make(chan struct{}, 1)
+	c.intercept = func(frame simnet.Frame) bool {
+		if isStep(frame) {
+			wait.Notify(reached)
+		}
+		return false
+	}
+	select {
+	case <-reached:
+	case <-time.After(3 * time.Second):
+	}
+	c.intercept = nil
+	time.Sleep(rand.N(1 + 4*c.options.syncDelay))
+}
+
+// One store at a time fails while partitions split, merge and move. No write may fail.
+func TestWritesResumeAfterAnyStoreFailure(t *testing.T) {
+	t.Parallel()
+	summaries := runSeeds(t, 4, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount = chooseOne(3, 3, 4, 5), 4
+		options.syncDelay = chooseOne(200*time.Microsecond, 4*time.Millisecond, 15*time.Millisecond)
+		c := startCluster(options)
+		c.network.SetConditions(simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 2*time.Millisecond)})
+		for _, n := range c.routers {
+			n.current.router.scanAll("counters") // Loads the routes.
+		}
+		stopProbes, stopReshaping := c.probeWrites(10*time.Millisecond, drawProbeID), runInBackground(c.reshapeRandomly)
+		for range 4 {
+			n := chooseOne(c.stores...)
+			oldDisk := n.disk.CloneAfterPowerLoss(0)
+			time.Sleep(rand.N(time.Second))
+			c.waitForRandomStep()
+			c.failStore(n, oldDisk)
+			time.Sleep(3 * time.Second) // The controller's status must be newer than the fault.
+			waitUntil("recover", recoveryTimeout, c.checkReplication)
+		}
+		stopReshaping()
+		c.counts["longest-write-ms"] = int(slices.Max(stopProbes()).Milliseconds())
+		c.verifyAndReport()
+	})
+	longest := listCounts(summaries)["longest-write-ms"]
+	if slices.Sort(longest); len(longest) > 0 {
+		t.Logf("longest write of a run: median %d ms, maximum %d ms", longest[len(longest)/2], longest[len(longest)-1])
+	}
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+const (
+	idleResumeInterval = 500 * time.Millisecond
+	// mergeResumeInterval applies while a local replica has a merge in progress. If
+	// its leader fails, the right partition stays frozen until the next leader acts.
+	mergeResumeInterval = 20 * time.Millisecond
+)
+
+var errMergeInterrupted = errors.New("the attempt that began it has ended")
+
+func (s *Store) runResumer() {
+	for interval := idleResumeInterval; wait.Sleep(s.ctx, interval) == nil; {
+		if interval = idleResumeInterval; s.resumeOperations() {
+			interval = mergeResumeInterval
+		}
+	}
+}
+
+// resumeOperations ends the merges and joint configurations that an earlier leader or
+// a failed request left behind. It reports whether any replica has a merge in progress.
+func (s *Store) resumeOperations() (isMerging bool) {
+	for _, r := range s.replicas.list() {
+		state := r.state.Load()
+		isMerging = isMerging || state.MergeRight != nil
+		if (state.MergeRight == nil && !state.Partition.IsJoint()) || !r.group.GetStatus().Leading || r.isBusy.Load() {
+			continue
+		}
+		s.spawn(func() {
+			ctx, cancel := context.WithTimeout(s.ctx, 4*freezeTimeout)
+			defer cancel()
+			if state.MergeRight == nil {
+				r.finishJoint(ctx)
+			} else if r.isBusy.CompareAndSwap(false, true) {
+				defer r.isBusy.Store(false)
+				r.abortMerge(ctx, errMergeInterrupted)
+			}
+		})
+	}
+	return isMerging
+}
