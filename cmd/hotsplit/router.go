@@ -55,7 +55,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	}
 	ctx := command.Context()
 	go adaptProcessorCount(ctx)
-	n.logger.Info("loading the catalog", "controllers", f.joinAddresses)
+	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	running, err := router.Open(ctx, router.Config{
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
 		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed,

@@ -106,6 +106,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	if err != nil {
 		return err
 	}
+	link.client.RelayRoutes(server)
 	server.Serve(listener)
 	n.markStarted(address, running.IsReady)
 	if err := n.serveUntilStopped(ctx, running, server); err != nil || signalContext.Err() != nil {

@@ -139,6 +139,7 @@ func (c *testCluster) startStore(node *testNode) {
 	server, logger := c.startServer(node)
 	pool := transport.NewPool(node.host)
 	client := controlclient.New(pool, c.addresses)
+	client.RelayRoutes(server)
 	var err error
 	node.identity, err = store.Join(c.ctx, node.disk, dataDirectory, node.address, client)
 	require.NoError(c.t, err)
@@ -171,7 +172,7 @@ func (c *testCluster) connectRouter() {
 			return store.State != protocol.StoreState_STORE_UP
 		})
 	})
-	c.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: c.client, Timeout: 10 * time.Second})
+	c.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: controlclient.NewDirectory(c.client), Timeout: 10 * time.Second})
 	var err error
 	c.watcher, err = c.client.StartWatcher(c.ctx, controlclient.WatcherConfig{OnRoutes: c.rows.UpdateRoutes})
 	require.NoError(c.t, err)

@@ -57,7 +57,7 @@ func (u *update) addOperator(record *protocol.OperatorRecord, onStart func(*oper
 	s := u.service
 	record.OperatorId, record.StartUnixNanoseconds = u.allocateTaskID(), s.getUnixNanoseconds()
 	record.FirstChildId = u.allocatePartitionIDs(len(record.SplitKeys))
-	s.deleteEndedOperators(u)
+	u.deleteEndedOperators()
 	u.putRecord(newIDKey(operatorTag, record.OperatorId), record)
 	u.afterCommit(func() {
 		started := s.installOperator(record)

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxPageSize bounds the time for which one listing holds the service's mu.
-	maxPageSize = 2000
+	maxPageSize = protocol.MaxRoutePageSize
 	// leaderChangeTimeout is how long a partition waits for its next leader's
 	// report before it counts as unavailable. It covers a leadership transfer.
 	leaderChangeTimeout = time.Second
@@ -39,6 +39,9 @@ func (s *service) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
 
 func (s *service) listRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
 	routes, err := s.ListRoutes(ctx, request.Start, request.End, clampLimit(request.Limit, maxPageSize))
+	if request.Compact {
+		return &protocol.ListRoutesResponse{Page: protocol.NewRoutePage(routes)}, err
+	}
 	return &protocol.ListRoutesResponse{Routes: routes}, err
 }
 

@@ -26,6 +26,8 @@ type update struct {
 	events  []*protocol.ClusterEvent
 	writes  []recordWrite
 	effects []func()
+
+	deletesEndedOperators bool
 }
 
 // recordWrite stores message under key, or deletes key if message is nil.
@@ -163,11 +165,11 @@ func (s *service) flushChanges() {
 					u.putRecord(newKey(routeTag, []byte(start)...), route)
 				}
 			}
-			s.deleteEndedOperators(u)
+			u.deleteEndedOperators()
 			for _, event := range s.events.queued {
 				u.addEvent(event)
 			}
-			s.endedOperators, s.events.queued = nil, nil
+			s.events.queued = nil
 			return nil
 		})
 		if err != nil {
@@ -179,8 +181,15 @@ func (s *service) flushChanges() {
 // deleteEndedOperators adds the ends of operators to u. Every update that saves an
 // operator includes them: otherwise a new leader could resume an ended move beside
 // a later one, and undo it. The caller holds mu.
-func (s *service) deleteEndedOperators(u *update) {
+func (u *update) deleteEndedOperators() {
+	if u.deletesEndedOperators {
+		return
+	}
+	u.deletesEndedOperators = true
+	s := u.service
+	endedCount := len(s.endedOperators)
 	for _, operatorID := range s.endedOperators {
 		u.deleteRecord(newIDKey(operatorTag, operatorID))
 	}
+	u.afterCommit(func() { s.endedOperators = s.endedOperators[endedCount:] })
 }

@@ -97,6 +97,9 @@ type Client struct {
 	routes      partitionmap.Map
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 
+	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
+	missCalls, refreshCalls chan struct{}
+
 	retries         *prometheus.CounterVec
 	twoPhaseCommits prometheus.Counter
 
@@ -135,6 +138,7 @@ func New(config Config) *Client {
 			Name: "hotsplit_kv_two_phase_commits_total", Help: "Committed transactions that spanned partitions.",
 		}),
 	}
+	c.missCalls, c.refreshCalls = make(chan struct{}, maxLookupCalls), make(chan struct{}, maxLookupCalls)
 	c.background, c.cancelBackground = context.WithCancel(context.Background())
 	return c
 }

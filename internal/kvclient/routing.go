@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,27 +13,30 @@ import (
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
-	missPageSize    = 256
 	refreshPageSize = 16
 	// lookupInterval is the least time between refreshes, and between failed
 	// lookups, of one part of the key space.
 	lookupInterval = 100 * time.Millisecond
+	// maxLookupCalls limits the directory calls of misses, and of refreshes, that
+	// a Client has in flight, so that a slow directory is not asked more often.
+	maxLookupCalls = 4
 )
 
-// lookupKey divides each table group into 256 parts. A part has at most one
-// lookup for a miss and one refresh in flight, however many requests wait.
+// lookupKey identifies the lookup that requests share. For a miss, position is
+// the start of the gap in the map. For a refresh, it is one of 256 parts of a table group.
 type lookupKey struct {
-	prefix    [hashvector.GroupPrefixLength + 1]byte
+	position  string
 	isRefresh bool
 }
 
 type lookup struct {
-	key  []byte
-	done chan struct{}
-	err  error // Set before done is closed.
+	start, end []byte
+	done       chan struct{}
+	err        error // Set before done is closed.
 }
 
 var errGroupDropped = errors.New("the table group is dropped")
@@ -40,6 +44,20 @@ var errGroupDropped = errors.New("the table group is dropped")
 // UpdateRoutes takes pushed route deltas.
 func (c *Client) UpdateRoutes(routes []*protocol.Route) {
 	c.routes.Update(routes)
+}
+
+// LoadRoutes caches the routes of all table groups, so that no request has to
+// wait for the directory. See journal/route-distribution.md.
+func (c *Client) LoadRoutes(ctx context.Context) error {
+	start, _ := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
+	end := hashvector.AppendGroupPrefix(nil, math.MaxUint32)
+	for {
+		routes, err := c.config.Directory.ListRoutes(ctx, start, end, protocol.MaxRoutePageSize)
+		if c.routes.Insert(routes); err != nil || len(routes) < protocol.MaxRoutePageSize {
+			return err
+		}
+		start = routes[len(routes)-1].Partition.End
+	}
 }
 
 // findRoute returns the cached entry for key, and asks the directory on a miss.
@@ -77,15 +95,26 @@ func (c *Client) findRoute(op *operation, key []byte) (*partitionmap.Entry, erro
 }
 
 // startLookup returns the lookup in flight near key, and starts one if there is none.
+// A miss loads its gap from the start, so that all routers ask for the same pages
+// of a new table group.
 func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
+	start, end := hashvector.GetGroupSpan(hashvector.GetGroupID(key))
 	id := lookupKey{isRefresh: isRefresh}
-	copy(id.prefix[:], key)
+	if isRefresh {
+		id.position, start = string(key[:min(len(key), hashvector.GroupPrefixLength+1)]), key
+	} else if gapStart, gapEnd := c.routes.FindGap(key, start, end); gapStart < gapEnd {
+		id.position, start, end = gapStart, []byte(gapStart), []byte(gapEnd)
+	} else { // The route has just arrived.
+		finished := &lookup{done: make(chan struct{})}
+		close(finished.done)
+		return finished
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if pending := c.lookups[id]; pending != nil {
 		return pending
 	}
-	pending := &lookup{key: bytes.Clone(key), done: make(chan struct{})}
+	pending := &lookup{start: bytes.Clone(start), end: end, done: make(chan struct{})}
 	if !c.isClosed {
 		c.lookups[id] = pending
 		c.tasks.Go(func() { c.runLookup(id, pending) })
@@ -93,25 +122,32 @@ func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
 	return pending
 }
 
-func (c *Client) runLookup(id lookupKey, pending *lookup) {
+// fetchRoutes caches one page of routes, and reports whether there were any.
+func (c *Client) fetchRoutes(pending *lookup, isRefresh bool) (isFound bool, err error) {
 	ctx, cancel := context.WithTimeout(c.background, c.config.Timeout)
 	defer cancel()
-	pageSize := missPageSize
-	if id.isRefresh {
-		pageSize = refreshPageSize
+	calls, pageSize := c.missCalls, protocol.MaxRoutePageSize
+	if isRefresh {
+		calls, pageSize = c.refreshCalls, refreshPageSize
 	}
-	_, end := hashvector.GetGroupSpan(hashvector.GetGroupID(pending.key))
-	routes, err := c.config.Directory.ListRoutes(ctx, pending.key, end, pageSize)
-	c.routes.Insert(routes)
-	isFound := err == nil && c.routes.Find(pending.key) != nil
+	select {
+	case calls <- struct{}{}:
+		defer func() { <-calls }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	routes, err := c.config.Directory.ListRoutes(ctx, pending.start, pending.end, pageSize)
 	if err == nil && len(routes) == 0 {
-		err = c.checkGroupExists(ctx, hashvector.GetGroupID(pending.key))
+		return false, c.checkGroupExists(ctx, hashvector.GetGroupID(pending.start))
 	}
+	c.routes.Insert(routes)
+	return err == nil, err
+}
+
+func (c *Client) runLookup(id lookupKey, pending *lookup) {
+	isFound, err := c.fetchRoutes(pending, id.isRefresh)
 	if id.isRefresh && err == nil || !isFound && !errors.Is(err, errGroupDropped) {
-		select {
-		case <-time.After(lookupInterval):
-		case <-c.background.Done():
-		}
+		_ = wait.Sleep(c.background, lookupInterval)
 	}
 	pending.err = err
 	c.mu.Lock()

@@ -22,6 +22,9 @@ type Store struct {
 	Address string
 }
 
+// maxStoreSetCount bounds the interned lists of stores, which moves keep adding to.
+const maxStoreSetCount = 1 << 15
+
 // Entry maps the keys in [Start, End) to a partition. The span is smaller than
 // the partition's if newer entries cover the rest. The exported fields are immutable.
 type Entry struct {
@@ -92,6 +95,8 @@ type Map struct {
 
 	mu     sync.Mutex       // Serializes writers.
 	stores map[Store]*Store // Guarded by mu.
+	// storeSets lets entries with the same stores share one slice. Guarded by mu.
+	storeSets map[[3]*Store][]*Store
 }
 
 func (m *Map) loadEntries() []*Entry {
@@ -113,6 +118,24 @@ func (m *Map) Find(key []byte) *Entry {
 		return entries[index]
 	}
 	return nil
+}
+
+// FindGap returns the span around key, within [start, end), that no entry covers.
+// The span is empty if an entry contains key.
+func (m *Map) FindGap(key, start, end []byte) (gapStart, gapEnd string) {
+	entries := m.loadEntries()
+	index := searchEntries(entries, key)
+	gapStart, gapEnd = string(start), string(end)
+	if index > 0 {
+		gapStart = max(gapStart, entries[index-1].End)
+	}
+	if index < len(entries) {
+		if entries[index].Start <= string(key) {
+			return gapStart, gapStart
+		}
+		gapEnd = min(gapEnd, entries[index].Start)
+	}
+	return gapStart, gapEnd
 }
 
 // Len returns the number of entries.
@@ -142,7 +165,13 @@ func (m *Map) insert(routes []*protocol.Route, addsUnknown bool) {
 		if first == last && !addsUnknown {
 			continue
 		}
-		replacements := m.overlayRoute(entries[first:last], route)
+		var start string
+		if first > 0 && entries[first-1].End == string(partition.Start) {
+			start = entries[first-1].End // Neighbours share their boundary's memory.
+		} else {
+			start = string(partition.Start)
+		}
+		replacements := overlayEntry(entries[first:last], m.newEntry(route, start, entries[first:last]), route)
 		if slices.Equal(replacements, entries[first:last]) {
 			continue
 		}
@@ -156,9 +185,8 @@ func (m *Map) insert(routes []*protocol.Route, addsUnknown bool) {
 	}
 }
 
-// overlayRoute returns what replaces the entries that overlap route.
-func (m *Map) overlayRoute(overlapping []*Entry, route *protocol.Route) (result []*Entry) {
-	added := m.newEntry(route, overlapping)
+// overlayEntry returns what replaces the entries that overlap added, the entry of route.
+func overlayEntry(overlapping []*Entry, added *Entry, route *protocol.Route) (result []*Entry) {
 	position := added.Start // The route's span below this is in result.
 	addRouteUpTo := func(end string) {
 		if position < end {
@@ -190,14 +218,11 @@ func (m *Map) overlayRoute(overlapping []*Entry, route *protocol.Route) (result 
 	return result
 }
 
-func (m *Map) newEntry(route *protocol.Route, overlapping []*Entry) *Entry {
+func (m *Map) newEntry(route *protocol.Route, start string, overlapping []*Entry) *Entry {
 	partition := route.Partition
 	entry := &Entry{
-		Start: string(partition.Start), End: string(partition.End), PartitionID: partition.PartitionId,
-		Generation: partition.Generation, Stores: make([]*Store, len(partition.Replicas)),
-	}
-	for index, replica := range partition.Replicas {
-		entry.Stores[index] = m.internStore(replica)
+		Start: start, End: string(partition.End), PartitionID: partition.PartitionId,
+		Generation: partition.Generation, Stores: m.internStores(partition.Replicas),
 	}
 	entry.leader.Store(entry.Stores[0])
 	if len(overlapping) > 0 {
@@ -205,6 +230,25 @@ func (m *Map) newEntry(route *protocol.Route, overlapping []*Entry) *Entry {
 	}
 	entry.updateLeader(route.LeaderStoreId, route.LeaderTerm)
 	return entry
+}
+
+// internStores shares only lists of three stores, which nearly all are.
+func (m *Map) internStores(replicas []*protocol.Replica) []*Store {
+	stores := make([]*Store, len(replicas))
+	for index, replica := range replicas {
+		stores[index] = m.internStore(replica)
+	}
+	if len(stores) != 3 {
+		return stores
+	}
+	if shared := m.storeSets[[3]*Store(stores)]; shared != nil {
+		return shared
+	}
+	if m.storeSets == nil || len(m.storeSets) == maxStoreSetCount {
+		m.storeSets = map[[3]*Store][]*Store{}
+	}
+	m.storeSets[[3]*Store(stores)] = stores
+	return stores
 }
 
 func (m *Map) internStore(replica *protocol.Replica) *Store {

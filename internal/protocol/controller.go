@@ -4,7 +4,7 @@ package protocol
 const (
 	MethodRegisterStore         Method = 32 // RegisterStoreRequest, RegisterStoreResponse.
 	MethodStoreHeartbeat        Method = 33 // StoreHeartbeatRequest, StoreHeartbeatResponse.
-	MethodListRoutes            Method = 34 // ListRoutesRequest, ListRoutesResponse.
+	MethodListRoutes            Method = 34 // ListRoutesRequest, ListRoutesResponse. Stores relay it.
 	MethodGetCatalog            Method = 35 // GetCatalogRequest, GetCatalogResponse.
 	MethodWatch                 Method = 36 // WatchRequest, WatchResponse.
 	MethodSetPrivileges         Method = 37 // SetPrivilegesRequest, SetPrivilegesResponse.

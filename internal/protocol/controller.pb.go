@@ -337,11 +337,14 @@ func (x *ClusterSettings) GetStoreDeadTimeoutNanoseconds() int64 {
 }
 
 // ListRoutesRequest returns the routes that overlap [start, end), in key order.
+// A store answers it too, by asking the controller.
 type ListRoutesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Asks for page instead of routes. An older controller ignores it.
+	Compact       bool `protobuf:"varint,4,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,9 +400,17 @@ func (x *ListRoutesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListRoutesRequest) GetCompact() bool {
+	if x != nil {
+		return x.Compact
+	}
+	return false
+}
+
 type ListRoutesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Routes        []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	Page          *RoutePage             `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +452,111 @@ func (x *ListRoutesResponse) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *ListRoutesResponse) GetPage() *RoutePage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// RoutePage holds what a router needs of consecutive routes, in columns: about 25
+// bytes a route. Row i covers [boundaries[i], boundaries[i+1]).
+type RoutePage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Boundaries   [][]byte               `protobuf:"bytes,1,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	PartitionIds []uint64               `protobuf:"varint,2,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	Generations  []uint64               `protobuf:"varint,3,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	// Zero if the leader is unknown.
+	LeaderTerms []uint64 `protobuf:"varint,4,rep,packed,name=leader_terms,json=leaderTerms,proto3" json:"leader_terms,omitempty"`
+	// Zero marks a gap between two routes.
+	ReplicaCounts []uint32 `protobuf:"varint,5,rep,packed,name=replica_counts,json=replicaCounts,proto3" json:"replica_counts,omitempty"`
+	// The replicas of all rows, each row's leader first, as indexes into stores.
+	StoreIndexes []uint32 `protobuf:"varint,6,rep,packed,name=store_indexes,json=storeIndexes,proto3" json:"store_indexes,omitempty"`
+	// Only store_id and address are set.
+	Stores        []*Replica `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoutePage) Reset() {
+	*x = RoutePage{}
+	mi := &file_controller_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutePage) ProtoMessage() {}
+
+func (x *RoutePage) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutePage.ProtoReflect.Descriptor instead.
+func (*RoutePage) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RoutePage) GetBoundaries() [][]byte {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+func (x *RoutePage) GetPartitionIds() []uint64 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
+func (x *RoutePage) GetGenerations() []uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *RoutePage) GetLeaderTerms() []uint64 {
+	if x != nil {
+		return x.LeaderTerms
+	}
+	return nil
+}
+
+func (x *RoutePage) GetReplicaCounts() []uint32 {
+	if x != nil {
+		return x.ReplicaCounts
+	}
+	return nil
+}
+
+func (x *RoutePage) GetStoreIndexes() []uint32 {
+	if x != nil {
+		return x.StoreIndexes
+	}
+	return nil
+}
+
+func (x *RoutePage) GetStores() []*Replica {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 // GetCatalogRequest is a linearizable read of the catalog.
 type GetCatalogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +567,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_controller_proto_msgTypes[5]
+	mi := &file_controller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +579,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[5]
+	mi := &file_controller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +592,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{5}
+	return file_controller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetCatalogRequest) GetKnownVersion() uint64 {
@@ -497,7 +613,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_controller_proto_msgTypes[6]
+	mi := &file_controller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +625,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[6]
+	mi := &file_controller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +638,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{6}
+	return file_controller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetCatalogResponse) GetCatalog() *Catalog {
@@ -552,7 +668,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_controller_proto_msgTypes[7]
+	mi := &file_controller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +680,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[7]
+	mi := &file_controller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +693,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{7}
+	return file_controller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetCatalogVersion() uint64 {
@@ -617,7 +733,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_controller_proto_msgTypes[8]
+	mi := &file_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +745,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[8]
+	mi := &file_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +758,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{8}
+	return file_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchResponse) GetEpoch() uint64 {
@@ -699,7 +815,7 @@ type SetPrivilegesRequest struct {
 
 func (x *SetPrivilegesRequest) Reset() {
 	*x = SetPrivilegesRequest{}
-	mi := &file_controller_proto_msgTypes[9]
+	mi := &file_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +827,7 @@ func (x *SetPrivilegesRequest) String() string {
 func (*SetPrivilegesRequest) ProtoMessage() {}
 
 func (x *SetPrivilegesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[9]
+	mi := &file_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +840,7 @@ func (x *SetPrivilegesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrivilegesRequest.ProtoReflect.Descriptor instead.
 func (*SetPrivilegesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{9}
+	return file_controller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetPrivilegesRequest) GetRequestId() uint64 {
@@ -757,7 +873,7 @@ type SetPrivilegesResponse struct {
 
 func (x *SetPrivilegesResponse) Reset() {
 	*x = SetPrivilegesResponse{}
-	mi := &file_controller_proto_msgTypes[10]
+	mi := &file_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +885,7 @@ func (x *SetPrivilegesResponse) String() string {
 func (*SetPrivilegesResponse) ProtoMessage() {}
 
 func (x *SetPrivilegesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[10]
+	mi := &file_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +898,7 @@ func (x *SetPrivilegesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrivilegesResponse.ProtoReflect.Descriptor instead.
 func (*SetPrivilegesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{10}
+	return file_controller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetPrivilegesResponse) GetSwapped() bool {
@@ -805,7 +921,7 @@ type AllocateAutoIncrementRequest struct {
 
 func (x *AllocateAutoIncrementRequest) Reset() {
 	*x = AllocateAutoIncrementRequest{}
-	mi := &file_controller_proto_msgTypes[11]
+	mi := &file_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +933,7 @@ func (x *AllocateAutoIncrementRequest) String() string {
 func (*AllocateAutoIncrementRequest) ProtoMessage() {}
 
 func (x *AllocateAutoIncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[11]
+	mi := &file_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +946,7 @@ func (x *AllocateAutoIncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateAutoIncrementRequest.ProtoReflect.Descriptor instead.
 func (*AllocateAutoIncrementRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{11}
+	return file_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AllocateAutoIncrementRequest) GetTableId() uint32 {
@@ -866,7 +982,7 @@ type AllocateAutoIncrementResponse struct {
 
 func (x *AllocateAutoIncrementResponse) Reset() {
 	*x = AllocateAutoIncrementResponse{}
-	mi := &file_controller_proto_msgTypes[12]
+	mi := &file_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +994,7 @@ func (x *AllocateAutoIncrementResponse) String() string {
 func (*AllocateAutoIncrementResponse) ProtoMessage() {}
 
 func (x *AllocateAutoIncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[12]
+	mi := &file_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1007,7 @@ func (x *AllocateAutoIncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateAutoIncrementResponse.ProtoReflect.Descriptor instead.
 func (*AllocateAutoIncrementResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{12}
+	return file_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateAutoIncrementResponse) GetFirst() uint64 {
@@ -943,7 +1059,7 @@ type ChangeSchemaRequest struct {
 
 func (x *ChangeSchemaRequest) Reset() {
 	*x = ChangeSchemaRequest{}
-	mi := &file_controller_proto_msgTypes[13]
+	mi := &file_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1071,7 @@ func (x *ChangeSchemaRequest) String() string {
 func (*ChangeSchemaRequest) ProtoMessage() {}
 
 func (x *ChangeSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[13]
+	mi := &file_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1084,7 @@ func (x *ChangeSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSchemaRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{13}
+	return file_controller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeSchemaRequest) GetRequestId() uint64 {
@@ -1201,7 +1317,7 @@ type RevokeBlocks struct {
 
 func (x *RevokeBlocks) Reset() {
 	*x = RevokeBlocks{}
-	mi := &file_controller_proto_msgTypes[14]
+	mi := &file_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1329,7 @@ func (x *RevokeBlocks) String() string {
 func (*RevokeBlocks) ProtoMessage() {}
 
 func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[14]
+	mi := &file_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1342,7 @@ func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeBlocks.ProtoReflect.Descriptor instead.
 func (*RevokeBlocks) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{14}
+	return file_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeBlocks) GetTableId() uint32 {
@@ -1260,7 +1376,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1388,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1401,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{15}
+	return file_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateTable) GetTable() *Table {
@@ -1327,7 +1443,7 @@ type RenameTable struct {
 
 func (x *RenameTable) Reset() {
 	*x = RenameTable{}
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1455,7 @@ func (x *RenameTable) String() string {
 func (*RenameTable) ProtoMessage() {}
 
 func (x *RenameTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1468,7 @@ func (x *RenameTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameTable.ProtoReflect.Descriptor instead.
 func (*RenameTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{16}
+	return file_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenameTable) GetTableId() uint32 {
@@ -1390,7 +1506,7 @@ type AddColumn struct {
 
 func (x *AddColumn) Reset() {
 	*x = AddColumn{}
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1518,7 @@ func (x *AddColumn) String() string {
 func (*AddColumn) ProtoMessage() {}
 
 func (x *AddColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1531,7 @@ func (x *AddColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddColumn.ProtoReflect.Descriptor instead.
 func (*AddColumn) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{17}
+	return file_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddColumn) GetTableId() uint32 {
@@ -1457,7 +1573,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1585,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1598,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{18}
+	return file_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateIndex) GetTableId() uint32 {
@@ -1509,7 +1625,7 @@ type DropIndex struct {
 
 func (x *DropIndex) Reset() {
 	*x = DropIndex{}
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1637,7 @@ func (x *DropIndex) String() string {
 func (*DropIndex) ProtoMessage() {}
 
 func (x *DropIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1650,7 @@ func (x *DropIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndex.ProtoReflect.Descriptor instead.
 func (*DropIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{19}
+	return file_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropIndex) GetTableId() uint32 {
@@ -1562,7 +1678,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1690,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1703,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{20}
+	return file_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JobResponse) GetDone() bool {
@@ -1615,7 +1731,7 @@ type ChangePartitionsRequest struct {
 
 func (x *ChangePartitionsRequest) Reset() {
 	*x = ChangePartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1743,7 @@ func (x *ChangePartitionsRequest) String() string {
 func (*ChangePartitionsRequest) ProtoMessage() {}
 
 func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1756,7 @@ func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{21}
+	return file_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangePartitionsRequest) GetRequestId() uint64 {
@@ -1744,7 +1860,7 @@ type SplitHotValue struct {
 
 func (x *SplitHotValue) Reset() {
 	*x = SplitHotValue{}
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1872,7 @@ func (x *SplitHotValue) String() string {
 func (*SplitHotValue) ProtoMessage() {}
 
 func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1885,7 @@ func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHotValue.ProtoReflect.Descriptor instead.
 func (*SplitHotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{22}
+	return file_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitHotValue) GetPrefix() []byte {
@@ -1803,7 +1919,7 @@ type MergePartitions struct {
 
 func (x *MergePartitions) Reset() {
 	*x = MergePartitions{}
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1931,7 @@ func (x *MergePartitions) String() string {
 func (*MergePartitions) ProtoMessage() {}
 
 func (x *MergePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1944,7 @@ func (x *MergePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergePartitions.ProtoReflect.Descriptor instead.
 func (*MergePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{23}
+	return file_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MergePartitions) GetPartitionIds() []uint64 {
@@ -1850,7 +1966,7 @@ type MovePartitions struct {
 
 func (x *MovePartitions) Reset() {
 	*x = MovePartitions{}
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1978,7 @@ func (x *MovePartitions) String() string {
 func (*MovePartitions) ProtoMessage() {}
 
 func (x *MovePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1991,7 @@ func (x *MovePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePartitions.ProtoReflect.Descriptor instead.
 func (*MovePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{24}
+	return file_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MovePartitions) GetPartitionIds() []uint64 {
@@ -1903,7 +2019,7 @@ type ChangeStoreRequest struct {
 
 func (x *ChangeStoreRequest) Reset() {
 	*x = ChangeStoreRequest{}
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2031,7 @@ func (x *ChangeStoreRequest) String() string {
 func (*ChangeStoreRequest) ProtoMessage() {}
 
 func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2044,7 @@ func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStoreRequest.ProtoReflect.Descriptor instead.
 func (*ChangeStoreRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{25}
+	return file_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeStoreRequest) GetStore() string {
@@ -1968,7 +2084,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2096,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2109,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{26}
+	return file_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreStatus) GetStoreId() uint64 {
@@ -2092,7 +2208,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2220,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2233,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{27}
+	return file_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControllerStatus) GetControllerId() uint64 {
@@ -2169,7 +2285,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2297,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2310,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{28}
+	return file_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OperatorStatus) GetOperatorId() uint64 {
@@ -2275,7 +2391,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2403,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2416,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{29}
+	return file_controller_proto_rawDescGZIP(), []int{30}
 }
 
 type ClusterStatus struct {
@@ -2327,7 +2443,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2455,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2468,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{30}
+	return file_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -2444,7 +2560,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2572,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2585,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{31}
+	return file_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -2507,7 +2623,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2635,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2648,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2572,7 +2688,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2700,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2713,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -2619,7 +2735,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2747,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2760,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -2686,7 +2802,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2814,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2827,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -2794,7 +2910,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2922,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2935,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -2851,7 +2967,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2979,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2992,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -2958,7 +3074,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3086,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3099,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3023,7 +3139,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3151,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3164,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3071,7 +3187,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3199,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3212,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3126,7 +3242,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3254,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3267,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3187,7 +3303,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3315,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3328,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3231,7 +3347,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3359,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3372,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3284,13 +3400,25 @@ const file_controller_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
 	"\x13auto_split_disabled\x18\x03 \x01(\bR\x11autoSplitDisabled\x12C\n" +
-	"\x1estore_dead_timeout_nanoseconds\x18\x04 \x01(\x03R\x1bstoreDeadTimeoutNanoseconds\"Q\n" +
+	"\x1estore_dead_timeout_nanoseconds\x18\x04 \x01(\x03R\x1bstoreDeadTimeoutNanoseconds\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"=\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\acompact\x18\x04 \x01(\bR\acompact\"f\n" +
 	"\x12ListRoutesResponse\x12'\n" +
-	"\x06routes\x18\x01 \x03(\v2\x0f.hotsplit.RouteR\x06routes\"8\n" +
+	"\x06routes\x18\x01 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12'\n" +
+	"\x04page\x18\x02 \x01(\v2\x13.hotsplit.RoutePageR\x04page\"\x8c\x02\n" +
+	"\tRoutePage\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x01 \x03(\fR\n" +
+	"boundaries\x12#\n" +
+	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\x12 \n" +
+	"\vgenerations\x18\x03 \x03(\x04R\vgenerations\x12!\n" +
+	"\fleader_terms\x18\x04 \x03(\x04R\vleaderTerms\x12%\n" +
+	"\x0ereplica_counts\x18\x05 \x03(\rR\rreplicaCounts\x12#\n" +
+	"\rstore_indexes\x18\x06 \x03(\rR\fstoreIndexes\x12)\n" +
+	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"8\n" +
 	"\x11GetCatalogRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"`\n" +
 	"\x12GetCatalogResponse\x12+\n" +
@@ -3536,7 +3664,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -3545,98 +3673,102 @@ var file_controller_proto_goTypes = []any{
 	(*ClusterSettings)(nil),               // 4: hotsplit.ClusterSettings
 	(*ListRoutesRequest)(nil),             // 5: hotsplit.ListRoutesRequest
 	(*ListRoutesResponse)(nil),            // 6: hotsplit.ListRoutesResponse
-	(*GetCatalogRequest)(nil),             // 7: hotsplit.GetCatalogRequest
-	(*GetCatalogResponse)(nil),            // 8: hotsplit.GetCatalogResponse
-	(*WatchRequest)(nil),                  // 9: hotsplit.WatchRequest
-	(*WatchResponse)(nil),                 // 10: hotsplit.WatchResponse
-	(*SetPrivilegesRequest)(nil),          // 11: hotsplit.SetPrivilegesRequest
-	(*SetPrivilegesResponse)(nil),         // 12: hotsplit.SetPrivilegesResponse
-	(*AllocateAutoIncrementRequest)(nil),  // 13: hotsplit.AllocateAutoIncrementRequest
-	(*AllocateAutoIncrementResponse)(nil), // 14: hotsplit.AllocateAutoIncrementResponse
-	(*ChangeSchemaRequest)(nil),           // 15: hotsplit.ChangeSchemaRequest
-	(*RevokeBlocks)(nil),                  // 16: hotsplit.RevokeBlocks
-	(*CreateTable)(nil),                   // 17: hotsplit.CreateTable
-	(*RenameTable)(nil),                   // 18: hotsplit.RenameTable
-	(*AddColumn)(nil),                     // 19: hotsplit.AddColumn
-	(*CreateIndex)(nil),                   // 20: hotsplit.CreateIndex
-	(*DropIndex)(nil),                     // 21: hotsplit.DropIndex
-	(*JobResponse)(nil),                   // 22: hotsplit.JobResponse
-	(*ChangePartitionsRequest)(nil),       // 23: hotsplit.ChangePartitionsRequest
-	(*SplitHotValue)(nil),                 // 24: hotsplit.SplitHotValue
-	(*MergePartitions)(nil),               // 25: hotsplit.MergePartitions
-	(*MovePartitions)(nil),                // 26: hotsplit.MovePartitions
-	(*ChangeStoreRequest)(nil),            // 27: hotsplit.ChangeStoreRequest
-	(*StoreStatus)(nil),                   // 28: hotsplit.StoreStatus
-	(*ControllerStatus)(nil),              // 29: hotsplit.ControllerStatus
-	(*OperatorStatus)(nil),                // 30: hotsplit.OperatorStatus
-	(*GetStatusRequest)(nil),              // 31: hotsplit.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 32: hotsplit.ClusterStatus
-	(*ListPartitionsRequest)(nil),         // 33: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 34: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 35: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 36: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 37: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 38: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 39: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 40: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 41: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 42: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 43: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 44: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 45: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 46: hotsplit.Route
-	(*Catalog)(nil),                       // 47: hotsplit.Catalog
-	(*Database)(nil),                      // 48: hotsplit.Database
-	(*TableGroup)(nil),                    // 49: hotsplit.TableGroup
-	(*Table)(nil),                         // 50: hotsplit.Table
-	(*Column)(nil),                        // 51: hotsplit.Column
-	(*Index)(nil),                         // 52: hotsplit.Index
-	(*StoreStatistics)(nil),               // 53: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 54: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 55: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 56: hotsplit.StoreIdentity
+	(*RoutePage)(nil),                     // 7: hotsplit.RoutePage
+	(*GetCatalogRequest)(nil),             // 8: hotsplit.GetCatalogRequest
+	(*GetCatalogResponse)(nil),            // 9: hotsplit.GetCatalogResponse
+	(*WatchRequest)(nil),                  // 10: hotsplit.WatchRequest
+	(*WatchResponse)(nil),                 // 11: hotsplit.WatchResponse
+	(*SetPrivilegesRequest)(nil),          // 12: hotsplit.SetPrivilegesRequest
+	(*SetPrivilegesResponse)(nil),         // 13: hotsplit.SetPrivilegesResponse
+	(*AllocateAutoIncrementRequest)(nil),  // 14: hotsplit.AllocateAutoIncrementRequest
+	(*AllocateAutoIncrementResponse)(nil), // 15: hotsplit.AllocateAutoIncrementResponse
+	(*ChangeSchemaRequest)(nil),           // 16: hotsplit.ChangeSchemaRequest
+	(*RevokeBlocks)(nil),                  // 17: hotsplit.RevokeBlocks
+	(*CreateTable)(nil),                   // 18: hotsplit.CreateTable
+	(*RenameTable)(nil),                   // 19: hotsplit.RenameTable
+	(*AddColumn)(nil),                     // 20: hotsplit.AddColumn
+	(*CreateIndex)(nil),                   // 21: hotsplit.CreateIndex
+	(*DropIndex)(nil),                     // 22: hotsplit.DropIndex
+	(*JobResponse)(nil),                   // 23: hotsplit.JobResponse
+	(*ChangePartitionsRequest)(nil),       // 24: hotsplit.ChangePartitionsRequest
+	(*SplitHotValue)(nil),                 // 25: hotsplit.SplitHotValue
+	(*MergePartitions)(nil),               // 26: hotsplit.MergePartitions
+	(*MovePartitions)(nil),                // 27: hotsplit.MovePartitions
+	(*ChangeStoreRequest)(nil),            // 28: hotsplit.ChangeStoreRequest
+	(*StoreStatus)(nil),                   // 29: hotsplit.StoreStatus
+	(*ControllerStatus)(nil),              // 30: hotsplit.ControllerStatus
+	(*OperatorStatus)(nil),                // 31: hotsplit.OperatorStatus
+	(*GetStatusRequest)(nil),              // 32: hotsplit.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 33: hotsplit.ClusterStatus
+	(*ListPartitionsRequest)(nil),         // 34: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 35: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 36: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 37: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 38: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 39: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 40: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 41: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 42: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 43: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 44: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 45: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 46: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 47: hotsplit.Route
+	(*Replica)(nil),                       // 48: hotsplit.Replica
+	(*Catalog)(nil),                       // 49: hotsplit.Catalog
+	(*Database)(nil),                      // 50: hotsplit.Database
+	(*TableGroup)(nil),                    // 51: hotsplit.TableGroup
+	(*Table)(nil),                         // 52: hotsplit.Table
+	(*Column)(nil),                        // 53: hotsplit.Column
+	(*Index)(nil),                         // 54: hotsplit.Index
+	(*StoreStatistics)(nil),               // 55: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 56: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 57: hotsplit.PartitionLoad
+	(*StoreIdentity)(nil),                 // 58: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	46, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
-	47, // 1: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	47, // 2: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	46, // 3: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	48, // 4: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	49, // 5: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
-	17, // 6: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
-	18, // 7: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
-	19, // 8: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
-	20, // 9: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
-	21, // 10: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	50, // 11: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
-	16, // 12: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	50, // 13: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	51, // 14: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	52, // 15: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	24, // 16: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	25, // 17: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	26, // 18: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 19: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 20: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	53, // 21: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	54, // 22: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 23: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	29, // 24: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	28, // 25: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	30, // 26: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	46, // 27: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	55, // 28: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	34, // 29: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	37, // 30: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	39, // 31: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	56, // 32: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	46, // 33: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	56, // 34: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	47, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
+	48, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	49, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	49, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	47, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	50, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	51, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	18, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
+	19, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
+	20, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
+	21, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
+	22, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
+	52, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
+	52, // 15: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	53, // 16: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	54, // 17: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	25, // 18: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	26, // 19: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	27, // 20: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 21: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	0,  // 22: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	55, // 23: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	56, // 24: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 25: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	30, // 26: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	29, // 27: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	31, // 28: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	47, // 29: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	57, // 30: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	35, // 31: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	38, // 32: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	40, // 33: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	58, // 34: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	47, // 35: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	58, // 36: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -3648,7 +3780,7 @@ func file_controller_proto_init() {
 	file_catalog_proto_init()
 	file_heartbeat_proto_init()
 	file_partition_proto_init()
-	file_controller_proto_msgTypes[13].OneofWrappers = []any{
+	file_controller_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeSchemaRequest_CreateDatabase)(nil),
 		(*ChangeSchemaRequest_DropDatabase)(nil),
 		(*ChangeSchemaRequest_CreateTableGroup)(nil),
@@ -3663,8 +3795,8 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_UpdateTable)(nil),
 		(*ChangeSchemaRequest_RevokeBlocks)(nil),
 	}
-	file_controller_proto_msgTypes[17].OneofWrappers = []any{}
-	file_controller_proto_msgTypes[21].OneofWrappers = []any{
+	file_controller_proto_msgTypes[18].OneofWrappers = []any{}
+	file_controller_proto_msgTypes[22].OneofWrappers = []any{
 		(*ChangePartitionsRequest_SplitHotValue)(nil),
 		(*ChangePartitionsRequest_SplitPartitionId)(nil),
 		(*ChangePartitionsRequest_MergePartitions)(nil),
@@ -3676,7 +3808,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,7 @@ func ReleaseMemoryWhenIdle(ctx context.Context) {
 		if allocated-allocatedAtCheck < idleAllocationBytes && allocated-allocatedAtRelease > minReleaseBytes {
 			runtime.GC() // A sync.Pool keeps its contents through one collection.
 			debug.FreeOSMemory()
+			unmapExecutablePages()
 			allocatedAtRelease = allocated
 		}
 		allocatedAtCheck = allocated

@@ -57,7 +57,8 @@ type Router struct {
 	closers []func()
 }
 
-// Open loads the catalog, for which it waits until ctx ends, and starts serving.
+// Open loads the catalog and the partition map, for which it waits until ctx ends,
+// and starts serving.
 func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	r := &Router{}
@@ -73,13 +74,16 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	pool := transport.NewPool(config.Network)
 	r.closers = append(r.closers, pool.Close)
 	controller := controlclient.New(pool, config.Controllers)
-	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller, Logger: logger, Metrics: config.Metrics})
+	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(controller), Logger: logger, Metrics: config.Metrics})
 	r.closers = append(r.closers, kv.Close)
 	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes, Logger: logger})
 	if err != nil {
 		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
 	}
 	r.closers = append(r.closers, watcher.Close)
+	if err := kv.LoadRoutes(ctx); err != nil {
+		return nil, fmt.Errorf("open router: load the partition map from %v: %w", config.Controllers, err)
+	}
 	engine, err := sqlengine.New(ctx, sqlengine.Config{
 		KV: kv, Controller: controller, Watcher: watcher, RootPassword: config.RootPassword, AllowsRemoteRoot: config.AllowsRemoteRoot, Logger: logger,
 	})
