@@ -14,6 +14,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/controller"
+	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/store"
@@ -101,7 +102,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, Logger: n.logger, Metrics: n.metrics,
-		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), LeaseReads: f.leaseReads,
+		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: osutil.NewYield(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {
 		return err

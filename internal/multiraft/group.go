@@ -55,12 +55,16 @@ type Status struct {
 	Leading    bool
 	Recovering bool
 	// ReadIndex is the applied index that a leader needs before it serves reads:
-	// its first entry, or its last control command.
+	// its first entry, or its last control command other than a membership change.
+	// The applied membership is at most one change behind, so its quorums still
+	// intersect those of any election.
 	//
 	// Invariant: a leader's applied state includes every write that any client has
 	// seen. It acknowledges writes only after applying them, so only an earlier
 	// leader, or the child of a split that it has not applied, can be ahead.
 	ReadIndex uint64
+	// ControlIndex is the leader's first entry, or its last control command.
+	ControlIndex uint64
 
 	members []*member
 }
@@ -271,7 +275,7 @@ func (g *Group) step(m *raftpb.Message) {
 
 // publishStatus updates the lock-free views of the group.
 func (g *Group) publishStatus() {
-	status := Status{Term: g.hardState.Term, Recovering: g.recovery.waiting, ReadIndex: g.readIndex, members: g.members}
+	status := Status{Term: g.hardState.Term, Recovering: g.recovery.waiting, ReadIndex: g.readIndex, ControlIndex: g.announceIndex, members: g.members}
 	if !status.Recovering {
 		g.term.Store(status.Term)
 	}
@@ -285,7 +289,7 @@ func (g *Group) publishStatus() {
 	}
 	previous := g.status.Load()
 	if previous.Term == status.Term && previous.LeaderStoreID == status.LeaderStoreID && previous.Recovering == status.Recovering &&
-		previous.ReadIndex == status.ReadIndex && len(previous.members) > 0 && &previous.members[0] == &g.members[0] {
+		previous.ControlIndex == status.ControlIndex && len(previous.members) > 0 && &previous.members[0] == &g.members[0] {
 		return
 	}
 	published := status

@@ -45,6 +45,9 @@ func (n *Node) requestLogWrite() {
 	}
 }
 
+// skipPacing starts the next log write as soon as the previous one has ended.
+func (n *Node) skipPacing() { wait.Notify(n.urgentWakeup) }
+
 // SyncLog waits until all queued log operations are on disk.
 func (n *Node) SyncLog() error {
 	done := make(chan struct{})
@@ -73,7 +76,8 @@ func (n *Node) DropLog(partitionID uint64) {
 // runLogWriter is the group commit loop. Proposals that arrive during one write
 // are packed into one entry for each group, and one frame for each peer.
 func (n *Node) runLogWriter() {
-	spare := &logQueue{}
+	spare, pacingTimer := &logQueue{}, time.NewTimer(0)
+	defer pacingTimer.Stop()
 	for {
 		select {
 		case <-n.stop:
@@ -95,8 +99,12 @@ func (n *Node) runLogWriter() {
 		}
 		n.finishLogWrites(queue)
 		queue.batch.Clear()
-		if queue.requestCount > 1 {
-			time.Sleep(n.pacer.scale(maxLogWriteInterval) - time.Since(start))
+		if delay := n.pacer.scale(maxLogWriteInterval) - time.Since(start); delay > 0 && queue.requestCount > 1 {
+			pacingTimer.Reset(delay)
+			select {
+			case <-pacingTimer.C:
+			case <-n.urgentWakeup:
+			}
 		}
 		queue.writes, queue.waiters, queue.isDue, queue.requestCount = resetSlice(queue.writes), nil, false, 0
 		spare = queue

@@ -68,11 +68,12 @@ type Node struct {
 	reads  readConfirmer
 	pacer  pacer
 
-	logWakeup   chan struct{}
-	applyWakeup chan struct{}
-	stop        chan struct{}
-	stopped     sync.WaitGroup
-	stalled     atomic.Bool // A log write is overdue or has failed.
+	logWakeup    chan struct{}
+	urgentWakeup chan struct{}
+	applyWakeup  chan struct{}
+	stop         chan struct{}
+	stopped      sync.WaitGroup
+	stalled      atomic.Bool // A log write is overdue or has failed.
 
 	// groupsMu and mu are both held to change groups, and either to read it.
 	groupsMu sync.RWMutex
@@ -98,18 +99,19 @@ type Node struct {
 // NewNode returns a Node without groups. Call Start after adding the stored ones.
 func NewNode(config Config) *Node {
 	n := &Node{
-		config:      config,
-		pacer:       pacer{getUtilization: config.GetCPUUtilization},
-		bootID:      rand.Uint64() | 1,
-		pool:        transport.NewPool(config.Network),
-		logWakeup:   make(chan struct{}, 1),
-		applyWakeup: make(chan struct{}, 1),
-		stop:        make(chan struct{}),
-		groups:      map[uint64]*Group{},
-		peers:       map[uint64]*peer{},
-		forgotten:   map[uint64]bool{},
-		logQueue:    &logQueue{},
-		lastTick:    time.Now(),
+		config:       config,
+		pacer:        pacer{getUtilization: config.GetCPUUtilization},
+		bootID:       rand.Uint64() | 1,
+		pool:         transport.NewPool(config.Network),
+		logWakeup:    make(chan struct{}, 1),
+		urgentWakeup: make(chan struct{}, 1),
+		applyWakeup:  make(chan struct{}, 1),
+		stop:         make(chan struct{}),
+		groups:       map[uint64]*Group{},
+		peers:        map[uint64]*peer{},
+		forgotten:    map[uint64]bool{},
+		logQueue:     &logQueue{},
+		lastTick:     time.Now(),
 	}
 	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
 	return n

@@ -43,6 +43,9 @@ func (g *Group) Propose(proposal *Proposal) bool {
 	if len(g.pending) == 0 {
 		g.requestProposal()
 	}
+	if proposal.Control != nil {
+		n.skipPacing()
+	}
 	g.pending = append(g.pending, proposal)
 	return true
 }
@@ -79,8 +82,11 @@ func (g *Group) proposePending() {
 		g.lastProposed++
 		g.node.logQueue.requestCount += count - 1 // The entry itself counts as one.
 		g.inflight = append(g.inflight, inflightEntry{g.lastProposed, proposals})
-		if proposals[0].Control != nil {
-			g.readIndex, g.announceIndex = g.lastProposed, g.lastProposed
+		if control := proposals[0].Control; control != nil {
+			g.announceIndex = g.lastProposed
+			if control.GetMembership() == nil {
+				g.readIndex = g.lastProposed
+			}
 		}
 		g.wake()
 	}
@@ -105,7 +111,7 @@ func (g *Group) proposeEntry(proposals []*Proposal) (bool, error) {
 	if membership == nil {
 		return true, g.raw.Propose(data)
 	}
-	if g.applied < g.readIndex || entry.Control.ExpectedGeneration != g.partition.Generation {
+	if g.applied < g.announceIndex || entry.Control.ExpectedGeneration != g.partition.Generation {
 		return false, nil
 	}
 	change := describeChange(g.partition, membership)

@@ -66,9 +66,14 @@ func (g *Group) startLeading(entries []*raftpb.Entry) {
 }
 
 func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardState) {
+	// Reads wait for the writes of an election, and for the empty entry that follows it.
+	isElection := g.hardState.Term != previous.Term || g.hardState.Vote != previous.Vote
+	if isElection || (len(m.Entries) > 0 && len(m.Entries[0].Data) == 0) {
+		g.node.skipPacing()
+	}
 	// A commit index is saved only together with entries. That suffices for
 	// membership safety: a change is appended after the previous one committed.
-	if len(m.Entries) > 0 || g.hardState.Term != previous.Term || g.hardState.Vote != previous.Vote {
+	if len(m.Entries) > 0 || isElection {
 		g.recordEntries(m.Entries)
 		g.node.logQueue.requestCount += len(m.Entries)
 		g.node.logQueue.batch.Append(g.id, g.hardState, m.Entries)

@@ -8,20 +8,49 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A flush or compaction would keep a CPU for hundreds of milliseconds, and every
-// step of a request on that CPU would wait for a kernel time slice. So table files
-// are written in short bursts, unless Pebble falls behind. See journal/store-cpu.md.
+// A flush, compaction, copy or scan would keep a CPU for hundreds of milliseconds,
+// and every step of a request on that CPU would wait for a time slice. So each runs
+// in bursts, and yields after each. See journal/background-work.md.
 const (
-	backgroundBurst = time.Millisecond
-	backgroundPause = 2 * time.Millisecond
-	// awaitedBurst applies while a move, merge or new partition waits for a flush.
-	awaitedBurst = 4 * time.Millisecond
+	// A burst lasts 1/burstDivisor of the preceding wait, within these limits, so that
+	// background work keeps a share of a saturated CPU.
+	minBurst     = 200 * time.Microsecond
+	maxBurst     = time.Millisecond
+	burstDivisor = 3
+	// keysPerClockCheck keeps the clock out of the cost of a key.
+	keysPerClockCheck = 32
 
 	maxPacedMemTables = 2
 	maxPacedSublevels = 8
 )
 
-// pacedFS paces the writers of Pebble's table files.
+// burst paces one goroutine's background work.
+type burst struct {
+	yield    func()
+	end      time.Time
+	keyCount int
+}
+
+func (s *Store) newBurst() burst {
+	return burst{yield: s.config.Yield, end: time.Now().Add(minBurst)}
+}
+
+// yieldIfDue lets requests run once the burst is over.
+func (b *burst) yieldIfDue() {
+	if start := time.Now(); start.After(b.end) {
+		b.yield()
+		now := time.Now()
+		b.end = now.Add(min(max(now.Sub(start)/burstDivisor, minBurst), maxBurst))
+	}
+}
+
+func (b *burst) countKey() {
+	if b.keyCount++; b.keyCount%keysPerClockCheck == 0 {
+		b.yieldIfDue()
+	}
+}
+
+// pacedFS paces the writers of Pebble's table files, unless Pebble falls behind.
 type pacedFS struct {
 	vfs.FS
 	store *Store
@@ -32,25 +61,20 @@ func (f pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &pacedFile{File: file, store: f.store, burstStart: time.Now()}, nil
+	return &pacedFile{File: file, store: f.store, burst: f.store.newBurst()}, nil
 }
 
 func (f pacedFS) Unwrap() vfs.FS { return f.FS }
 
 type pacedFile struct {
 	vfs.File
-	store      *Store
-	burstStart time.Time
+	store *Store
+	burst burst
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	s, burst := f.store, backgroundBurst
-	if s.flusher.isAwaited.Load() {
-		burst = awaitedBurst
-	}
-	if time.Since(f.burstStart) >= burst && !s.isPebbleBehind.Load() && s.ctx.Err() == nil {
-		time.Sleep(backgroundPause)
-		f.burstStart = time.Now()
+	if !f.store.isPebbleBehind.Load() {
+		f.burst.yieldIfDue()
 	}
 	return f.File.Write(data)
 }

@@ -39,7 +39,7 @@ func (r *replica) startChecksum(checksumID uint64) {
 	r.checksums = append(r.checksums[max(0, len(r.checksums)+1-maxChecksumTasks):], task)
 	r.mu.Unlock()
 	isStarted := r.store.spawn(func() {
-		result, err := opened.computeChecksum(r.store.ctx)
+		result, err := r.store.computeChecksum(r.store.ctx, opened)
 		if errors.Join(err, opened.snapshot.Close()) == nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
@@ -51,12 +51,12 @@ func (r *replica) startChecksum(checksumID uint64) {
 	}
 }
 
-func (v view) computeChecksum(ctx context.Context) (*protocol.ReplicaChecksum, error) {
+func (s *Store) computeChecksum(ctx context.Context, v view) (*protocol.ReplicaChecksum, error) {
 	result, hasher := &protocol.ReplicaChecksum{}, xxh3.New()
 	var record []byte
 	for _, span := range getReplicatedSpans(v.state.Partition) {
 		result.KeyCount, result.SizeBytes = 0, 0 // Only the last span, the rows, is counted.
-		err := scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
+		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
 			record = append(binary.AppendUvarint(record[:0], uint64(len(key))), key...)
 			record = append(binary.AppendUvarint(record, uint64(len(value))), value...)
 			_, _ = hasher.Write(record) // Never fails.

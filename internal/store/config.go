@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,8 @@ type Config struct {
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
+	// Yield returns once the requests that wait for a CPU have had a turn.
+	Yield func()
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
 	LeaseReads bool
 	// SnapshotChunkBytes is the size of the first and smallest chunk of a snapshot.
@@ -75,6 +78,9 @@ func (c Config) withDefaults() Config {
 	if c.GetCPUTime == nil {
 		c.GetCPUTime = osutil.GetProcessCPUTime
 	}
+	if c.Yield == nil {
+		c.Yield = runtime.Gosched
+	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.LogFlushBytes = cmp.Or(c.LogFlushBytes, 128<<20)
@@ -89,3 +95,5 @@ func (c Config) withDefaults() Config {
 func (c *Config) clampChunkBytes(chunkBytes int) int {
 	return min(max(chunkBytes, c.SnapshotChunkBytes), maxChunkGrowth*c.SnapshotChunkBytes)
 }
+
+func getCPUCount() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }

@@ -15,13 +15,20 @@ import (
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
-const destroyRetryInterval = 50 * time.Millisecond
+const (
+	destroyRetryInterval = 50 * time.Millisecond
+	// releaseDelay lets the replicas that leave in one wave of moves share a flush,
+	// and keeps that flush off the stores while a sale's pieces are copied from them.
+	releaseDelay = 5 * time.Second
+)
 
 // destroyer queues the replicas that newer descriptors have made obsolete.
 type destroyer struct {
-	wakeup   chan struct{}
-	mu       sync.Mutex
-	requests map[uint64]destroyRequest // By partition id.
+	wakeup chan struct{}
+	// spanAwaited is notified when a snapshot waits for the span of an obsolete replica.
+	spanAwaited chan struct{}
+	mu          sync.Mutex
+	requests    map[uint64]destroyRequest // By partition id.
 }
 
 type destroyRequest struct {
@@ -31,7 +38,7 @@ type destroyRequest struct {
 }
 
 func (d *destroyer) initialize() {
-	d.wakeup, d.requests = make(chan struct{}, 1), map[uint64]destroyRequest{}
+	d.wakeup, d.spanAwaited, d.requests = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64]destroyRequest{}
 }
 
 // isObsolete reports whether newer shows that the replica was removed, or that
@@ -70,34 +77,39 @@ func (s *Store) dropGroups(groupIDs []uint32) {
 
 func (s *Store) runDestroyer() {
 	d := &s.destroyer
+	var destroyed []*replica
+	var releaseTimeout <-chan time.Time
 	for {
+		var err error
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-d.wakeup:
+			if destroyed, err = s.destroyObsolete(destroyed); len(destroyed) > 0 && releaseTimeout == nil {
+				releaseTimeout = time.After(releaseDelay)
+			}
+		case <-d.spanAwaited:
+			releaseTimeout = time.After(0)
+		case <-releaseTimeout:
+			err = s.releaseSpans(destroyed)
+			destroyed, releaseTimeout = nil, nil
 		}
-		d.mu.Lock()
-		requests := d.requests
-		d.requests = map[uint64]destroyRequest{}
-		d.mu.Unlock()
-		if err := s.destroyReplicas(requests); err != nil {
+		if err != nil {
 			s.fail(err)
 			return
-		}
-		// destroyReplicas leaves the requests that must wait.
-		if len(requests) > 0 && wait.Sleep(s.ctx, destroyRetryInterval) == nil {
-			for _, partitionID := range slices.Sorted(maps.Keys(requests)) {
-				s.learnDescriptor(partitionID, requests[partitionID].newer, requests[partitionID].isForSnapshot)
-			}
 		}
 	}
 }
 
-// destroyReplicas deletes the obsolete replicas among requests and frees their
-// disk space. Each keeps its span reserved until then, so that no new replica's
-// rows can be deleted. Maintenance drops the logs once the tombstones are durable.
-func (s *Store) destroyReplicas(requests map[uint64]destroyRequest) error {
-	var destroyed []*replica
+// destroyObsolete deletes the replicas that the queued requests make obsolete, and
+// appends them to destroyed. Each keeps its span reserved until releaseSpans, so that
+// no new replica's rows can be deleted.
+func (s *Store) destroyObsolete(destroyed []*replica) ([]*replica, error) {
+	d := &s.destroyer
+	d.mu.Lock()
+	requests := d.requests
+	d.requests = map[uint64]destroyRequest{}
+	d.mu.Unlock()
 	err := s.node.RunOnApplier(func() error {
 		batch := s.db.NewBatch()
 		defer batch.Close()
@@ -116,8 +128,19 @@ func (s *Store) destroyReplicas(requests map[uint64]destroyRequest) error {
 		}
 		return batch.Commit(pebble.NoSync)
 	})
-	if err != nil || len(destroyed) == 0 {
-		return err
+	if err == nil && len(requests) > 0 && wait.Sleep(s.ctx, destroyRetryInterval) == nil {
+		for _, partitionID := range slices.Sorted(maps.Keys(requests)) {
+			s.learnDescriptor(partitionID, requests[partitionID].newer, requests[partitionID].isForSnapshot)
+		}
+	}
+	return destroyed, err
+}
+
+// releaseSpans makes the deletion of destroyed replicas durable and frees their disk
+// space. Maintenance then drops their logs.
+func (s *Store) releaseSpans(destroyed []*replica) error {
+	if len(destroyed) == 0 {
+		return nil
 	}
 	if err := s.flush(s.ctx); err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -106,10 +105,9 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 
 // flusher lets concurrent callers share one memtable flush.
 type flusher struct {
-	wakeup    chan struct{}
-	isAwaited atomic.Bool
-	mu        sync.Mutex
-	next      chan struct{} // Closed when the next flush ends; nil if nobody waits.
+	wakeup chan struct{}
+	mu     sync.Mutex
+	next   chan struct{} // Closed when the next flush ends; nil if nobody waits.
 }
 
 // flush waits until everything committed to Pebble before the call is on disk.
@@ -145,7 +143,6 @@ func (s *Store) runFlusher() {
 		if done == nil {
 			continue
 		}
-		f.isAwaited.Store(true)
 		flushed, err := s.db.AsyncFlush()
 		if err != nil {
 			s.fail(err)
@@ -155,24 +152,21 @@ func (s *Store) runFlusher() {
 		case <-s.ctx.Done():
 			return
 		case <-flushed:
-			f.isAwaited.Store(false)
 			close(done)
 		}
 	}
 }
 
 // scanSpan calls visit for each key of reader in span until it returns false.
-func scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
+func (s *Store) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
 		return err
 	}
-	for count, valid := 1, iterator.First(); valid && visit(iterator.Key(), iterator.Value()); count, valid = count+1, iterator.Next() {
-		if count%1024 == 0 {
-			if ctx.Err() != nil {
-				return errors.Join(ctx.Err(), iterator.Close())
-			}
-			runtime.Gosched() // Requests must not wait for a whole time slice.
+	burst := s.newBurst()
+	for valid := iterator.First(); valid && visit(iterator.Key(), iterator.Value()); valid = iterator.Next() {
+		if burst.countKey(); burst.keyCount%1024 == 0 && ctx.Err() != nil {
+			return errors.Join(ctx.Err(), iterator.Close())
 		}
 	}
 	return iterator.Close()

@@ -81,7 +81,8 @@ func (q *read) Confirm(readIndex uint64) {
 		return
 	}
 	start := time.Since(s.start)
-	if !statemachine.IsPointRead(&q.request) || int64(start) < s.coldReadUntil.Load() {
+	// The caller has other partitions' reads to confirm, so it must not block.
+	if !statemachine.IsPointRead(&q.request) || int64(start) < s.coldReadUntil.Load() || q.replica.isLocked() {
 		q.executeAsync()
 		return
 	}

@@ -208,7 +208,7 @@ func (s *reconfigureStep) transferLeadership() {
 	for index := range candidates {
 		// The order rotates, so that a store's partitions go to different voters.
 		candidate := candidates[(index+int(s.id%uint64(len(candidates))))%len(candidates)]
-		if s.hasCaughtUp(candidate) && candidate.AppliedIndex >= s.group.GetStatus().ReadIndex {
+		if s.hasCaughtUp(candidate) && candidate.AppliedIndex >= s.group.GetStatus().ControlIndex {
 			s.group.TransferLeadership(candidate.ReplicaId)
 			return
 		}

@@ -74,6 +74,15 @@ type replica struct {
 
 func (r *replica) getPartition() *protocol.Descriptor { return r.state.Load().Partition }
 
+// isLocked reports whether a read would wait for the applier.
+func (r *replica) isLocked() bool {
+	isFree := r.mu.TryRLock()
+	if isFree {
+		r.mu.RUnlock()
+	}
+	return !isFree
+}
+
 // isReplaying reports whether the log has unapplied entries that an earlier
 // process may have applied.
 func (r *replica) isReplaying() bool {
@@ -173,7 +182,7 @@ func (s *Store) loadReplica(partitionID uint64) error {
 func (s *Store) loadReplicas() error {
 	prefix := getRecordPrefix()
 	var loadErr error
-	scanErr := scanSpan(s.ctx, s.db, pebble.KeyRange{Start: prefix, End: hashvector.GetPrefixEnd(prefix)}, func(key, _ []byte) bool {
+	scanErr := s.scanSpan(s.ctx, s.db, pebble.KeyRange{Start: prefix, End: hashvector.GetPrefixEnd(prefix)}, func(key, _ []byte) bool {
 		switch partitionID := binary.BigEndian.Uint64(key[len(prefix):]); key[len(key)-1] {
 		case kindState:
 			loadErr = s.loadReplica(partitionID)

@@ -47,7 +47,7 @@ func (r *replica) scanSizes(ctx context.Context, visit func(key []byte, byteCoun
 		return err
 	}
 	var totalBytes int64
-	err = scanSpan(ctx, view.snapshot, getRowSpan(view.state.Partition), func(key, value []byte) bool {
+	err = r.store.scanSpan(ctx, view.snapshot, getRowSpan(view.state.Partition), func(key, value []byte) bool {
 		totalBytes += int64(len(key) + len(value))
 		visit(key, len(key)+len(value))
 		return true

@@ -57,6 +57,7 @@ func (s *Store) checkSpan(partition *protocol.Descriptor, index uint64) error {
 	}
 	for _, other := range others {
 		s.learnDescriptor(other.id, partition, true)
+		wait.Notify(s.destroyer.spanAwaited)
 	}
 	return err
 }
@@ -97,9 +98,10 @@ func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaStat
 		return err
 	}
 	// The old replica may be wider, if it missed a split. Its other rows go too.
-	replaced := partition.CloneVT()
+	replaced, isReplacement := partition.CloneVT(), false
 	err := s.waitForSpan(ctx, partition, applied.Index, func() {
 		if old := s.replicas.get(partition.PartitionId); old != nil {
+			isReplacement = true
 			old.stop()
 			if end := old.getPartition().End; bytes.Compare(end, replaced.End) > 0 {
 				replaced.End = end
@@ -114,9 +116,13 @@ func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaStat
 		return err
 	}
 	// An ingest is durable at once, so the splits, merges and deletions that freed
-	// its span must be durable before it. The flush also keeps the ingest from
-	// overlapping the memtable, which would stall all writes.
-	if err = errors.Join(s.node.SyncLog(), s.flush(s.ctx)); err == nil {
+	// its span must be durable before it. A destroyed replica holds its span until
+	// they are. A replaced one needs a flush, which also keeps the ingest from
+	// overlapping the memtable and so from stalling all writes.
+	if err = s.node.SyncLog(); err == nil && isReplacement {
+		err = s.flush(s.ctx)
+	}
+	if err == nil {
 		_, err = s.db.IngestAndExcise(s.ctx, spool.paths, nil, nil, getRowSpan(replaced))
 	}
 	if err == nil {

@@ -97,13 +97,18 @@ func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequ
 		session.userCount--
 		sources.mu.Unlock()
 	}()
-	turn := s.copySlots.acquire()
-	defer turn.release()
-	return session.readChunk(ctx, &turn, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)))
+	defer s.acquireCopySlot()()
+	return s.readChunk(ctx, session.view, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)))
+}
+
+// acquireCopySlot waits for a turn to read or write one chunk, and returns the function that ends it.
+func (s *Store) acquireCopySlot() func() {
+	s.copySlots <- struct{}{}
+	return func() { <-s.copySlots }
 }
 
 // readChunk returns about chunkBytes of the view's keys from resumeKey on.
-func (v view) readChunk(ctx context.Context, turn *copyTurn, resumeKey []byte, chunkBytes int) (*protocol.SnapshotResponse, error) {
+func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBytes int) (*protocol.SnapshotResponse, error) {
 	chunk := &protocol.SnapshotResponse{}
 	buffer := make([]byte, 0, chunkBytes+chunkBytes/8)
 	for _, span := range getReplicatedSpans(v.state.Partition) {
@@ -113,8 +118,7 @@ func (v view) readChunk(ctx context.Context, turn *copyTurn, resumeKey []byte, c
 		if chunk.ResumeKey != nil || bytes.Compare(span.Start, span.End) >= 0 {
 			continue
 		}
-		err := scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
-			turn.countKey()
+		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
 			start := len(buffer)
 			if start >= chunkBytes {
 				chunk.ResumeKey = bytes.Clone(key)

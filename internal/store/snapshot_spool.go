@@ -73,10 +73,10 @@ func (s *spool) addChunk(chunk *protocol.SnapshotResponse) error {
 			return err
 		}
 	}
-	turn := s.store.copySlots.acquire()
-	defer turn.release()
+	defer s.store.acquireCopySlot()()
+	burst := s.store.newBurst()
 	for index, key := range chunk.Keys {
-		turn.countKey()
+		burst.countKey()
 		byteCount := len(key) + len(chunk.Values[index])
 		if containsKey(s.rows, key) {
 			if !s.hasRows || s.fileBytes >= spoolFileBytes {

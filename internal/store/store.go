@@ -51,10 +51,11 @@ type Store struct {
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
 
-	replicas  replicaSet
-	flusher   flusher
-	sources   snapshotSources
-	copySlots copySlots
+	replicas replicaSet
+	flusher  flusher
+	sources  snapshotSources
+	// copySlots limits the reading and writing of snapshots, together, to half of the CPUs.
+	copySlots chan struct{}
 	pulls     snapshotPulls
 	exports   exports
 	destroyer destroyer
@@ -94,7 +95,7 @@ func Open(config Config) (*Store, error) {
 	s.destroyer.initialize()
 	s.sources.sessions = map[uint64]*snapshotSession{}
 	s.pulls.initialize(config)
-	s.copySlots = newCopySlots()
+	s.copySlots = make(chan struct{}, max(1, getCPUCount()/2))
 	if err := s.openFiles(); err != nil {
 		s.cancel()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)

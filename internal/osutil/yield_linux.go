@@ -1,0 +1,43 @@
+package osutil
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// NewYield returns a function that lets other threads and goroutines run.
+//
+// runtime.Gosched is not enough: it neither gives up the CPU nor polls the network
+// while the caller is runnable. So the caller also waits in the network poller, for
+// an event that it has signaled itself. The poller is edge-triggered.
+func NewYield() func() {
+	var events sync.Pool
+	increment := binary.NativeEndian.AppendUint64(nil, 1)
+	return func() {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Cannot fail.
+		event, _ := events.Get().(*os.File)
+		if event == nil {
+			descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+			if err != nil {
+				runtime.Gosched()
+				return
+			}
+			event = os.NewFile(uintptr(descriptor), "yield")
+		}
+		defer events.Put(event)
+		isSignaled := false
+		connection, _ := event.SyscallConn() // Fails only for a nil file.
+		_ = connection.Read(func(descriptor uintptr) (isDone bool) {
+			if isSignaled {
+				return true
+			}
+			_, err := unix.Write(int(descriptor), increment)
+			isSignaled = true
+			return err != nil
+		})
+	}
+}

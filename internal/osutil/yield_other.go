@@ -1,0 +1,8 @@
+//go:build !linux
+
+package osutil
+
+import "runtime"
+
+// NewYield returns a function that lets other goroutines run.
+func NewYield() func() { return runtime.Gosched }
