@@ -26,6 +26,8 @@ type execution struct {
 	now    time.Time // Zero until getNow.
 	// returnedRowCount counts the rows of a SELECT.
 	returnedRowCount int64
+	// isSnapshot is cleared by a SELECT that was too large to validate.
+	isSnapshot bool
 	// heldRows are the encoded rows of a SELECT that await validation.
 	heldRows [][]byte
 

@@ -117,13 +117,15 @@ func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
 	s.columns = mysqlserver.NewColumnSet(p.plan.columns)
 }
 
-func (s *selectOperation) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
-	e.returnedRowCount = 0
-	err := s.writeRows(ctx, e)
-	if err == nil {
-		e.session.RecordFastStatement(-1, e.returnedRowCount, 0)
+func (s *selectOperation) run(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
+	e.returnedRowCount, e.isSnapshot = 0, true
+	if err := s.writeRows(ctx, e); err != nil {
+		return result, err
 	}
-	return mysqlserver.Result{}, err
+	if e.session.RecordFastStatement(-1, e.returnedRowCount, 0); !e.isSnapshot {
+		result.WarningCount = e.session.WarnNotSnapshot()
+	}
+	return result, nil
 }
 
 func (s *selectOperation) writeRows(ctx context.Context, e *execution) (err error) {
@@ -186,7 +188,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvcli
 	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
 		return s.drainScanner(e, transaction.Scan(ctx, scan), offset, nil)
 	}
-	err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
+	e.isSnapshot, err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
 		return s.drainScanner(e, e.kv.Scan(ctx, scan), offset, reads)
 	})

@@ -10,14 +10,18 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
+// maxPartialCommits limits the commits that check only some reads of a query.
+const maxPartialCommits = 2
+
 // RunQuery calls body, which reads through the Client under the context that it
 // is given, until those reads are serializable. body must hold its result back
-// unless reads.IsAbandoned; it is not called again after that.
+// unless reads.IsAbandoned; it is not called again after that, and the result is
+// not a snapshot.
 //
 // A descending scan that stops before its last row is validated only for the rows
 // that it returned. Otherwise the newest rows of a busy range could be listed
 // only by blocking its inserts. See journal/consistent-queries.md.
-func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) error {
+func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) (isSnapshot bool, err error) {
 	var op operation
 	var locks []*commitAttempt
 	defer func() {
@@ -26,99 +30,109 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		}
 	}()
 	for attemptCount := 1; ; attemptCount++ {
-		reads := &ReadSet{client: c}
-		if err := body(reads.Attach(ctx), reads); err != nil || reads.IsAbandoned() || reads.hasSingleVersion() || reads.exceedsPartitionLimit() {
-			return err
+		set := &ReadSet{client: c}
+		if err := body(set.Attach(ctx), set); err != nil || set.IsAbandoned() || set.hasSingleVersion() {
+			return !set.IsAbandoned(), err
 		}
 		if attemptCount == 1 {
 			op = c.newOperation(ctx)
 		}
-		var err error
-		list := reads.findSoleList()
-		if list != nil {
-			err = list.rereadRows(ctx)
-		} else {
-			err = reads.validateQuery(ctx, len(locks) > 0)
+		reads, isList := set.listValidatedReads()
+		if isList && len(reads) <= 1 {
+			return true, nil
 		}
-		if !errors.Is(err, errConflict) {
-			return err
+		changed, unchanged, err := c.findChangedReads(ctx, reads)
+		if err != nil || len(changed) == 0 {
+			return true, err
+		}
+		// A list checks single keys, so a change is real, and its next attempt probably returns other rows.
+		if isList && attemptCount <= 2 {
+			continue
+		}
+		if err := c.validateChangedReads(ctx, changed, unchanged); !errors.Is(err, errConflict) {
+			return true, err
 		}
 		if err := op.checkDeadline("other transactions kept changing the rows"); err != nil {
-			return err
+			return false, err
 		}
-		// The next attempt of a list probably returns other rows.
-		if list == nil || attemptCount > 2 {
-			added, err := reads.lockRanges(&op)
-			if locks = append(locks, added...); err != nil {
-				return err
-			}
+		added, err := c.lockRanges(&op, reads)
+		if locks = append(locks, added...); err != nil {
+			return false, err
 		}
 	}
 }
 
 func (l *descendingList) isTruncated() bool { return l != nil && !l.isExhausted }
 
-// findSoleList returns the truncated list that made all the reads, or nil.
-func (s *ReadSet) findSoleList() *descendingList {
-	list := s.reads[0].list
-	if !list.isTruncated() || slices.ContainsFunc(s.reads, func(read recordedRead) bool { return read.list != list }) {
-		return nil
+// listValidatedReads replaces the pages of each truncated list by the rows that it
+// has returned from them. isList says that one such list made all the reads.
+func (s *ReadSet) listValidatedReads() (reads []*recordedRead, isList bool) {
+	isList = s.reads[0].list.isTruncated()
+	for index := range s.reads {
+		page := &s.reads[index]
+		isList = isList && page.list == s.reads[0].list
+		if !page.list.isTruncated() {
+			reads = append(reads, page)
+			continue
+		}
+		for _, row := range page.list.takeRows(page) {
+			reads = append(reads, new(newKeyRead(page.schema, row, page.version, page.cursor)))
+		}
 	}
-	return list
+	return reads, isList
 }
 
-// rereadRows returns errConflict if a row has changed since it was listed.
-func (l *descendingList) rereadRows(ctx context.Context) error {
-	if len(l.rows) <= 1 {
-		return nil
+// takeRows returns the list's rows in the span of page that no earlier page has
+// taken. A later round may have read them, so the page's cursor is early enough.
+func (l *descendingList) takeRows(page *recordedRead) (taken []Row) {
+	compareKey := func(row Row, key []byte) int { return bytes.Compare(row.Key, key) }
+	if l.isTaken == nil {
+		l.isTaken = make([]bool, len(l.rows))
+		slices.SortFunc(l.rows, func(left, right Row) int { return compareKey(left, right.Key) })
 	}
-	keys := make([][]byte, len(l.rows))
-	for index, row := range l.rows {
-		keys[index] = row.Key
+	index, _ := slices.BinarySearchFunc(l.rows, page.selection.Start, compareKey)
+	for ; index < len(l.rows) && compareKey(l.rows[index], page.selection.End) < 0; index++ {
+		if !l.isTaken[index] {
+			taken, l.isTaken[index] = append(taken, l.rows[index]), true
+		}
 	}
-	values, err := l.reads.client.GetMany(ctx, l.schema, keys)
-	if err == nil && !slices.EqualFunc(l.rows, values, func(row Row, value []byte) bool { return value != nil && bytes.Equal(row.Value, value) }) {
-		return errConflict
-	}
-	return err
+	return taken
 }
 
 // buildWorkload returns the checks of a read-only commit.
-func (s *ReadSet) buildWorkload() (work workload, schemas schemaSet) {
-	addCheck := func(read *recordedRead) {
+func buildWorkload(reads []*recordedRead) (work workload, schemas schemaSet) {
+	for _, read := range reads {
 		schemas = schemas.add(read.schema)
 		work.rangeChecks = append(work.rangeChecks, &protocol.RangeCheck{Selection: read.selection, Digest: read.getDigest()})
-	}
-	isAdded := map[*descendingList]bool{}
-	for index := range s.reads {
-		if read := &s.reads[index]; !read.list.isTruncated() {
-			addCheck(read)
-		} else if !isAdded[read.list] {
-			isAdded[read.list] = true
-			for _, row := range read.list.rows {
-				addCheck(new(newKeyRead(read.schema, row, partitionVersion{})))
-			}
-		}
 	}
 	return work, schemas
 }
 
-// validateQuery returns errConflict unless all reads were current at one instant.
+// validateChangedReads returns errConflict unless all reads were current at one instant.
 //
 // Reading the rows again would not prove that: a balance can change and change
-// back. So either no partition has applied anything, or a commit checks the reads
-// under locks. If isContended, the former is not worth a round trip.
-func (s *ReadSet) validateQuery(ctx context.Context, isContended bool) error {
-	if !isContended {
-		if changed, err := s.findChangedReads(ctx); err != nil || len(changed) == 0 {
+// back. So a commit checks the changed reads under locks, which gives the instant,
+// and the others must have stayed unchanged until after it.
+func (c *Client) validateChangedReads(ctx context.Context, changed, unchanged []*recordedRead) error {
+	for commitCount := 0; ; commitCount++ {
+		if commitCount == maxPartialCommits {
+			changed, unchanged = append(changed, unchanged...), nil
+		}
+		if err := c.commitReads(ctx, changed); err != nil {
 			return err
 		}
+		added, rest, err := c.findChangedReads(ctx, unchanged)
+		if err != nil || len(added) == 0 {
+			return err
+		}
+		changed, unchanged = append(changed, added...), rest
 	}
-	attempt := commitAttempt{client: s.client}
-	if attempt.work, attempt.schemas = s.buildWorkload(); len(attempt.work.rangeChecks) == 0 {
-		return nil
-	}
-	err := attempt.run(new(s.client.newOperation(ctx)))
+}
+
+func (c *Client) commitReads(ctx context.Context, reads []*recordedRead) error {
+	attempt := commitAttempt{client: c}
+	attempt.work, attempt.schemas = buildWorkload(reads)
+	err := attempt.run(new(c.newOperation(ctx)))
 	attempt.finish(err)
 	if sqlerror.HasCode(err, sqlerror.OutcomeUnknown) {
 		return errConflict
@@ -133,21 +147,21 @@ func (s *ReadSet) validateQuery(ctx context.Context, isContended bool) error {
 	return convertFailure(refused.response.Failure, refused.response.Detail)
 }
 
-// lockRanges keeps writers out of what s has read, so that the next attempt is
+// lockRanges keeps writers out of reads, so that the next attempt is
 // not starved. The caller finishes the returned attempts, also after an error.
 //
 // No result depends on these locks, which a blocked writer ends after
 // lockTimeout. Holding some while waiting for others cannot deadlock, because a
 // blocked writer releases its own.
-func (s *ReadSet) lockRanges(op *operation) ([]*commitAttempt, error) {
-	work, schemas := s.buildWorkload()
-	parts, err := s.client.divideWorkload(op, &work)
+func (c *Client) lockRanges(op *operation, reads []*recordedRead) ([]*commitAttempt, error) {
+	work, schemas := buildWorkload(reads)
+	parts, err := c.divideWorkload(op, &work)
 	if err != nil {
 		return nil, err
 	}
 	locks := make([]*commitAttempt, len(parts))
 	for index, part := range parts {
-		locks[index] = &commitAttempt{client: s.client, schemas: schemas, work: *part}
+		locks[index] = &commitAttempt{client: c, schemas: schemas, work: *part}
 	}
 	shared := *op
 	return locks, runUntilError(len(locks), func(index int) error { return locks[index].acquireReadLocks(new(shared)) })
@@ -188,7 +202,11 @@ func (s *ReadSet) IsUnchanged(ctx context.Context) (bool, error) {
 	if s.IsAbandoned() {
 		return false, sqlerror.New(sqlerror.TransactionTooLarge, "more than %d pages and keys were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT; read fewer at a time", maxRetainedReads)
 	}
-	changed, err := s.findChangedReads(ctx)
+	reads := make([]*recordedRead, len(s.reads))
+	for index := range reads {
+		reads[index] = &s.reads[index]
+	}
+	changed, _, err := s.client.findChangedReads(ctx, reads)
 	if err == nil {
 		err = runUntilError(len(changed), func(index int) error { return s.compareDigest(ctx, changed[index]) })
 	}

@@ -81,7 +81,8 @@ func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 // readGroup sets rows[index] for each index in group, which is sorted by key.
 func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, rows [][]byte) error {
 	for len(group) > 0 {
-		request := &protocol.ReadRequest{Key: keys[group[0]], TableId: schema.Table.Id, TableVersion: schema.Table.Version}
+		reads := findReadSet(ctx)
+		request := &protocol.ReadRequest{Key: keys[group[0]], TableId: schema.Table.Id, TableVersion: schema.Table.Version, TracksChanges: reads.tracksChanges()}
 		for _, index := range group[1:] {
 			request.MoreKeys = append(request.MoreKeys, keys[index])
 		}
@@ -92,7 +93,7 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 		if response.RowCount == 0 || response.RowCount > uint64(len(group)) {
 			return sqlerror.New(sqlerror.Unknown, "store returned %d rows for %d keys", response.RowCount, len(group))
 		}
-		packed, reads := response.Rows, findReadSet(ctx)
+		packed := response.Rows
 		for _, index := range group[:response.RowCount] {
 			var row protocol.PackedRow
 			if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
@@ -100,7 +101,7 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 			}
 			rows[index] = row.Value
 			if reads != nil {
-				reads.addRead(newKeyRead(schema, Row{keys[index], row.Value}, getVersion(request, response)), 1, len(row.Value))
+				reads.addReads(1, len(row.Value), newKeyRead(schema, Row{keys[index], row.Value}, getVersion(request, response), response.ChangeCursor))
 			}
 		}
 		group = group[response.RowCount:]

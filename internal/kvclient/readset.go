@@ -18,9 +18,14 @@ const (
 	maxQueryBytes = 8 << 20
 )
 
-// maxQueryPartitions limits the partitions that RunQuery validates. Locking more
-// takes so long that writers time out. One hot value has at most 256 by default.
-const maxQueryPartitions = 512
+// A page visits some keys only because it is a page: past its end, and for rows
+// that lose against another partition's. They do not count against maxQueryKeys,
+// or the number of partitions would decide whether a query is a snapshot.
+const (
+	pageOverheadKeys      = 16
+	orderedKeysPerRow     = 4
+	minFilteredCandidates = 128
+)
 
 // maxRetainedReads limits the pages and keys of a read set from NewReadSet.
 const maxRetainedReads = 250_000
@@ -38,6 +43,8 @@ type ReadSet struct {
 	reads     []recordedRead // Guarded by mu.
 	keyCount  uint64         // Guarded by mu.
 	byteCount int            // Guarded by mu.
+	// packedBytes is the size of all packedRows. Guarded by mu.
+	packedBytes int
 }
 
 // partitionVersion identifies one state of one partition. The zero value is an
@@ -49,6 +56,7 @@ type recordedRead struct {
 	schema    *rowcodec.Schema
 	selection *protocol.Selection
 	version   partitionVersion
+	cursor    *protocol.ChangeCursor // Nil if the partition does not track changes.
 	// digest is nil until getDigest has computed it from packedRows.
 	digest     *protocol.Digest
 	packedRows []byte
@@ -60,7 +68,8 @@ type descendingList struct {
 	reads       *ReadSet
 	schema      *rowcodec.Schema
 	rows        []Row
-	isExhausted bool // The scan ran out of rows before its caller stopped.
+	isExhausted bool   // The scan ran out of rows before its caller stopped.
+	isTaken     []bool // For each row, once takeRows has sorted them.
 }
 
 type readSetKey struct{}
@@ -93,13 +102,21 @@ func getVersion(request *protocol.ReadRequest, response *protocol.ReadResponse) 
 	return partitionVersion{response.PartitionId, response.AppliedIndex}
 }
 
-func (s *ReadSet) addRead(read recordedRead, keyCount uint64, byteCount int) {
-	if s.isRetained {
-		read.selection, read.digest, read.packedRows = read.selection.CloneVT(), read.getDigest(), nil
-	}
+// tracksChanges reports whether the reads of s, which may be nil, ask for a cursor.
+// A retained set outlasts the stores' logs of changes.
+func (s *ReadSet) tracksChanges() bool { return s != nil && !s.isRetained }
+
+// addReads records reads that have visited keyCount keys and delivered byteCount bytes.
+func (s *ReadSet) addReads(keyCount uint64, byteCount int, reads ...recordedRead) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reads, s.keyCount, s.byteCount = append(s.reads, read), s.keyCount+keyCount, s.byteCount+byteCount
+	for _, read := range reads {
+		if s.packedBytes += len(read.packedRows); s.isRetained || s.packedBytes > maxQueryBytes {
+			read.selection, read.digest, read.packedRows = read.selection.CloneVT(), read.getDigest(), nil
+		}
+		s.reads = append(s.reads, read)
+	}
+	s.keyCount, s.byteCount = s.keyCount+keyCount, s.byteCount+byteCount
 	if len(s.reads) > maxRetainedReads || !s.isRetained && (s.keyCount > maxQueryKeys || s.byteCount > maxQueryBytes) {
 		s.Abandon()
 	}
@@ -108,21 +125,35 @@ func (s *ReadSet) addRead(read recordedRead, keyCount uint64, byteCount int) {
 	}
 }
 
-// addPage records the part of a scan's selection that response covers.
-func (s *ReadSet) addPage(schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse, list *descendingList) {
+// newPageRead describes the part of a scan's selection that response covers.
+func (s *scanContext) newPageRead(request *protocol.ReadRequest, response *protocol.ReadResponse) recordedRead {
 	selection := request.Scan.Selection.WithSpan(request.Key, response.ResumeKey)
 	if len(response.LastSuffix) > 0 {
 		selection.EndAtSuffix(request.Scan.Order, response.LastSuffix)
 	}
-	read := recordedRead{schema: schema, selection: selection, version: getVersion(request, response), digest: response.Digest, packedRows: response.Rows, list: list}
-	s.addRead(read, response.ExaminedCount, len(response.Rows))
+	return recordedRead{
+		schema: s.schema, selection: selection, version: getVersion(request, response), cursor: response.ChangeCursor,
+		digest: response.Digest, packedRows: response.Rows, list: s.list,
+	}
+}
+
+// countSkippedKeys returns the keys that a page has visited beyond its rows and its overhead.
+func countSkippedKeys(scan *protocol.ScanRequest, response *protocol.ReadResponse) uint64 {
+	exemptCount := response.RowCount
+	if scan.Order != Unordered {
+		if len(scan.Selection.Filter) > 0 {
+			exemptCount = max(exemptCount, minFilteredCandidates)
+		}
+		exemptCount *= orderedKeysPerRow
+	}
+	return response.ExaminedCount - min(response.ExaminedCount, exemptCount+pageOverheadKeys)
 }
 
 // newKeyRead describes the read of row, whose Value is nil if it is absent.
-func newKeyRead(schema *rowcodec.Schema, row Row, version partitionVersion) recordedRead {
+func newKeyRead(schema *rowcodec.Schema, row Row, version partitionVersion, cursor *protocol.ChangeCursor) recordedRead {
 	vectorLength := hashvector.GetVectorLength(schema.Table.Layout)
 	key := bytes.Clone(row.Key)
-	read := recordedRead{schema: schema, version: version, digest: &protocol.Digest{}, selection: &protocol.Selection{
+	read := recordedRead{schema: schema, version: version, cursor: cursor, digest: &protocol.Digest{}, selection: &protocol.Selection{
 		TableId: schema.Table.Id, TableVersion: schema.Table.Version, VectorLength: uint32(vectorLength),
 		Start: key[:vectorLength:vectorLength], End: hashvector.GetPrefixEnd(key[:vectorLength]),
 		Lower: key[vectorLength:], Upper: protocol.GetNextKey(key[vectorLength:]),
@@ -151,49 +182,4 @@ func (s *ReadSet) hasSingleVersion() bool {
 		}
 	}
 	return true
-}
-
-// exceedsPartitionLimit reports whether the reads span more than maxQueryPartitions.
-func (s *ReadSet) exceedsPartitionLimit() bool {
-	if len(s.reads) <= maxQueryPartitions {
-		return false
-	}
-	partitionIDs := map[uint64]bool{}
-	for index := range s.reads {
-		partitionIDs[s.reads[index].version.partitionID] = true
-	}
-	return len(partitionIDs) > maxQueryPartitions
-}
-
-// findChangedReads returns the reads whose partitions may have applied anything
-// since. It sends one small request for each partition.
-func (s *ReadSet) findChangedReads(ctx context.Context) ([]*recordedRead, error) {
-	var changed []*recordedRead
-	var groups [][]*recordedRead
-	groupIndexes := map[partitionVersion]int{}
-	for index := range s.reads {
-		read := &s.reads[index]
-		if read.version == (partitionVersion{}) {
-			changed = append(changed, read)
-		} else if groupIndex, found := groupIndexes[read.version]; found {
-			groups[groupIndex] = append(groups[groupIndex], read)
-		} else {
-			groupIndexes[read.version], groups = len(groups), append(groups, []*recordedRead{read})
-		}
-	}
-	err := runUntilError(len(groups), func(index int) error {
-		first := groups[index][0]
-		probe := first.selection.WithSpan(first.selection.Start, first.selection.End)
-		probe.Filter = nil
-		request := &protocol.ReadRequest{Key: probe.Start, Scan: &protocol.ScanRequest{Selection: probe, CountOnly: true, RowLimit: 1}}
-		response, err := s.client.read(ctx, first.schema, request)
-		if err == nil && getVersion(request, response) == first.version {
-			groups[index] = nil
-		}
-		return err
-	})
-	for _, group := range groups {
-		changed = append(changed, group...)
-	}
-	return changed, err
 }

@@ -176,9 +176,28 @@ func (s *scanContext) newScannedRow(key, value, scannedKey []byte) scannedRow {
 	return scannedRow{Row: Row{Key: key, Value: value}, sortKey: scannedKey}
 }
 
-// readPage reads one page. It returns the response and appends its rows to rows.
-func (s *scanContext) readPage(rows []scannedRow, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
-	reads, request := findReadSet(s.ctx), &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan}
+// pageReads holds the reads of pages until their rows are delivered, so that a
+// query neither validates nor counts what it has only read ahead.
+type pageReads struct {
+	reads           []recordedRead
+	skippedKeyCount uint64
+}
+
+// recordPages adds pages, which have delivered rowCount rows, to the query's read set.
+func (s *scanContext) recordPages(pages *pageReads, rowCount uint64, rows []scannedRow) {
+	if reads := findReadSet(s.ctx); reads != nil {
+		byteCount := 0
+		for _, row := range rows {
+			byteCount += len(row.Value)
+		}
+		reads.addReads(pages.skippedKeyCount+rowCount, byteCount, pages.reads...)
+	}
+}
+
+// readPage reads one page. It returns the response, appends its rows to rows and adds it to pages.
+func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
+	reads := findReadSet(s.ctx)
+	request := &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan, TracksChanges: reads.tracksChanges()}
 	scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil
 	response, err := s.client.read(s.ctx, s.schema, request)
 	if err != nil {
@@ -199,7 +218,8 @@ func (s *scanContext) readPage(rows []scannedRow, scan *protocol.ScanRequest) ([
 		rows = append(rows, s.newScannedRow(row.Key, row.Value, row.IndexKey))
 	}
 	if reads != nil {
-		reads.addPage(s.schema, request, response, s.list)
+		pages.reads = append(pages.reads, s.newPageRead(request, response))
+		pages.skippedKeyCount += countSkippedKeys(scan, response)
 	}
 	return rows, response, nil
 }

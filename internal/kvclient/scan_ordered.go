@@ -62,6 +62,7 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 		s.shortRoundCount++
 	}
 	s.recordRound(r)
+	s.recordPages(&pageReads{}, uint64(len(r.rows)), r.rows)
 	if r.frontier == nil {
 		return r.rows, true, nil
 	}
@@ -77,9 +78,11 @@ func (s *suffixOrderSource) readPiece(r *round, piece *protocol.Selection, rowLi
 		}
 		var response *protocol.ReadResponse
 		var err error
-		if rows, response, err = s.readPage(rows[:0], &protocol.ScanRequest{Selection: piece, Order: s.order, RowLimit: uint32(rowLimit)}); err != nil {
+		var pages pageReads
+		if rows, response, err = s.readPage(rows[:0], &pages, &protocol.ScanRequest{Selection: piece, Order: s.order, RowLimit: uint32(rowLimit)}); err != nil {
 			return err
 		}
+		s.recordPages(&pages, 0, nil)
 		r.addPage(rows, response)
 		piece.Start = response.ResumeKey
 	}

@@ -36,6 +36,7 @@ type batch struct {
 	rowCount      uint64
 	examinedCount uint64
 	digest        protocol.Digest
+	pages         pageReads
 	resumeKey     []byte
 	err           error
 }
@@ -62,6 +63,7 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	}
 	s.rowCount += head.rowCount
 	s.recordBatch(head)
+	s.recordPages(&head.pages, head.rowCount, head.rows)
 	if bytes.Compare(head.resumeKey, head.selection.End) >= 0 {
 		s.batches = s.batches[1:]
 	} else if s.batches[0] = (&batch{selection: head.selection.WithSpan(head.resumeKey, head.selection.End)}); neededCount == 0 {
@@ -110,7 +112,7 @@ func (s *scanContext) readBatch(b *batch, neededCount int, countsOnly bool) {
 			scan.RowLimit = uint32(neededCount - len(b.rows))
 		}
 		var response *protocol.ReadResponse
-		if b.rows, response, b.err = s.readPage(b.rows, scan); b.err != nil {
+		if b.rows, response, b.err = s.readPage(b.rows, &b.pages, scan); b.err != nil {
 			return
 		}
 		b.resumeKey = response.ResumeKey

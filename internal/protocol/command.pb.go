@@ -1493,9 +1493,13 @@ type ReadRequest struct {
 	TableId      uint32 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	TableVersion uint64 `protobuf:"varint,3,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// Further keys of the same table.
-	MoreKeys      [][]byte     `protobuf:"bytes,4,rep,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
-	Scan          *ScanRequest `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
-	Horizon       *LockHorizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	MoreKeys [][]byte     `protobuf:"bytes,4,rep,name=more_keys,json=moreKeys,proto3" json:"more_keys,omitempty"`
+	Scan     *ScanRequest `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
+	Horizon  *LockHorizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Asks for a ChangeCursor in the response.
+	TracksChanges bool `protobuf:"varint,7,opt,name=tracks_changes,json=tracksChanges,proto3" json:"tracks_changes,omitempty"`
+	// Replaces the scan, which remains for stores that do not know this field.
+	ChangeCheck   *ChangeCheck `protobuf:"bytes,8,opt,name=change_check,json=changeCheck,proto3" json:"change_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1576,127 @@ func (x *ReadRequest) GetHorizon() *LockHorizon {
 	return nil
 }
 
+func (x *ReadRequest) GetTracksChanges() bool {
+	if x != nil {
+		return x.TracksChanges
+	}
+	return false
+}
+
+func (x *ReadRequest) GetChangeCheck() *ChangeCheck {
+	if x != nil {
+		return x.ChangeCheck
+	}
+	return nil
+}
+
+// ChangeCursor is a position in one replica's log of recently written keys.
+type ChangeCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogId         uint64                 `protobuf:"fixed64,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeCursor) Reset() {
+	*x = ChangeCursor{}
+	mi := &file_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeCursor) ProtoMessage() {}
+
+func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
+func (*ChangeCursor) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeCursor) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// ChangeCheck asks whether a write after cursor, or a prepared one, may affect
+// the selections. Their filters are ignored.
+type ChangeCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        *ChangeCursor          `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Selections    []*Selection           `protobuf:"bytes,2,rep,name=selections,proto3" json:"selections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeCheck) Reset() {
+	*x = ChangeCheck{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeCheck) ProtoMessage() {}
+
+func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeCheck.ProtoReflect.Descriptor instead.
+func (*ChangeCheck) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangeCheck) GetCursor() *ChangeCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ChangeCheck) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1588,15 +1713,18 @@ type ReadResponse struct {
 	// The number of keys that the scan visited.
 	ExaminedCount uint64 `protobuf:"varint,8,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
 	// Identify the state that was read: equal values mean equal rows and locks.
-	PartitionId   uint64 `protobuf:"varint,9,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	PartitionId  uint64        `protobuf:"varint,9,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	AppliedIndex uint64        `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	ChangeCursor *ChangeCursor `protobuf:"bytes,11,opt,name=change_cursor,json=changeCursor,proto3" json:"change_cursor,omitempty"`
+	// The ChangeCheck found no such write.
+	IsUnchanged   bool `protobuf:"varint,12,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1736,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1749,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -1694,6 +1822,20 @@ func (x *ReadResponse) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetChangeCursor() *ChangeCursor {
+	if x != nil {
+		return x.ChangeCursor
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetIsUnchanged() bool {
+	if x != nil {
+		return x.IsUnchanged
+	}
+	return false
+}
+
 // PreparedWrite is a change of one storage key.
 type PreparedWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1708,7 +1850,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1862,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1875,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -1779,7 +1921,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1933,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1946,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -1968,14 +2110,24 @@ const file_command_proto_rawDesc = "" +
 	"\trow_limit\x18\x03 \x01(\rR\browLimit\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
-	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\"\xd8\x01\n" +
+	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\"\xb9\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x03 \x01(\x04R\ftableVersion\x12\x1b\n" +
 	"\tmore_keys\x18\x04 \x03(\fR\bmoreKeys\x12)\n" +
 	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\x12/\n" +
-	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\"\xf6\x02\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
+	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x128\n" +
+	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\"A\n" +
+	"\fChangeCursor\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"r\n" +
+	"\vChangeCheck\x12.\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
+	"\n" +
+	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
+	"selections\"\xd6\x03\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -1989,7 +2141,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0eexamined_count\x18\b \x01(\x04R\rexaminedCount\x12!\n" +
 	"\fpartition_id\x18\t \x01(\x04R\vpartitionId\x12#\n" +
 	"\rapplied_index\x18\n" +
-	" \x01(\x04R\fappliedIndex\"p\n" +
+	" \x01(\x04R\fappliedIndex\x12;\n" +
+	"\rchange_cursor\x18\v \x01(\v2\x16.hotsplit.ChangeCursorR\fchangeCursor\x12!\n" +
+	"\fis_unchanged\x18\f \x01(\bR\visUnchanged\"p\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2032,7 +2186,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -2054,13 +2208,15 @@ var file_command_proto_goTypes = []any{
 	(*WriteResponse)(nil),       // 17: hotsplit.WriteResponse
 	(*ScanRequest)(nil),         // 18: hotsplit.ScanRequest
 	(*ReadRequest)(nil),         // 19: hotsplit.ReadRequest
-	(*ReadResponse)(nil),        // 20: hotsplit.ReadResponse
-	(*PreparedWrite)(nil),       // 21: hotsplit.PreparedWrite
-	(*PreparedFragment)(nil),    // 22: hotsplit.PreparedFragment
-	(*Table)(nil),               // 23: hotsplit.Table
-	(*BarrierStep)(nil),         // 24: hotsplit.BarrierStep
-	(*Failure)(nil),             // 25: hotsplit.Failure
-	(*BarrierResult)(nil),       // 26: hotsplit.BarrierResult
+	(*ChangeCursor)(nil),        // 20: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 21: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 22: hotsplit.ReadResponse
+	(*PreparedWrite)(nil),       // 23: hotsplit.PreparedWrite
+	(*PreparedFragment)(nil),    // 24: hotsplit.PreparedFragment
+	(*Table)(nil),               // 25: hotsplit.Table
+	(*BarrierStep)(nil),         // 26: hotsplit.BarrierStep
+	(*Failure)(nil),             // 27: hotsplit.Failure
+	(*BarrierResult)(nil),       // 28: hotsplit.BarrierResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -2074,36 +2230,40 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 8: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	8,  // 9: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	10, // 10: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	23, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	25, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	11, // 12: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	11, // 13: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	24, // 14: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	26, // 14: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
 	9,  // 15: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	13, // 16: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	14, // 17: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	9,  // 18: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	4,  // 19: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	25, // 20: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	27, // 20: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	15, // 21: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	6,  // 22: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	16, // 23: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	13, // 24: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	26, // 25: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	28, // 25: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	5,  // 26: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 27: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
 	18, // 28: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
 	14, // 29: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	25, // 30: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	15, // 31: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 32: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	9,  // 33: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	21, // 34: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 35: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 30: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	20, // 31: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	5,  // 32: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	27, // 33: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	15, // 34: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 35: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	20, // 36: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	9,  // 37: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	23, // 38: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 39: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2120,7 +2280,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,8 @@ const (
 var (
 	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
 		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
+	warningNotSnapshot = sqlerror.New(sqlerror.Unknown,
+		"the query read more than 10,000 keys or 4 MiB, so its result is not a snapshot and can show part of a concurrent transaction; add FOR SHARE to require one")
 	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
 		"LOCK TABLES blocks no other session, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
 )
@@ -83,6 +85,12 @@ func (s *Session) getRetainedReads() *kvclient.ReadSet {
 	return s.snapshotReads
 }
 
+// WarnNotSnapshot follows RecordFastStatement for a query that was too large to validate.
+func (s *Session) WarnNotSnapshot() (warningCount uint16) {
+	s.diagnostics.addWarnings(1, warningNotSnapshot)
+	return s.diagnostics.getCount()
+}
+
 // queryConsumer receives the result of statement.
 type queryConsumer func(statement *query.Statement, result *scalar.Relation) error
 
@@ -126,7 +134,7 @@ func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statemen
 func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
 	var heldRows [][]rowcodec.Value
 	statement, isRetry := first, false
-	err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
+	isSnapshot, err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
 		if isRetry {
 			x.releaseMemory()
 			x.diagnostics.clear()
@@ -156,6 +164,9 @@ func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Sta
 	})
 	if err != nil {
 		return err
+	}
+	if !isSnapshot {
+		x.diagnostics.addWarnings(1, warningNotSnapshot)
 	}
 	first.FoundRowCount = statement.FoundRowCount
 	return scalar.EmitRows(heldRows, emit)

@@ -95,6 +95,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
+		state.changes.addKey(write.Key, timestamp)
 		if write.Value != nil && state.newest.isUsed.Load() {
 			state.newest.addWrittenKey(partition.Layout, write.Key)
 		}

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,10 +25,16 @@ type ReadPlan struct {
 	schema    *rowcodec.Schema    // Nil for raw keys.
 	selection *protocol.Selection // The part of a scan that the partition owns.
 	newest    newestPlan
+	cursor    *protocol.ChangeCursor // Nil unless the request tracks changes.
+	changes   *changePlan            // Nil unless the request is a ChangeCheck.
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
 func IsPointRead(request *protocol.ReadRequest) bool {
+	if check := request.ChangeCheck; check != nil {
+		isIndex := func(selection *protocol.Selection) bool { return getScannedID(selection) != selection.TableId }
+		return len(check.Selections) < maxPointReadKeys && !slices.ContainsFunc(check.Selections, isIndex)
+	}
 	return request.Scan == nil && len(request.MoreKeys) < maxPointReadKeys
 }
 
@@ -43,6 +50,13 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		err = newInvalidRequest("scan starts at %x, not at the request's key %x", request.Scan.Selection.GetStart(), request.Key)
 	default:
 		plan.schema, err = s.getSchemaForSelection(request.Scan.Selection)
+	}
+	if err == nil && request.ChangeCheck != nil {
+		plan.changes = s.planChangeCheck(request.ChangeCheck)
+		return plan, nil
+	}
+	if request.TracksChanges {
+		plan.cursor = s.changes.getCursor()
 	}
 	if err == nil && len(s.prepared) > 0 {
 		err = s.checkReadLocks(partition, request)
@@ -77,12 +91,20 @@ func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.
 
 // Execute reads from iterator, which must be unbounded and must have been
 // opened on the applied state that PlanRead checked. An error is a storage error.
-func (p ReadPlan) Execute(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {
-	scan := p.request.Scan
-	if scan == nil {
-		return p.readKeys(iterator)
+func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadResponse, err error) {
+	switch scan := p.request.Scan; {
+	case p.changes != nil:
+		isChanged, err := p.changes.findChange(iterator)
+		return &protocol.ReadResponse{IsUnchanged: !isChanged}, err
+	case scan == nil:
+		response, err = p.readKeys(iterator)
+	default:
+		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, p.newest, maxPageVisitedKeys))
 	}
-	return toReadResponse(scanPage(iterator, p.schema, p.selection, scan, p.newest, maxPageVisitedKeys))
+	if err == nil {
+		response.ChangeCursor = p.cursor
+	}
+	return response, err
 }
 
 func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {

@@ -11,7 +11,7 @@ import (
 // records and abort records are copied. Locks and commit records follow their keys.
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
 	states := []*State{state}
-	state.newest = &newestCache{}
+	state.newest, state.changes = &newestCache{}, &changeLog{}
 	for _, piece := range pieces[1:] {
 		child := newState(piece.PartitionId)
 		a.copyMetadata(child, state, piece)
@@ -33,7 +33,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 // Merge returns the State of merged, which keeps the partition id of left, and
 // deletes the metadata of right. Neither may be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
-	left.newest = &newestCache{}
+	left.newest, left.changes = &newestCache{}, &changeLog{}
 	a.copyMetadata(left, right, merged)
 	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
 	// Every kind byte is below 0xff.

@@ -47,6 +47,7 @@ type State struct {
 
 	barrier *protocol.BarrierState // Of the newest backup, or nil.
 	newest  *newestCache           // Replaced whenever the partition's span changes.
+	changes *changeLog             // Replaced whenever the partition's span changes.
 }
 
 // GetMetadataSpan returns the span of all persisted state of a partition other
@@ -62,6 +63,7 @@ func newState(partitionID uint64) *State {
 	return &State{
 		prefix:   prefix,
 		newest:   &newestCache{},
+		changes:  &changeLog{},
 		tables:   map[uint32]table{},
 		outcomes: map[slotID]*outcome{},
 		records:  map[string]*protocol.TransactionRecord{},

@@ -62,6 +62,7 @@ func TestQueriesSeeWholeTransactions(t *testing.T) {
 		"SELECT total FROM orders WHERE seller_id = 7",
 		"SELECT total FROM orders WHERE seller_id = 7 ORDER BY order_id LIMIT 16",
 		"SELECT total FROM orders WHERE seller_id = 7 ORDER BY order_id DESC",
+		"SELECT total FROM orders WHERE seller_id = 7 ORDER BY order_id DESC LIMIT 16",
 		"SELECT total FROM orders WHERE seller_id = 7 AND order_id IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)",
 		"SELECT quantity FROM orders JOIN order_items USING (seller_id, order_id) WHERE seller_id = 7 AND quantity = total",
 		"SELECT 150 + (SELECT COUNT(*) FROM orders WHERE total > 10) - (SELECT COUNT(*) FROM order_items WHERE quantity > 10) + 10",
@@ -74,7 +75,6 @@ func TestQueriesSeeWholeTransactions(t *testing.T) {
 	}
 }
 
-// The rows of this test never return to an earlier value, which a list could miss.
 func TestNewestListSeesWholeUpdates(t *testing.T) {
 	f := startShop(t, cluster.Options{})
 	for orderID := range accountCount + 1 {
@@ -160,6 +160,7 @@ func TestQueryAboveValidationLimitReturnsEachRowOnce(t *testing.T) {
 		rows = append(rows, fmt.Sprintf("(7, %d, 1, 1)", orderID))
 	}
 	f.Execute(f.db, "INSERT INTO order_items VALUES "+strings.Join(rows, ","))
+	f.db.SetMaxOpenConns(1)
 	for _, query := range []string{
 		"SELECT order_id FROM order_items WHERE seller_id = 7",
 		"SELECT order_id FROM order_items WHERE seller_id = 7 ORDER BY order_id DESC",
@@ -168,5 +169,6 @@ func TestQueryAboveValidationLimitReturnsEachRowOnce(t *testing.T) {
 		text := queryText(t, f.db, query)
 		requireEqual(t, strings.Count(text, "\n")+1, rowCount)
 		requireEqual(t, sumLines(t, text), rowCount*(rowCount-1)/2)
+		requireEqual(t, strings.Contains(queryText(t, f.db, "SHOW WARNINGS"), "not a snapshot"), true)
 	}
 }
