@@ -11,34 +11,40 @@ scenario=${1:?expected a scenario} rate=${2:?expected a rate in requests/s}
 shift 2
 
 cluster=()
-load=(--warmup 3s --before 2s --step --hold 17s)
-steady=(--warmup 3s --before 0s --ramp 0s --hold 10s --hot-share 0 --hot-preload 0)
+load=(--warmup 3s --before 0s --ramp 0s --hold 10s --hot-share 0 --hot-preload 0)
 use_twelve_stores() {
 	export SERVER_CPUS=10-31 GENERATOR_CPUS=0-9
-	cluster=(--stores 12 --routers 4 --cpus-per-store 1 "$@")
-	load=(--warmup 5s --before 0s --ramp 15s --hold 10s --hot-preload 200000 --settle 2s)
+	cluster=(--stores 12 --routers 4 --cpus-per-store 1)
+	load=(--warmup 5s --before 0s --ramp 15s --hold 10s --hot-preload 200000 --settle 2s "$@")
+}
+use_step() {
+	export STEP_SECOND=5
+	use_twelve_stores --ramp 1s --hold 15s "$@"
 }
 use_large_data() {
 	export MOVE_PARTITIONS=1
 	cluster=(--stores 4 --memory 256MiB --max-partition-size 256MiB)
-	load=("${steady[@]}" --hold 20s --zipf 0 --note-bytes 2048 --preload "$1" --read-ratio 0.8)
+	load+=(--hold 20s --zipf 0 --note-bytes 2048 --preload "$1" --read-ratio 0.8)
 }
 case $scenario in
 sale) use_twelve_stores ;;
-no-split) use_twelve_stores --auto-split=false ;;
-uniform) use_twelve_stores && load+=(--hot-share 0 --zipf 0 --hot-preload 0 --preload 400000) ;;
-sparse) use_twelve_stores && load=("${steady[@]}" --zipf 0 --partitions 256 --workload insert) ;;
-hot-row) load=("${steady[@]}" --workload hot-row --preload 10000) ;;
+no-split) use_twelve_stores && cluster+=(--auto-split=false) ;;
+uniform) use_twelve_stores --hot-share 0 --zipf 0 --hot-preload 0 --preload 400000 ;;
+step) use_step ;;
+small-seller) use_step --hot-preload 1000 ;;
+large-seller) use_step --hot-preload 450000 --note-bytes 2000 ;;
+several) use_twelve_stores --hot-sellers 4 --hot-preload 50000 ;;
+changing) use_twelve_stores --ramp 5s --hold 20s --change-every 8s ;;
+read-hot) use_twelve_stores --read-hot ;;
+string-keys) use_twelve_stores --string-keys ;;
+wide-rows) use_twelve_stores --note-bytes 4096 --preload 50000 --hot-preload 20000 ;;
+text) use_twelve_stores --text ;;
+rebalance) use_twelve_stores && export MOVE_PARTITIONS=1 ;;
+sparse) use_twelve_stores "${load[@]}" --zipf 0 --partitions 256 --workload insert ;;
+mix) ;;
+hot-row) load+=(--workload hot-row --preload 10000) ;;
 data-5x) use_large_data 800000 ;;
 data-10x) use_large_data 1600000 ;;
-step) ;;
-several) load+=(--hot-sellers 4) ;;
-changing) load+=(--change-every 6s) ;;
-read-hot) load+=(--read-hot) ;;
-string-keys) load+=(--string-keys) ;;
-wide-rows) load+=(--note-bytes 4096 --preload 50000) ;;
-text) load+=(--text) ;;
-rebalance) export MOVE_PARTITIONS=1 && cluster=(--stores 4) ;;
 *)
 	echo "measure.sh: unknown scenario $scenario; the script lists them" >&2
 	exit 2
@@ -56,4 +62,4 @@ jq -j --arg scenario "$scenario" '.summary as $s
 	"\($scenario) \(.workload.rate)/s \(if $s.held then "held" else "missed" end), \($s.writes_per_second | round) writes/s,"
 	+ " p99 read \(worst("point-read p99")) write \(worst("write p99")) max \(worst("longest request")) ms,"
 	+ " \($s.server_cpu_us_per_request | round) us, \(.events | length) events, \(.spread_after.partitions) hot parts,"' "$result.json"
-awk '/^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"
+awk '/^balance / { $1 = ""; printf "%s,", $0 } /^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"

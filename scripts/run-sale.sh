@@ -9,6 +9,8 @@
 # SQL_PORT                     start of 200 free ports (default: 9000)
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
 # EVICT_PAGES=1                keep evicting the stores' tables from the page cache during the load
+# STEP_SECOND                  second of the load at which a step starts; keeps the preload from splitting
+#                              the seller, and prints how long the stores took to balance
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -26,7 +28,7 @@ trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 list_nodes() { jq -r ".nodes[] | select(.role | test(\"$1\")) | $2" "$manifest"; }
 
-wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.2; done; }
+wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.05; done; }
 
 move_partitions() {
 	wait_for_load
@@ -49,6 +51,17 @@ evict_pages() {
 	done
 }
 
+# Writes the time since the step, and the busiest store's load over the mean.
+sample_balance() {
+	wait_for_load
+	local start=$EPOCHREALTIME
+	"$hotsplit" settings --dir "$directory/data" --auto-split >/dev/null
+	while sleep 0.2 && ! grep -q '^checking' "$directory/bench.log"; do
+		"$hotsplit" status --dir "$directory/data" --json | jq -r --argjson start "$start" --argjson step "$STEP_SECOND" '
+			[.stores[] | .writes_per_second + .reads_per_second] | "\(now - $start - $step) \(max * length / ([add, 1] | max))"'
+	done >"$directory/balance"
+}
+
 save_profiles() {
 	wait_for_load
 	sleep 5
@@ -64,12 +77,19 @@ until grep -q '^connect' "$directory/cluster.log"; do
 	kill -0 "$cluster_pid"
 	sleep 0.1
 done
+if [ -n "${STEP_SECOND:-}" ]; then
+	"$hotsplit" settings --dir "$directory/data" --auto-split=false >/dev/null
+	sample_balance &
+fi
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
 
 taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"
 
+[ -z "${STEP_SECOND:-}" ] || awk '$1 > 0 && $2 > highest { highest = $2 }
+	$2 > 1.25 { balanced = "" } $2 <= 1.25 && balanced == "" { balanced = $1 }
+	END { printf "balance      peak %.2f times the mean; within 1.25 %s\n", highest, balanced == "" ? "never" : sprintf("after %.1f s", balanced) }' "$directory/balance"
 disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -name '*.sst' -printf '%H %s\n' |
 	awk '{ bytes[$1] += $2 } END { for (store in bytes) if (bytes[store] > max) max = bytes[store]; print int(max / 2^20) }')
 peak_mebibytes=$(list_nodes store '"/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')

@@ -124,7 +124,9 @@ func (r *round) measureValues() {
 		}
 	}
 	maps.DeleteFunc(r.valueHistories, func(_ string, history *valueHistory) bool {
-		history.isHot = history.isHot && history.lastSeenTime == r.now
+		if history.lastSeenTime != r.now {
+			history.isHot, history.averageLoad = false, history.averageLoad.blend(load{}, r.getAveragingWeight())
+		}
 		return r.now-history.lastSeenTime > averagingTime
 	})
 }

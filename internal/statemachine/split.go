@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -12,8 +14,19 @@ import (
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
 	states := []*State{state}
 	state.newest, state.changes = &newestCache{}, &changeLog{}
+	// Every child gets every outcome, and requests wait meanwhile. In key order, a
+	// memtable insert starts where the previous one ended.
+	ids := slices.SortedFunc(maps.Keys(state.outcomes), func(a, b slotID) int { return bytes.Compare(a[:], b[:]) })
 	for _, piece := range pieces[1:] {
 		child := newState(piece.PartitionId)
+		child.outcomes = make(map[slotID]*outcome, len(ids))
+		outcomes := make([]outcome, len(ids))
+		for index, id := range ids {
+			outcomes[index] = *state.outcomes[id]
+			outcomes[index].response = slices.Clone(outcomes[index].response)
+			child.outcomes[id] = &outcomes[index]
+			a.saveOutcome(child, id, &outcomes[index])
+		}
 		a.copyMetadata(child, state, piece)
 		a.putBarrier(child, state.barrier)
 		states = append(states, child)
@@ -34,29 +47,29 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 // deletes the metadata of right. Neither may be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
 	left.newest, left.changes = &newestCache{}, &changeLog{}
+	for id, recorded := range right.outcomes {
+		united := *recorded
+		if existing := left.outcomes[id]; existing != nil {
+			if existing.sequence > recorded.sequence {
+				united = *existing
+			}
+			united.issuedAt = max(existing.issuedAt, recorded.issuedAt)
+		}
+		left.outcomes[id] = &united
+		a.saveOutcome(left, id, &united)
+	}
 	a.copyMetadata(left, right, merged)
 	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
 	// Every kind byte is below 0xff.
 	return left, a.metadata.batch.DeleteRange(right.prefix, append(slices.Clone(right.prefix), 0xff), nil)
 }
 
-// copyMetadata unites target with the part of source that belongs to partition.
+// copyMetadata unites target with the part of source that belongs to partition,
+// except for the outcomes.
 func (a *Applier) copyMetadata(target, source *State, partition *protocol.Descriptor) {
 	a.raiseExpiryFloor(target, source.expiryFloor)
 	for _, t := range source.tables {
 		a.putTable(target, t)
-	}
-	for id, recorded := range source.outcomes {
-		united := *recorded
-		if existing := target.outcomes[id]; existing != nil {
-			if existing.sequence > recorded.sequence {
-				united = *existing
-			}
-			united.issuedAt = max(existing.issuedAt, recorded.issuedAt)
-		}
-		united.response = slices.Clone(united.response)
-		target.outcomes[id] = &united
-		a.saveOutcome(target, id, &united)
 	}
 	for id, record := range source.records {
 		if belongsTo(record, partition) && !target.records[id].GetCommitted() {

@@ -264,7 +264,7 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 		}
 		request.ResumeKey = chunk.ResumeKey
 		if !p.notice.Load().Urgent {
-			if err := s.pulls.routineRate.WaitN(ctx, int(request.ChunkBytes)); err != nil {
+			if err := s.pulls.routineRate.WaitN(ctx, min(chunk.SizeVT(), int(request.ChunkBytes))); err != nil {
 				return err
 			}
 		}

@@ -14,6 +14,9 @@ import (
 
 const (
 	maxSnapshotSessions = 32
+	// maxChunkKeyCount keeps the encoding and decoding of a chunk, which cannot yield, short.
+	maxChunkKeyCount = 2048
+	chunkBufferBytes = 128 << 10
 	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
 	snapshotIdleTimeout = time.Minute
 )
@@ -110,7 +113,8 @@ func (s *Store) acquireCopySlot() func() {
 // readChunk returns about chunkBytes of the view's keys from resumeKey on.
 func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBytes int) (*protocol.SnapshotResponse, error) {
 	chunk := &protocol.SnapshotResponse{}
-	buffer := make([]byte, 0, chunkBytes+chunkBytes/8)
+	var buffer []byte
+	byteCount := 0
 	for _, span := range getReplicatedSpans(v.state.Partition) {
 		if bytes.Compare(resumeKey, span.Start) > 0 {
 			span.Start = resumeKey
@@ -119,11 +123,14 @@ func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBy
 			continue
 		}
 		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
-			start := len(buffer)
-			if start >= chunkBytes {
+			if byteCount >= chunkBytes || len(chunk.Keys) == maxChunkKeyCount {
 				chunk.ResumeKey = bytes.Clone(key)
 				return false
 			}
+			if byteCount += len(key) + len(value); len(key)+len(value) > cap(buffer)-len(buffer) {
+				buffer = make([]byte, 0, max(chunkBufferBytes, len(key)+len(value)))
+			}
+			start := len(buffer)
 			buffer = append(append(buffer, key...), value...)
 			chunk.Keys, chunk.Values = append(chunk.Keys, buffer[start:start+len(key)]), append(chunk.Values, buffer[start+len(key):])
 			return true
