@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 
@@ -48,9 +49,8 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 	if neededCount == 0 {
 		r.rowLimit = min(firstRoundRows<<min(s.roundCount, 8), maxRoundRows)
 	}
-	// Hashing spreads the first rows evenly, so twice a partition's share is
-	// nearly always enough. Skew or a filter makes later rounds ask for more.
-	pieceLimit := min(min(r.rowLimit, 2*r.rowLimit/len(pieces)+8)<<min(2*s.shortRoundCount, 12), maxRoundRows)
+	// Skew or a filter makes later rounds ask for more.
+	pieceLimit := min(estimatePieceRows(r.rowLimit, len(pieces))<<min(2*s.shortRoundCount, 12), maxRoundRows)
 	err = runUntilError(len(pieces), func(index int) error {
 		return s.readPiece(r, s.selection.WithSpan(pieces[index].Start, pieces[index].End), pieceLimit)
 	})
@@ -68,6 +68,14 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 	}
 	s.selection.StartAfterSuffix(s.order, r.frontier)
 	return r.rows, bytes.Compare(s.selection.Lower, s.selection.Upper) >= 0, nil
+}
+
+// estimatePieceRows returns a number of the first rowCount rows that a piece seldom
+// reaches. Hashing makes its share Poisson distributed; the estimate is three standard
+// deviations above the mean of a piece that is half as wide again as the average.
+func estimatePieceRows(rowCount, pieceCount int) int {
+	mean := 1.5 * float64(rowCount) / float64(pieceCount)
+	return min(rowCount, int(mean+3*math.Sqrt(mean))+2)
 }
 
 func (s *suffixOrderSource) readPiece(r *round, piece *protocol.Selection, rowLimit int) error {

@@ -49,7 +49,7 @@ func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *pro
 		var first []candidate
 		first, err = page.addInSuffixOrder(c)
 		// A listed key costs about as much as a seek.
-		if err == nil && newest.cache != nil && c.resumeKey == nil && len(first) == int(scan.RowLimit) && c.seekCount > 2*len(first) {
+		if err == nil && newest.cache != nil && c.resumeKey == nil && len(first) == int(scan.RowLimit) && c.seekCount > len(first) {
 			newest.recordScan(selection, first)
 		}
 	} else {

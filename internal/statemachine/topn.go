@@ -120,6 +120,7 @@ func (t *topKeys) collect() error {
 // collectBackward adds the keys of the current hash vector from its upper bound down to firstKey.
 func (t *topKeys) collectBackward(firstKey []byte) error {
 	c := t.cursor
+	c.seekCount++
 	for valid := c.iterator.SeekLT(c.buildKey(c.upper)); valid; valid = c.iterator.Prev() {
 		c.visitedCount++
 		if key := c.iterator.Key(); bytes.Compare(key, firstKey) < 0 || bytes.Compare(key[c.vectorLength:], c.lower) < 0 {
