@@ -31,23 +31,41 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (c
 			groupIndexes[id], groups = len(groups), append(groups, []*recordedRead{read})
 		}
 	}
-	isUnchanged := make([]bool, len(groups))
-	err = runUntilError(len(groups), func(index int) (err error) {
-		isUnchanged[index], err = c.checkReadGroup(ctx, groups[index])
-		return err
-	})
+	requests := make([]*protocol.ReadRequest, len(groups))
 	for index, group := range groups {
-		if isUnchanged[index] {
-			unchanged = append(unchanged, group...)
-		} else {
-			changed = append(changed, group...)
+		requests[index] = newChangeCheck(group)
+	}
+	responses := c.tryReads(ctx, requests)
+	var failedIndexes []int
+	for index, response := range responses {
+		if response == nil {
+			failedIndexes = append(failedIndexes, index)
 		}
 	}
-	return changed, unchanged, err
+	err = runUntilError(len(failedIndexes), func(position int) (err error) {
+		index := failedIndexes[position]
+		responses[index], err = c.read(ctx, groups[index][0].schema, requests[index])
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, group := range groups {
+		version := getVersion(requests[index], responses[index])
+		for _, read := range group {
+			if responses[index].IsUnchanged || read.version == version && version != (partitionVersion{}) {
+				unchanged = append(unchanged, read)
+			} else {
+				changed = append(changed, read)
+			}
+		}
+	}
+	return changed, unchanged, nil
 }
 
-func (c *Client) checkReadGroup(ctx context.Context, group []*recordedRead) (isUnchanged bool, err error) {
-	first, version := group[0], group[0].version
+// newChangeCheck returns a request whose response also has the partition's version.
+func newChangeCheck(group []*recordedRead) *protocol.ReadRequest {
+	first := group[0]
 	probe := first.selection.WithSpan(first.selection.Start, first.selection.End)
 	probe.Filter = nil
 	request := &protocol.ReadRequest{Key: probe.Start, Scan: &protocol.ScanRequest{Selection: probe, CountOnly: true, RowLimit: 1}}
@@ -57,12 +75,8 @@ func (c *Client) checkReadGroup(ctx context.Context, group []*recordedRead) (isU
 			if check.Selections = append(check.Selections, read.selection); read.cursor.Position < check.Cursor.Position {
 				check.Cursor = read.cursor
 			}
-			if read.version != version {
-				version = partitionVersion{}
-			}
 		}
 		request.ChangeCheck = check
 	}
-	response, err := c.read(ctx, first.schema, request)
-	return err == nil && (response.IsUnchanged || version != partitionVersion{} && getVersion(request, response) == version), err
+	return request
 }

@@ -194,34 +194,42 @@ func (s *scanContext) recordPages(pages *pageReads, rowCount uint64, rows []scan
 	}
 }
 
+func (s *scanContext) newPageRequest(scan *protocol.ScanRequest) *protocol.ReadRequest {
+	reads := findReadSet(s.ctx)
+	scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil
+	return &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan, TracksChanges: reads.tracksChanges()}
+}
+
 // readPage reads one page. It returns the response, appends its rows to rows and adds it to pages.
 func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
-	reads := findReadSet(s.ctx)
-	request := &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan, TracksChanges: reads.tracksChanges()}
-	scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil
+	request := s.newPageRequest(scan)
 	response, err := s.client.read(s.ctx, s.schema, request)
-	if err != nil {
-		return nil, nil, err
+	if err == nil {
+		rows, err = s.decodePage(rows, pages, request, response)
 	}
-	if _, err := getResumeKey(scan.Selection.Start, response.ResumeKey); err != nil {
-		return nil, nil, err
+	return rows, response, err
+}
+
+func (s *scanContext) decodePage(rows []scannedRow, pages *pageReads, request *protocol.ReadRequest, response *protocol.ReadResponse) (_ []scannedRow, err error) {
+	if _, err := getResumeKey(request.Key, response.ResumeKey); err != nil {
+		return nil, err
 	}
 	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
 	for packed := response.Rows; len(packed) > 0; {
 		var row protocol.PackedRow
 		if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if row.IndexKey == nil {
 			row.IndexKey = row.Key
 		}
 		rows = append(rows, s.newScannedRow(row.Key, row.Value, row.IndexKey))
 	}
-	if reads != nil {
+	if findReadSet(s.ctx) != nil {
 		pages.reads = append(pages.reads, s.newPageRead(request, response))
-		pages.skippedKeyCount += countSkippedKeys(scan, response)
+		pages.skippedKeyCount += countSkippedKeys(request.Scan, response)
 	}
-	return rows, response, nil
+	return rows, nil
 }
 
 // Next returns the next row, or false at the end or after an error. The row stays valid.

@@ -51,10 +51,16 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 	}
 	// Skew or a filter makes later rounds ask for more.
 	pieceLimit := min(estimatePieceRows(r.rowLimit, len(pieces))<<min(2*s.shortRoundCount, 12), maxRoundRows)
-	err = runUntilError(len(pieces), func(index int) error {
-		return s.readPiece(r, s.selection.WithSpan(pieces[index].Start, pieces[index].End), pieceLimit)
-	})
-	if err != nil {
+	scans := make([]*protocol.ScanRequest, len(pieces))
+	for index, piece := range pieces {
+		scans[index] = &protocol.ScanRequest{Selection: s.selection.WithSpan(piece.Start, piece.End), Order: s.order, RowLimit: uint32(pieceLimit)}
+	}
+	if len(scans) > 1 && len(scans) <= maxRequestsAtOnce {
+		if scans, err = s.readFirstPages(r, scans); err != nil {
+			return nil, false, err
+		}
+	}
+	if err := runUntilError(len(scans), func(index int) error { return s.readPiece(r, scans[index]) }); err != nil {
 		return nil, false, err
 	}
 	r.trimRows()
@@ -78,21 +84,48 @@ func estimatePieceRows(rowCount, pieceCount int) int {
 	return min(rowCount, int(mean+3*math.Sqrt(mean))+2)
 }
 
-func (s *suffixOrderSource) readPiece(r *round, piece *protocol.Selection, rowLimit int) error {
+// readFirstPages reads a page of all scans at once and returns those that are unfinished.
+func (s *suffixOrderSource) readFirstPages(r *round, scans []*protocol.ScanRequest) ([]*protocol.ScanRequest, error) {
+	requests := make([]*protocol.ReadRequest, len(scans))
+	for index, scan := range scans {
+		requests[index] = s.newPageRequest(scan)
+	}
 	var rows []scannedRow
-	for bytes.Compare(piece.Start, piece.End) < 0 {
+	pages := pageReads{reads: make([]recordedRead, 0, len(scans))}
+	for index, response := range s.client.tryReads(s.ctx, requests) {
+		if response == nil {
+			continue
+		}
+		var err error
+		if rows, err = s.decodePage(rows[:0], &pages, requests[index], response); err != nil {
+			return nil, err
+		}
+		r.addPage(rows, response)
+		scans[index].Selection.Start = response.ResumeKey
+	}
+	s.recordPages(&pages, 0, nil)
+	return slices.DeleteFunc(scans, isFinished), nil
+}
+
+func isFinished(scan *protocol.ScanRequest) bool {
+	return bytes.Compare(scan.Selection.Start, scan.Selection.End) >= 0
+}
+
+func (s *suffixOrderSource) readPiece(r *round, scan *protocol.ScanRequest) error {
+	var rows []scannedRow
+	for !isFinished(scan) {
 		if frontier := r.getFrontier(); frontier != nil {
-			piece.EndAtSuffix(s.order, frontier)
+			scan.Selection.EndAtSuffix(s.order, frontier)
 		}
 		var response *protocol.ReadResponse
 		var err error
 		var pages pageReads
-		if rows, response, err = s.readPage(rows[:0], &pages, &protocol.ScanRequest{Selection: piece, Order: s.order, RowLimit: uint32(rowLimit)}); err != nil {
+		if rows, response, err = s.readPage(rows[:0], &pages, scan); err != nil {
 			return err
 		}
 		s.recordPages(&pages, 0, nil)
 		r.addPage(rows, response)
-		piece.Start = response.ResumeKey
+		scan.Selection.Start = response.ResumeKey
 	}
 	return nil
 }

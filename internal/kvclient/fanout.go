@@ -1,0 +1,56 @@
+package kvclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// maxRequestsAtOnce limits the unanswered requests of tryReads.
+const maxRequestsAtOnce = 64
+
+// tryReads makes one attempt at each request, at its presumed leader. It needs no
+// goroutines, and the requests for one store share a write. A response is nil
+// unless it succeeded; the caller passes such a request to read, which retries.
+func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest) []*protocol.ReadResponse {
+	type indexedReply struct {
+		index int
+		reply
+	}
+	responses := make([]*protocol.ReadResponse, len(requests))
+	if len(requests) <= 1 {
+		return responses
+	}
+	replies := make(chan indexedReply, maxRequestsAtOnce)
+	op, timer := c.newOperation(ctx), time.NewTimer(attemptTimeout)
+	defer timer.Stop()
+	for sentCount, answeredCount := 0, 0; answeredCount < len(requests); answeredCount++ {
+		for ; sentCount < min(len(requests), answeredCount+maxRequestsAtOnce); sentCount++ {
+			index := sentCount
+			entry, err := c.findRoute(&op, requests[index].Key)
+			if err != nil {
+				return responses
+			}
+			leader, _ := entry.GetLeader()
+			c.config.Pool.CallAsync(leader.Address, protocol.MethodRead, requests[index], func(payload []byte, err error) {
+				replies <- indexedReply{index, reply{payload: payload, err: err}}
+			})
+			if sentCount > maxRequestsAtOnce {
+				timer.Reset(attemptTimeout)
+			}
+		}
+		select {
+		case received := <-replies:
+			response := &protocol.ReadResponse{}
+			if received.err == nil && response.UnmarshalVTUnsafe(received.payload) == nil && response.Failure == nil {
+				responses[received.index] = response
+			}
+		case <-timer.C:
+			return responses
+		case <-ctx.Done():
+			return responses
+		}
+	}
+	return responses
+}
