@@ -96,8 +96,8 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
 		state.changes.addKey(write.Key, timestamp)
-		if write.Value != nil && state.newest.isUsed.Load() {
-			state.newest.addWrittenKey(partition.Layout, write.Key)
+		if state.newest.isUsed.Load() {
+			state.newest.addWrite(partition.Layout, write.Key, write.Value)
 		}
 	}
 	if hasExpired && request.DropTableId == 0 {

@@ -21,6 +21,8 @@ const (
 	maxChangeSegmentAge   = 5 * time.Second
 	// maxChangeComparisons limits the keys times the selections of one check.
 	maxChangeComparisons = 1 << 20
+	// maxInlineComparisons is that limit for a check under the replica's lock.
+	maxInlineComparisons = 1024
 )
 
 // changeLog holds the keys that a replica has written lately, so that a query can
@@ -100,6 +102,16 @@ func (s *State) planChangeCheck(check *protocol.ChangeCheck) *changePlan {
 		plan.schemas, plan.isKnown = append(plan.schemas, schema), plan.isKnown && schema != nil
 	}
 	return plan
+}
+
+// answerFromMemory returns nil if the check is large or may have to read rows.
+func (p *changePlan) answerFromMemory() *protocol.ReadResponse {
+	isIndex := func(selection *protocol.Selection) bool { return getScannedID(selection) != selection.TableId }
+	if len(p.keys)*len(p.selections) > maxInlineComparisons || slices.ContainsFunc(p.selections, isIndex) {
+		return nil
+	}
+	isChanged, _ := p.findChange(nil)
+	return &protocol.ReadResponse{IsUnchanged: !isChanged}
 }
 
 // findChange reports whether a key may have changed the rows of a selection.

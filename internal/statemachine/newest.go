@@ -19,12 +19,16 @@ const (
 	maxNewestRowLimit = 64
 	maxNewestKeys     = maxNewestRowLimit + 8
 	maxNewestKeyBytes = 128
+	// maxNewestRows is how many values the list of a piece holds. A partition has
+	// pieces of at most two sellers.
+	maxNewestRows = 24
 )
 
 // newestCache remembers the last keys of the sellers whose newest rows are
 // listed repeatedly, so that a list costs one lookup for each row instead of
-// one seek for each of up to 256 hash vectors. It holds no values and is not
-// replicated. See journal/ordered-scans.md.
+// one seek for each of up to 256 hash vectors. For a piece of a split seller,
+// which is read once for each list, it also holds the first rows, so that a page
+// needs no lookup. It is not replicated. See journal/ordered-scans.md.
 //
 // An expensive scan adds an empty list, which collects the keys written from
 // then on. The next scan adds the keys that it finds, and later scans use it.
@@ -45,6 +49,23 @@ type newestList struct {
 	selection *protocol.Selection
 	keys      [][]byte // Immutable elements, by descending suffix.
 	isFilled  bool
+	// Invariant: rows[i] is the current state of keys[i], or unknown. Apply replaces
+	// it on each write, and the filling scan adds only keys that are not listed.
+	rows      []listedRow
+	holdsRows bool
+}
+
+// listedRow is what a newestList knows about the value of a key.
+type listedRow struct {
+	isKnown bool
+	value   []byte // Immutable; nil if the row is deleted.
+}
+
+func newListedRow(value []byte) listedRow {
+	if len(value) > maxCandidateValueBytes {
+		return listedRow{}
+	}
+	return listedRow{isKnown: true, value: bytes.Clone(value)}
 }
 
 // newestPlan is what a scan found in the cache, at the applied state that it reads.
@@ -53,6 +74,9 @@ type newestPlan struct {
 	id    uint64
 	list  *newestList // Nil if there is none.
 	keys  [][]byte    // Nil unless the list is filled.
+	// page is the whole answer, if the list holds its rows.
+	page    *protocol.ReadResponse
+	isPiece bool
 }
 
 func getListID(prefix []byte, scannedID uint32) uint64 {
@@ -73,22 +97,49 @@ func (c *newestCache) planScan(layout *protocol.KeyLayout, scan *protocol.ScanRe
 	}
 	prefix := make([]byte, getListPrefixLength(layout))
 	copy(prefix, selection.Start) // A boundary has no trailing zeros.
-	if bytes.Compare(selection.End, hashvector.GetPrefixEnd(prefix)) > 0 {
+	endOrder := bytes.Compare(selection.End, hashvector.GetPrefixEnd(prefix))
+	if endOrder > 0 {
 		return plan
 	}
+	plan.isPiece = endOrder < 0 || bytes.Compare(selection.Start, prefix) > 0
 	plan.cache, plan.id = c, getListID(prefix, getScannedID(selection))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if list := c.lists[plan.id]; list != nil && list.selection.EqualVT(selection) {
 		if plan.list = list; list.isFilled {
-			plan.keys = slices.Clone(list.keys)
+			if plan.page = list.buildPage(scan); plan.page == nil {
+				plan.keys = slices.Clone(list.keys)
+			}
 		}
 	}
 	return plan
 }
 
-// addWrittenKey must be called for each key that a request creates.
-func (c *newestCache) addWrittenKey(layout *protocol.KeyLayout, key []byte) {
+// buildPage returns nil unless the list knows the first scan.RowLimit rows.
+func (l *newestList) buildPage(scan *protocol.ScanRequest) *protocol.ReadResponse {
+	if len(l.rows) < int(scan.RowLimit) || scan.ComputeDigest {
+		return nil
+	}
+	page := &protocol.ReadResponse{Rows: make([]byte, 0, int(scan.RowLimit)*(len(l.keys[0])+len(l.rows[0].value)+16))}
+	for index, row := range l.rows {
+		if !row.isKnown {
+			break
+		}
+		if row.value == nil {
+			continue
+		}
+		key := l.keys[index]
+		page.Rows = protocol.AppendPackedRow(page.Rows, protocol.PackedRow{Key: key, Value: row.value})
+		if page.RowCount++; page.RowCount == uint64(scan.RowLimit) {
+			page.ResumeKey, page.LastSuffix, page.ExaminedCount = l.selection.End, key[l.selection.VectorLength:], uint64(index+1)
+			return page
+		}
+	}
+	return nil
+}
+
+// addWrite must be called for each key that a request sets, or deletes with a nil value.
+func (c *newestCache) addWrite(layout *protocol.KeyLayout, key, value []byte) {
 	vectorLength := hashvector.GetVectorLength(layout)
 	if len(key) < vectorLength+4 {
 		return
@@ -96,21 +147,40 @@ func (c *newestCache) addWrittenKey(layout *protocol.KeyLayout, key []byte) {
 	id := getListID(key[:getListPrefixLength(layout)], binary.BigEndian.Uint32(key[vectorLength:]))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if list := c.lists[id]; list != nil && list.selection.ContainsKey(key) && !list.addKey(key) {
+	if list := c.lists[id]; list != nil && list.selection.ContainsKey(key) && !list.addWrite(key, value) {
 		delete(c.lists, id)
 	}
 }
 
-// addKey returns false if the key is too long, which makes the list invalid.
-func (l *newestList) addKey(key []byte) bool {
+func (l *newestList) findKey(key []byte) (index int, found bool) {
 	vectorLength := l.selection.VectorLength
-	index, found := slices.BinarySearchFunc(l.keys, key, func(listed, key []byte) int { return bytes.Compare(key[vectorLength:], listed[vectorLength:]) })
+	return slices.BinarySearchFunc(l.keys, key, func(listed, key []byte) int { return bytes.Compare(key[vectorLength:], listed[vectorLength:]) })
+}
+
+// addWrite returns false if the key is too long, which makes the list invalid.
+func (l *newestList) addWrite(key, value []byte) bool {
+	index, found := l.findKey(key)
+	if found && index < len(l.rows) {
+		l.rows[index] = newListedRow(value)
+	}
+	// Until it is filled, a list of rows needs the deleted keys too: the scan may have seen them.
+	if found || value == nil && (l.isFilled || !l.holdsRows) {
+		return true
+	}
+	return l.insertKey(index, key, func() listedRow { return newListedRow(value) })
+}
+
+func (l *newestList) insertKey(index int, key []byte, getRow func() listedRow) bool {
 	// Nothing is known about the keys below the last one of a filled or trimmed list.
-	if found || index == len(l.keys) && (l.isFilled || index == maxNewestKeys) {
+	if index == len(l.keys) && (l.isFilled || index == maxNewestKeys) {
 		return true
 	}
 	l.keys = slices.Insert(l.keys, index, bytes.Clone(key))
 	l.keys = l.keys[:min(len(l.keys), maxNewestKeys)]
+	if l.holdsRows && index <= len(l.rows) && index < maxNewestRows {
+		l.rows = slices.Insert(l.rows, index, getRow())
+		l.rows = l.rows[:min(len(l.rows), maxNewestRows)]
+	}
 	return len(key) <= maxNewestKeyBytes
 }
 
@@ -135,13 +205,20 @@ func (p newestPlan) recordScan(selection *protocol.Selection, first []candidate)
 		}
 		delete(c.lists, id) // Random eviction.
 	}
-	c.lists[p.id] = &newestList{selection: selection.CloneVT()}
+	c.lists[p.id] = &newestList{selection: selection.CloneVT(), holdsRows: p.isPiece && getScannedID(selection) == selection.TableId}
 	c.isUsed.Store(true)
 }
 
 func (l *newestList) fill(first []candidate) bool {
 	for _, found := range first {
-		if !l.addKey(found.data[:found.keyLength]) {
+		key := found.data[:found.keyLength]
+		getRow := func() listedRow {
+			if !found.hasValue {
+				return listedRow{}
+			}
+			return newListedRow(found.data[found.keyLength:])
+		}
+		if index, isListed := l.findKey(key); !isListed && !l.insertKey(index, key, getRow) {
 			return false
 		}
 	}
@@ -150,7 +227,7 @@ func (l *newestList) fill(first []candidate) bool {
 	l.keys = slices.DeleteFunc(l.keys, func(key []byte) bool {
 		return bytes.Compare(key[vectorLength:], last.data[vectorLength:last.keyLength]) < 0
 	})
-	l.isFilled = true
+	l.rows, l.isFilled = l.rows[:min(len(l.rows), len(l.keys))], true
 	return true
 }
 

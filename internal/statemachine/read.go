@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,10 +30,6 @@ type ReadPlan struct {
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
 func IsPointRead(request *protocol.ReadRequest) bool {
-	if check := request.ChangeCheck; check != nil {
-		isIndex := func(selection *protocol.Selection) bool { return getScannedID(selection) != selection.TableId }
-		return len(check.Selections) < maxPointReadKeys && !slices.ContainsFunc(check.Selections, isIndex)
-	}
 	return request.Scan == nil && len(request.MoreKeys) < maxPointReadKeys
 }
 
@@ -53,7 +48,7 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	if err == nil && request.ChangeCheck != nil {
 		plan.changes = s.planChangeCheck(request.ChangeCheck)
-		return plan, nil
+		return plan, plan.changes.answerFromMemory()
 	}
 	if request.TracksChanges {
 		plan.cursor = s.changes.getCursor()
@@ -64,7 +59,10 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	if err == nil && request.Scan != nil {
 		plan.selection = request.Scan.Selection.Clip(partition.Start, partition.End)
 		if plan.schema != nil && partition.Layout.EqualVT(plan.schema.Table.Layout) {
-			plan.newest = s.newest.planScan(partition.Layout, request.Scan, plan.selection)
+			if plan.newest = s.newest.planScan(partition.Layout, request.Scan, plan.selection); plan.newest.page != nil {
+				plan.newest.page.ChangeCursor = plan.cursor
+				return plan, plan.newest.page
+			}
 		}
 	}
 	response, _ := toReadResponse(nil, err)

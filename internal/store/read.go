@@ -82,7 +82,7 @@ func (q *read) Confirm(readIndex uint64) {
 	}
 	start := time.Since(s.start)
 	// The caller has other partitions' reads to confirm, so it must not block.
-	if !statemachine.IsPointRead(&q.request) || int64(start) < s.coldReadUntil.Load() || q.replica.isLocked() {
+	if int64(start) < s.coldReadUntil.Load() || q.replica.isLocked() {
 		q.executeAsync()
 		return
 	}
@@ -91,7 +91,13 @@ func (q *read) Confirm(readIndex uint64) {
 		return
 	}
 	defer s.tasks.Done()
-	q.execute()
+	plan, iterator, response, err := q.plan()
+	// Planning answers from memory if it can; a scan that it could not answer takes long.
+	if iterator != nil && !statemachine.IsPointRead(&q.request) {
+		s.tasks.Go(func() { q.complete(plan, iterator, nil, nil) })
+		return
+	}
+	q.complete(plan, iterator, response, err)
 	if end := time.Since(s.start); end-start > coldReadDuration {
 		s.coldReadUntil.Store(int64(end + coldReadPeriod))
 	}
@@ -115,19 +121,22 @@ func (q *read) executeAsync() {
 	}
 }
 
-func (q *read) execute() {
-	plan, iterator, response, err := q.plan()
+func (q *read) execute() { q.complete(q.plan()) }
+
+// complete answers the request with the results of plan.
+func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
 		response, err = plan.Execute(iterator)
-		if err = errors.Join(err, iterator.Close()); err == nil {
-			response.PartitionId, response.AppliedIndex = q.replica.id, q.readIndex
-		}
+		err = errors.Join(err, iterator.Close())
 	}
 	if err != nil {
 		err = fmt.Errorf("read partition %d: %w", q.replica.id, err)
 		q.store.fail(err)
 		q.refuse(newUnavailableFailure(err))
 		return
+	}
+	if response.Failure == nil {
+		response.PartitionId, response.AppliedIndex = q.replica.id, q.readIndex
 	}
 	q.finish(response)
 }
@@ -144,10 +153,10 @@ func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, re
 	if failure := r.checkServing(q.request.Key); failure != nil {
 		return plan, nil, &protocol.ReadResponse{Failure: failure}, nil
 	}
+	q.readIndex = r.appliedIndex.Load()
 	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
 		return plan, nil, response, nil
 	}
-	q.readIndex = r.appliedIndex.Load()
 	iterator, err = r.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	return plan, iterator, nil, err
 }
