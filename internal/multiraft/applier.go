@@ -57,10 +57,23 @@ func (g *Group) queueApply(m *raftpb.Message) {
 	for count < len(g.inflight) && g.inflight[count].index <= lastIndex {
 		count++
 	}
-	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count], noDuplicates: g.noDuplicates})
+	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count], noDuplicates: g.getSkippedChecks(lastIndex)})
 	if g.inflight = g.inflight[count:]; len(g.inflight) == 0 {
 		g.inflight = nil
 	}
+}
+
+// getSkippedChecks returns the entries in which the replica need not look for duplicates,
+// for a task that ends at lastIndex. A new member looks for them from the time that it
+// has caught up until it is a full voter. That loads the filters which a leader reads,
+// and it stays caught up only if it is fast enough to lead.
+func (g *Group) getSkippedChecks(lastIndex uint64) indexRange {
+	role := g.partition.FindReplica(g.replicaID).GetRole()
+	isJoining := role == protocol.ReplicaRole_ROLE_LEARNER || role == protocol.ReplicaRole_ROLE_INCOMING
+	if g.isWarmingUp = isJoining && (g.isWarmingUp || lastIndex >= g.noDuplicates.last); g.isWarmingUp {
+		return indexRange{}
+	}
+	return g.noDuplicates
 }
 
 func (n *Node) queueApplyTask(task applyTask) {

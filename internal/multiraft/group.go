@@ -118,6 +118,7 @@ type Group struct {
 	// No applied entry above duplicateIndex found a duplicate key.
 	duplicateIndex uint64
 	noDuplicates   indexRange // As last stated by a leader.
+	isWarmingUp    bool       // See getSkippedChecks.
 	writeCount     int        // Log writes in progress.
 	recovery       recovery
 

@@ -18,6 +18,8 @@ import (
 // DefaultMemoryBytes is the default of Config.MemoryBytes.
 const DefaultMemoryBytes = 1 << 30
 
+const minCatchUpRetentionBytes = 8 << 30
+
 // ControllerClient delivers heartbeats to the controller.
 type ControllerClient interface {
 	SendHeartbeat(context.Context, *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error)
@@ -51,7 +53,7 @@ type Config struct {
 	// LogRetentionBytes is the log that a partition keeps for a dead member.
 	LogRetentionBytes uint64
 	// CatchUpRetentionBytes is the log that the store keeps, over all partitions,
-	// for live members that are behind or copy a snapshot.
+	// for live members that are behind or copy a snapshot. The default follows the free disk space.
 	CatchUpRetentionBytes uint64
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
@@ -85,11 +87,18 @@ func (c Config) withDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.LogFlushBytes = cmp.Or(c.LogFlushBytes, 128<<20)
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 16<<20)
-	c.CatchUpRetentionBytes = cmp.Or(c.CatchUpRetentionBytes, 8<<30)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 64<<20)
 	c.DiskReserveBytes = cmp.Or(c.DiskReserveBytes, 512<<20)
 	return c
+}
+
+// getCatchUpRetentionBytes returns CatchUpRetentionBytes or its default, for a log that
+// could grow to usableBytes. The log's files take up to twice its entries, so the default
+// leaves at least half of that space free. The log's index takes 16 bytes of memory for
+// each entry, which is 1/300 of the entries of a busy partition.
+func (c *Config) getCatchUpRetentionBytes(usableBytes uint64) uint64 {
+	return cmp.Or(c.CatchUpRetentionBytes, max(minCatchUpRetentionBytes, min(usableBytes/4, 32*uint64(c.MemoryBytes))))
 }
 
 func (c *Config) clampChunkBytes(chunkBytes int) int {

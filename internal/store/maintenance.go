@@ -31,6 +31,7 @@ type maintainer struct {
 	// flushedLogBytes is the least size of the log since the last flush.
 	flushedLogBytes uint64
 	orphanSince     map[uint64]time.Time
+	availableBytes  uint64 // The free disk space at the last tick.
 }
 
 func (s *Store) runMaintenance() {
@@ -58,6 +59,7 @@ func (s *Store) runMaintenance() {
 
 func (m *maintainer) tick() error {
 	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil {
+		m.availableBytes = usage.AvailBytes
 		if isFull := usage.AvailBytes < m.config.DiskReserveBytes; m.diskFull.Swap(isFull) != isFull {
 			m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", usage.AvailBytes)
 		}
@@ -90,12 +92,14 @@ func (m *maintainer) truncateLogs() error {
 		return err
 	}
 	seek := func(key []byte) bool { return durable.SeekGE(key) && bytes.Equal(durable.Key(), key) }
-	retention := multiraft.Retention{LiveBytes: m.config.CatchUpRetentionBytes, DeadBytes: m.config.LogRetentionBytes}
-	if logBytes, _ := m.log.GetUsage(); m.diskFull.Load() {
+	logBytes, logFileBytes := m.log.GetUsage()
+	liveBytes := m.config.getCatchUpRetentionBytes(m.availableBytes + logFileBytes)
+	retention := multiraft.Retention{LiveBytes: liveBytes, DeadBytes: m.config.LogRetentionBytes}
+	if m.diskFull.Load() {
 		retention = multiraft.Retention{}
-	} else if logBytes > m.config.CatchUpRetentionBytes+2*m.config.LogFlushBytes {
+	} else if logBytes > liveBytes+2*m.config.LogFlushBytes {
 		// The partitions that hold the most give up their lagging members.
-		retention = multiraft.Retention{LiveBytes: m.config.CatchUpRetentionBytes / 16}
+		retention = multiraft.Retention{LiveBytes: liveBytes / 16}
 	}
 	// Invariant: no log is dropped for its age while a split may yet be replayed. The
 	// parent can lack a quorum for any time, and its children's logs hold acknowledged writes.

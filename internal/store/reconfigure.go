@@ -19,6 +19,10 @@ const (
 	maxProgressPoll    = 20 * time.Millisecond
 	// A member has caught up once it applies, within caughtUpLag, what was committed.
 	caughtUpLag = 100 * time.Millisecond
+	// A member that was behind must then stay caught up for 1/settleDivisor of that time,
+	// and at most maxSettleDuration: a long catch-up leaves compactions and a cold cache.
+	settleDivisor     = 4
+	maxSettleDuration = 5 * time.Second
 	// throttlePeriod is the interval at which a member's lag must shrink.
 	throttlePeriod  = 3 * time.Second
 	maxReplicaCount = 7
@@ -32,6 +36,8 @@ type catchUp struct {
 	// of work: their size changes with the load.
 	lagBytes uint64
 	lagTime  time.Time
+	// settleDuration is how much longer it must stay caught up.
+	settleDuration time.Duration
 }
 
 // reconfigure implements protocol.Reconfigure.
@@ -227,7 +233,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		if s.catchUp == nil {
 			s.catchUp = map[uint64]*catchUp{}
 		}
-		state = &catchUp{s.commitIndex, now, lagBytes, now}
+		state = &catchUp{targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now}
 		s.catchUp[member.ReplicaId] = state
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
@@ -236,14 +242,19 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		}
 		state.lagBytes, state.lagTime = lagBytes, now
 	}
-	if now.Sub(state.targetTime) > caughtUpLag {
+	if elapsed := now.Sub(state.targetTime); elapsed > caughtUpLag {
+		if member.AppliedIndex < state.targetIndex {
+			state.settleDuration = min(state.settleDuration+elapsed/settleDivisor, maxSettleDuration)
+		} else {
+			state.settleDuration = max(state.settleDuration-elapsed, 0)
+		}
 		state.targetIndex, state.targetTime = s.commitIndex, now
 	}
 	if member.AppliedIndex < state.targetIndex {
 		return false
 	}
 	s.throttledUntil.Store(0)
-	return true
+	return state.settleDuration < caughtUpLag
 }
 
 // adjustThrottle halves the admission limit of writes after a period in which the
