@@ -23,10 +23,12 @@ type Applier struct {
 	// FoundDuplicate is set when an insert finds a key. The store clears it.
 	FoundDuplicate bool
 
-	metadata  metadataWriter
-	writeSet  writeSet
-	evaluator mutation.Evaluator
-	current   evaluation
+	prefetcher prefetcher
+	keyFilter  keyFilter
+	metadata   metadataWriter
+	writeSet   writeSet
+	evaluator  mutation.Evaluator
+	current    evaluation
 }
 
 // evaluation is the context of the request that is being applied. It
@@ -49,7 +51,7 @@ type evaluation struct {
 func NewApplier(db *pebble.DB) *Applier {
 	return &Applier{
 		metadata: metadataWriter{batch: db.NewBatch()},
-		writeSet: writeSet{db: db},
+		writeSet: writeSet{db: db, absentKeys: map[string]struct{}{}},
 	}
 }
 
@@ -96,6 +98,10 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
 		state.changes.addKey(write.Key, timestamp)
+		state.rows.recordWrite(partition.Layout, write.Key, write.Value)
+		if write.Value != nil && state.keyScan.isCurrent() {
+			state.keyScan.AddKey(write.Key)
+		}
 		if state.newest.isUsed.Load() {
 			state.newest.addWrite(partition.Layout, write.Key, write.Value)
 		}
@@ -247,7 +253,7 @@ func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
 	if e.inserter != nil && e.inserter.SkipsDuplicateChecks {
 		return nil, nil
 	}
-	value, err := e.writeSet.get(key)
+	value, err := e.writeSet.get(e.state, key)
 	if e.inserter != nil && value != nil {
 		e.inserter.FoundDuplicate = true
 	}

@@ -26,6 +26,9 @@ type ReadPlan struct {
 	newest    newestPlan
 	cursor    *protocol.ChangeCursor // Nil unless the request tracks changes.
 	changes   *changePlan            // Nil unless the request is a ChangeCheck.
+	// rows receives the row of a point read that missed it at cacheVersion.
+	rows         cachedRows
+	cacheVersion uint64
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
@@ -34,7 +37,8 @@ func IsPointRead(request *protocol.ReadRequest) bool {
 }
 
 // PlanRead checks request, whose key the partition must own, against the
-// schemas and locks. A non-nil response is the answer to the request.
+// schemas and locks. A non-nil response is the answer to the request: a refusal,
+// or a cached row.
 func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
 	plan := ReadPlan{partition: partition, request: request}
 	var err error
@@ -66,6 +70,13 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		}
 	}
 	response, _ := toReadResponse(nil, err)
+	if err == nil && request.Scan == nil && len(request.MoreKeys) == 0 {
+		plan.rows = s.rows
+		_, plan.cacheVersion = s.rows.get(request.Key, func(value []byte) {
+			response = &protocol.ReadResponse{ChangeCursor: plan.cursor}
+			appendRow(response, value)
+		})
+	}
 	return plan, response
 }
 
@@ -112,15 +123,21 @@ func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, e
 		if err != nil {
 			return nil, err
 		}
-		if response.Rows == nil {
-			response.Rows = make([]byte, 0, len(value)+8)
-		}
-		response.Rows = protocol.AppendPackedRow(response.Rows, protocol.PackedRow{Value: value})
-		response.RowCount++
+		p.rows.fill(p.partition.Layout, key, value, p.cacheVersion)
+		appendRow(response, value)
 		if len(rest) == 0 || len(response.Rows) >= maxPageBytes || response.RowCount == maxPageVisitedKeys || !p.partition.ContainsKey(rest[0]) {
 			return response, nil
 		}
 	}
+}
+
+// appendRow adds the result of one key of a point read to response.
+func appendRow(response *protocol.ReadResponse, value []byte) {
+	if response.Rows == nil {
+		response.Rows = make([]byte, 0, len(value)+8)
+	}
+	response.Rows = protocol.AppendPackedRow(response.Rows, protocol.PackedRow{Value: value})
+	response.RowCount++
 }
 
 // toReadResponse turns a refusal into a response.

@@ -27,6 +27,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 			child.outcomes[id] = &outcomes[index]
 			a.saveOutcome(child, id, &outcomes[index])
 		}
+		child.rows, child.keyScan = state.rows, state.keyScan
 		a.copyMetadata(child, state, piece)
 		a.putBarrier(child, state.barrier)
 		states = append(states, child)
@@ -58,6 +59,8 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 		left.outcomes[id] = &united
 		a.saveOutcome(left, id, &united)
 	}
+	left.keyScan = nil
+	left.UseRowCache(left.rows.cache)
 	a.copyMetadata(left, right, merged)
 	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
 	// Every kind byte is below 0xff.

@@ -2,8 +2,8 @@
 // reads, scans, two-phase commit steps and schema changes.
 //
 // Apply is deterministic: replicas that apply the same requests with the same
-// timestamps hold the same keys, metadata included. The package starts no
-// goroutines. The store serializes access to a State:
+// timestamps hold the same keys, metadata included. No goroutine outlives
+// the call that starts it. The store serializes access to a State:
 // exclusively from Apply, Split or Merge through Commit, shared for PlanRead.
 package statemachine
 
@@ -48,6 +48,11 @@ type State struct {
 	barrier *protocol.BarrierState // Of the newest backup, or nil.
 	newest  *newestCache           // Replaced whenever the partition's span changes.
 	changes *changeLog             // Replaced whenever the partition's span changes.
+	rows    cachedRows
+
+	// Only the Applier uses these, so it needs no exclusive access for them.
+	keyScan         *KeyScan // The latest that includes the partition's keys, or nil.
+	absentSeekCount int64    // Since keyScan began.
 }
 
 // GetMetadataSpan returns the span of all persisted state of a partition other

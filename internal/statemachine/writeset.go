@@ -1,7 +1,9 @@
 package statemachine
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -9,7 +11,7 @@ import (
 )
 
 // maxRetainedWrites limits the buffers that a writeSet keeps between runs.
-const maxRetainedWrites = 1024
+const maxRetainedWrites = 8192
 
 // writeSet holds the row writes of one run of requests on top of the database.
 // Only the last write of each key reaches Pebble, so a hot row costs one
@@ -18,8 +20,13 @@ type writeSet struct {
 	mutation.Buffer[int64] // Each write is annotated with its change in stored bytes.
 	db                     *pebble.DB
 
+	// absentKeys had no row in db at the start of the run. The strings alias the requests.
+	absentKeys map[string]struct{}
+
 	iterator *pebble.Iterator // Reused for all point reads of a run.
 	values   []byte           // Copies of the values that the current request has read.
+
+	sorted []*mutation.Write[int64] // A buffer of flush.
 
 	// Scans need the pending writes in key order. They are rare, so this batch
 	// is filled on demand, with Writes[:indexedCount].
@@ -28,24 +35,35 @@ type writeSet struct {
 }
 
 // get returns the value at key, or nil. It is valid until the next request.
-func (w *writeSet) get(key []byte) (value []byte, err error) {
+func (w *writeSet) get(state *State, key []byte) (value []byte, err error) {
 	if index := w.Find(key); index >= 0 {
 		return w.Writes[index].Value, nil
+	}
+	if _, isAbsent := w.absentKeys[string(key)]; isAbsent || state.keyScan.excludesKey(key) {
+		return nil, nil
+	}
+	if isHit, _ := state.rows.get(key, func(cached []byte) { value = w.copyValue(cached) }); isHit {
+		return value, nil
 	}
 	if w.iterator == nil {
 		if w.iterator, err = w.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
 			return nil, err
 		}
 	}
-	if value, err = seekValue(w.iterator, key); len(value) == 0 {
-		return value, err
+	if value, err = seekValue(w.iterator, key); value == nil {
+		return nil, err
 	}
-	if len(value) > cap(w.values)-len(w.values) {
+	return w.copyValue(value), err
+}
+
+// copyValue returns a copy of value, which is not nil even if it is empty.
+func (w *writeSet) copyValue(value []byte) []byte {
+	if len(value) >= cap(w.values)-len(w.values) {
 		w.values = make([]byte, 0, max(len(value), 16<<10))
 	}
 	offset := len(w.values)
 	w.values = append(w.values, value...)
-	return w.values[offset:len(w.values):len(w.values)], nil
+	return w.values[offset:len(w.values):len(w.values)]
 }
 
 // seekValue returns the value at key, or nil. It is valid until iterator moves.
@@ -72,29 +90,40 @@ func (w *writeSet) newIterator() (*pebble.Iterator, error) {
 	if w.indexedBatch == nil {
 		w.indexedBatch = w.db.NewIndexedBatch()
 	}
-	if err := addWrites(w.indexedBatch, w.Writes[w.indexedCount:]); err != nil {
-		return nil, err
+	for ; w.indexedCount < len(w.Writes); w.indexedCount++ {
+		if err := addWrite(w.indexedBatch, &w.Writes[w.indexedCount]); err != nil {
+			return nil, err
+		}
 	}
-	w.indexedCount = len(w.Writes)
 	return w.indexedBatch.NewIter(&pebble.IterOptions{UseL6Filters: true})
 }
 
-func addWrites(batch *pebble.Batch, writes []mutation.Write[int64]) (err error) {
-	for index := 0; index < len(writes) && err == nil; index++ {
-		switch pending := &writes[index]; {
-		case pending.IsSuperseded:
-		case pending.Value == nil:
-			err = batch.Delete(pending.Key, nil)
-		default:
-			err = batch.Set(pending.Key, pending.Value, nil)
-		}
+func addWrite(batch *pebble.Batch, pending *mutation.Write[int64]) error {
+	switch {
+	case pending.IsSuperseded:
+		return nil
+	case pending.Value == nil:
+		return batch.Delete(pending.Key, nil)
 	}
-	return err
+	return batch.Set(pending.Key, pending.Value, nil)
 }
 
 // flush moves the writes to batch and ends the run.
-func (w *writeSet) flush(batch *pebble.Batch) error {
-	err := addWrites(batch, w.Writes)
+func (w *writeSet) flush(batch *pebble.Batch) (err error) {
+	// In key order, each search of the memtable finds most of its path in the processor's cache.
+	for index := range w.Writes {
+		if pending := &w.Writes[index]; !pending.IsSuperseded {
+			w.sorted = append(w.sorted, pending)
+		}
+	}
+	slices.SortFunc(w.sorted, func(left, right *mutation.Write[int64]) int { return bytes.Compare(left.Key, right.Key) })
+	for _, pending := range w.sorted {
+		if err == nil {
+			err = addWrite(batch, pending)
+		}
+	}
+	clear(w.sorted)
+	w.sorted = w.sorted[:0]
 	if w.iterator != nil {
 		err = errors.Join(err, w.iterator.Close())
 	}
@@ -102,8 +131,9 @@ func (w *writeSet) flush(batch *pebble.Batch) error {
 		err = errors.Join(err, w.indexedBatch.Close())
 	}
 	w.iterator, w.indexedBatch, w.indexedCount = nil, nil, 0
+	clear(w.absentKeys)
 	if cap(w.Writes) > maxRetainedWrites {
-		w.Buffer = mutation.Buffer[int64]{}
+		w.Buffer, w.absentKeys, w.sorted = mutation.Buffer[int64]{}, map[string]struct{}{}, nil
 	} else {
 		w.Truncate(0)
 	}

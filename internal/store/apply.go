@@ -48,13 +48,18 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 // applyWrites applies entries in one batch and then answers their proposals.
 func (r *replica) applyWrites(entries []multiraft.Entry) error {
 	s := r.store
+	requests, err := r.prefetchWrites(entries)
+	if err != nil {
+		return err
+	}
+	defer clear(requests)
 	responses := s.responses[:0]
-	err := r.commitEntry(&entries[len(entries)-1], func() error {
+	err = r.commitEntry(&entries[len(entries)-1], func() error {
 		for entryIndex := range entries {
 			entry := &entries[entryIndex]
 			s.applier.SkipsDuplicateChecks, s.applier.FoundDuplicate = entry.HasNoDuplicate, false
-			for index := range entry.Writes {
-				response, err := r.evaluateWrite(entry, index)
+			for _, request := range requests[:len(entry.Writes)] {
+				response, err := r.evaluateWrite(entry, request)
 				if err != nil {
 					return err
 				}
@@ -62,7 +67,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 					responses = append(responses, response)
 				}
 			}
-			entry.FoundDuplicate = s.applier.FoundDuplicate
+			entry.FoundDuplicate, requests = s.applier.FoundDuplicate, requests[len(entry.Writes):]
 		}
 		return nil
 	})
@@ -79,19 +84,47 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 	}
 	clear(responses)
 	s.responses = responses
+	r.startKeyScan()
 	return nil
 }
 
-func (r *replica) evaluateWrite(entry *multiraft.Entry, index int) (*protocol.WriteResponse, error) {
-	var request *protocol.WriteRequest
-	if entry.Proposals != nil {
-		request = &entry.Proposals[index].Owner.(*write).request
-	} else {
-		request = &protocol.WriteRequest{}
-		if err := request.UnmarshalVTUnsafe(entry.Writes[index]); err != nil {
-			return nil, err
+// startKeyScan adds the partition's keys to the applier's filter, if that is due.
+func (r *replica) startKeyScan() {
+	s := r.store
+	if scan := s.applier.StartKeyScan(r.machine, r.sizeBytes.Load()); scan != nil {
+		span := getRowSpan(r.getPartition())
+		s.spawn(func() {
+			err := s.scanSpan(s.ctx, s.db, span, func(key, _ []byte) bool { return scan.AddKey(key) })
+			scan.Finish(err == nil)
+		})
+	}
+}
+
+// prefetchWrites returns the requests of entries, after it has read the rows that they name.
+func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]*protocol.WriteRequest, error) {
+	s := r.store
+	s.requests = s.requests[:0]
+	for entryIndex := range entries {
+		entry := &entries[entryIndex]
+		s.applier.SkipsDuplicateChecks = entry.HasNoDuplicate
+		for index, payload := range entry.Writes {
+			var request *protocol.WriteRequest
+			if entry.Proposals != nil {
+				request = &entry.Proposals[index].Owner.(*write).request
+			} else {
+				request = &protocol.WriteRequest{}
+				if err := request.UnmarshalVTUnsafe(payload); err != nil {
+					return nil, err
+				}
+			}
+			s.requests = append(s.requests, request)
+			s.applier.QueuePrefetch(r.machine, request)
 		}
 	}
+	return s.requests, s.applier.Prefetch(r.machine, r.getPartition())
+}
+
+func (r *replica) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	if request.RequiredTerm != 0 && request.RequiredTerm != entry.Term {
 		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_STALE_GENERATION,
 			"the write requires term %d and was proposed in term %d", request.RequiredTerm, entry.Term)}, nil

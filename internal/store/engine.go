@@ -22,7 +22,9 @@ const (
 	maxMemTableBytes = 64 << 20
 	// cachePercent of the memory budget goes to the block cache, from which Pebble
 	// also takes the memtables.
-	cachePercent = 50
+	cachePercent     = 38
+	rowCachePercent  = 8
+	keyFilterPercent = 4
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey       = 10
 	diskFullRetryInterval = 500 * time.Millisecond

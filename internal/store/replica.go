@@ -130,6 +130,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 		if machine, err = statemachine.Load(s.db, partition); err != nil {
 			return nil, fmt.Errorf("load partition %d: %w", partition.PartitionId, err)
 		}
+		machine.UseRowCache(s.rowCache)
 	}
 	r = &replica{
 		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,

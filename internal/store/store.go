@@ -45,8 +45,10 @@ type Store struct {
 	log           *raftlog.Log
 	node          *multiraft.Node
 	applier       *statemachine.Applier
+	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges.
-	// responses is a buffer of the applier.
+	// requests and responses are buffers of the applier.
+	requests  []*protocol.WriteRequest
 	responses []*protocol.WriteResponse
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
@@ -101,6 +103,8 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.applier = statemachine.NewApplier(s.db)
+	s.applier.UseKeyFilter(config.MemoryBytes * keyFilterPercent / 100)
+	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,

@@ -1,0 +1,198 @@
+package statemachine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+)
+
+// splitFixture is a fixture whose partition can be split in two and merged again.
+type splitFixture struct {
+	*fixture
+	pieces []*protocol.Descriptor
+	states []*State
+	cache  *RowCache // Nil for the reference, which has no filter and no prefetch either.
+}
+
+func newSplitFixture(t *testing.T, cache *RowCache) *splitFixture {
+	f := newFixture(t, smallMemTable)
+	f.state.UseRowCache(cache)
+	return &splitFixture{f, []*protocol.Descriptor{f.partition}, []*State{f.state}, cache}
+}
+
+func (f *splitFixture) selectPiece(index int) {
+	f.state, f.partition = f.states[index], f.pieces[index]
+}
+
+func (f *splitFixture) splitOrMerge() {
+	left := f.pieces[0].CloneVT()
+	if len(f.pieces) == 2 {
+		left.End = f.pieces[1].End
+		merged, err := f.applier.Merge(f.states[0], f.states[1], left)
+		require.NoError(f, err)
+		f.pieces, f.states = []*protocol.Descriptor{left}, []*State{merged}
+	} else {
+		right := left.CloneVT()
+		left.End = []byte{0, 0, 0, 16, 0x80}
+		right.Start, right.PartitionId = left.End, 3
+		f.pieces = []*protocol.Descriptor{left, right}
+		var err error
+		f.states, err = f.applier.Split(f.states[0], f.pieces)
+		require.NoError(f, err)
+	}
+	require.NoError(f, f.applier.Commit())
+}
+
+// installSnapshot changes a row of the selected piece outside Apply, and reloads its State.
+func (f *splitFixture) installSnapshot(index int, row *protocol.Mutation) {
+	require.NoError(f, f.db.Set(row.Key, row.Row, pebble.NoSync))
+	state, err := Load(f.db, f.partition)
+	require.NoError(f, err)
+	state.UseRowCache(f.cache)
+	f.states[index] = state
+}
+
+func (f *splitFixture) applyRun(requests []*protocol.WriteRequest) (responses []string) {
+	if f.cache != nil {
+		for _, request := range requests {
+			f.applier.QueuePrefetch(f.state, request)
+		}
+		f.applier.prefetcher.seekDuration = time.Millisecond // Starts workers.
+		require.NoError(f, f.applier.Prefetch(f.state, f.partition))
+	}
+	for _, request := range requests {
+		response, sizeDelta, err := f.applier.Apply(f.state, f.partition, f.timestamp, request)
+		require.NoError(f, err)
+		responses = append(responses, fmt.Sprint(response, sizeDelta))
+	}
+	require.NoError(f, f.applier.Commit())
+	return responses
+}
+
+// startKeyScan returns a function that runs the scan which is due, or nil.
+func (f *splitFixture) startKeyScan() func() {
+	scan := f.applier.StartKeyScan(f.state, 0)
+	if scan == nil {
+		return nil
+	}
+	bounds := &pebble.IterOptions{LowerBound: f.partition.Start, UpperBound: f.partition.End}
+	return func() {
+		iterator, err := f.db.NewIter(bounds)
+		require.NoError(f, err)
+		for valid := iterator.First(); valid && scan.AddKey(iterator.Key()); {
+			valid = iterator.Next()
+		}
+		scan.Finish(iterator.Close() == nil)
+	}
+}
+
+func newPointRead(key []byte) *protocol.ReadRequest {
+	return &protocol.ReadRequest{Key: key, TableId: 20, TableVersion: 1}
+}
+
+func TestCacheFilterAndPrefetchChangeNoResult(t *testing.T) {
+	var hitCount, excludedCount, clearCount int
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		reference, accelerated := newSplitFixture(t, nil), newSplitFixture(t, NewRowCache(int64(seed%3)*100<<10))
+		accelerated.applier.UseKeyFilter(400 << (seed % 4))
+		drawRow := func() *protocol.Mutation {
+			seller, id := random.Int64N(16), random.Int64N(40)
+			row := newInsert(reference.orders, seller, id, 0)
+			row.Row, _ = reference.orders.AppendRow(nil, []rowcodec.Value{
+				rowcodec.NewInt(seller), rowcodec.NewInt(id), rowcodec.NewInt(0), rowcodec.NewInt(random.Int64N(100)),
+				rowcodec.NewBytes(bytes.Repeat([]byte{'n'}, 60*random.IntN(3))),
+			})
+			return row
+		}
+		var finishScan, finishRead func()
+		for range 300 {
+			index := random.IntN(len(reference.pieces))
+			reference.selectPiece(index)
+			accelerated.selectPiece(index)
+			switch row, draw := drawRow(), random.IntN(100); {
+			case draw < 3:
+				reference.splitOrMerge()
+				accelerated.splitOrMerge()
+			case draw < 6 && reference.partition.ContainsKey(row.Key):
+				reference.installSnapshot(index, row)
+				accelerated.installSnapshot(index, row)
+			case draw < 20 && finishScan != nil:
+				finishScan()
+				finishScan = nil
+			case draw < 40 && finishRead != nil:
+				finishRead()
+				finishRead = nil
+			case draw < 60 && finishRead == nil && reference.partition.ContainsKey(row.Key):
+				// The read executes, and tries to fill the cache, after later writes.
+				expected := reference.read(newPointRead(row.Key))
+				plan, response := accelerated.state.PlanRead(accelerated.partition, newPointRead(row.Key))
+				iterator, err := accelerated.db.NewIter(nil)
+				require.NoError(t, err)
+				finishRead = func() {
+					if response == nil {
+						response, err = plan.Execute(iterator)
+						require.NoError(t, err)
+					} else {
+						hitCount++
+					}
+					require.NoError(t, iterator.Close())
+					require.Equal(t, expected.Rows, response.Rows, "seed %d", seed)
+				}
+			default:
+				var requests []*protocol.WriteRequest
+				for range 1 + random.IntN(40) {
+					request := newRequest(drawRow())
+					switch first := request.Mutations[0]; random.IntN(6) {
+					case 0:
+						first.Kind, first.Row = protocol.MutationKind_MUTATION_DELETE, nil
+					case 1:
+						request = newRequest(reference.newIncrement(random.Int64N(16), random.Int64N(40)))
+					case 2:
+						first.Kind = protocol.MutationKind_MUTATION_REPLACE
+						request.Mutations = append(request.Mutations, drawRow()) // A duplicate undoes both.
+					}
+					if requests = append(requests, request); accelerated.state.keyScan.excludesKey(request.Key) {
+						excludedCount++
+					}
+				}
+				require.Equal(t, reference.applyRun(requests), accelerated.applyRun(requests), "seed %d", seed)
+				if finishScan == nil {
+					finishScan = accelerated.startKeyScan()
+				}
+			}
+		}
+		if finishRead != nil {
+			finishRead()
+		}
+		clearCount += int(accelerated.applier.keyFilter.generation)
+	}
+	require.Positive(t, hitCount)
+	require.Positive(t, excludedCount)
+	require.Positive(t, clearCount)
+}
+
+func TestReadDoesNotCacheRowDeletedDuringIt(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	row := newInsert(f.orders, 1, 1, 0)
+	f.write(newRequest(row))
+	f.state.UseRowCache(NewRowCache(1 << 20))
+	plan, _ := f.state.PlanRead(f.partition, newPointRead(row.Key))
+	iterator, err := f.db.NewIter(nil)
+	require.NoError(t, err)
+	defer iterator.Close()
+
+	row.Kind, row.Row = protocol.MutationKind_MUTATION_DELETE, nil
+	require.EqualValues(t, 1, f.write(newRequest(row)).AffectedRows)
+	_, err = plan.Execute(iterator)
+	require.NoError(t, err)
+	require.Equal(t, protocol.AppendPackedRow(nil, protocol.PackedRow{}), f.read(newPointRead(row.Key)).Rows)
+}

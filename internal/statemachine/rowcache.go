@@ -1,0 +1,206 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+)
+
+const (
+	rowCacheShardCount = 64
+	// A bucket is one processor cache line. It indexes about four entries of 160 bytes.
+	slotsPerBucket     = 8
+	ringBytesPerBucket = 640
+	// A slot is 16 bits of the key's hash above the entry's position. Zero is an empty slot.
+	positionBits = 48
+	positionMask = 1<<positionBits - 1
+	// An entry is: epoch (8 bytes) | key length (2) | value length (2) | key | value.
+	entryHeaderBytes = 12
+	maxEntryBytes    = 8 << 10
+	// anyVersion is the version with which the applier fills, since no write can overtake it.
+	anyVersion = math.MaxUint64
+)
+
+// RowCache holds recently read or written rows of all partitions of a store, so
+// that an update or a point read costs a hash lookup instead of a seek. It has no
+// pointers for the collector to follow, and is safe for concurrent use. See journal/apply.md.
+type RowCache struct {
+	shards    [rowCacheShardCount]rowCacheShard
+	ringBytes int
+	lastEpoch atomic.Uint64
+	// readTables has bit id%64 set once a row of table id was read by key. Writes to
+	// other tables, and to most indexes, are cached only while there is unused space.
+	readTables atomic.Uint64
+}
+
+// rowCacheShard is a ring of entries, which overwrites the oldest, and a
+// set-associative index. Both are allocated by the first insertion.
+type rowCacheShard struct {
+	mu      sync.Mutex
+	buckets [][slotsPerBucket]uint64
+	ring    []byte
+	// head is the position of the next entry, which is stored at head%len(ring).
+	head       uint64
+	writeCount uint64
+	hasWrapped bool
+	_          [48]byte // Separates the shards' cache lines.
+}
+
+// cachedRows is one State's part of a RowCache. The zero value caches nothing.
+//
+// Invariant: an entry of this epoch whose key the partition owns equals the row in
+// the applied state. Apply records each write, and a State whose rows may have
+// changed in another way, by a snapshot or a merge, gets a new epoch. The pieces of
+// a split share the parent's, because each key has only one owner among them.
+type cachedRows struct {
+	cache *RowCache
+	epoch uint64
+}
+
+// NewRowCache returns a cache that uses at most capacityBytes.
+func NewRowCache(capacityBytes int64) *RowCache {
+	bucketCount := max(1, int(capacityBytes/rowCacheShardCount/(ringBytesPerBucket+8*slotsPerBucket)))
+	return &RowCache{ringBytes: bucketCount * ringBytesPerBucket}
+}
+
+// UseRowCache makes a State that Load returned, and its descendants, use cache.
+func (s *State) UseRowCache(cache *RowCache) {
+	if cache != nil {
+		s.rows = cachedRows{cache, cache.lastEpoch.Add(1)}
+	}
+}
+
+// lockShard returns the locked shard of key, and the key's hash.
+func (c cachedRows) lockShard(key []byte) (*rowCacheShard, uint64) {
+	hash := xxh3.Hash(key) ^ c.epoch*0x9e3779b97f4a7c15
+	shard := &c.cache.shards[hash%rowCacheShardCount]
+	shard.mu.Lock()
+	return shard, hash
+}
+
+// get calls visit, if it is not nil, with the cached value of key, which it must not
+// retain. After a miss, version is the argument for fill.
+func (c cachedRows) get(key []byte, visit func(value []byte)) (isHit bool, version uint64) {
+	if c.cache == nil {
+		return false, 0
+	}
+	shard, hash := c.lockShard(key)
+	defer shard.mu.Unlock()
+	slot, value := shard.find(hash, c.epoch, key)
+	if slot == nil {
+		return false, shard.writeCount
+	}
+	if visit != nil {
+		visit(value)
+	}
+	return true, 0
+}
+
+// fill caches a row that was read from the applied state in which get missed it,
+// unless a write since then may have changed it.
+func (c cachedRows) fill(layout *protocol.KeyLayout, key, value []byte, version uint64) {
+	if c.cache == nil || value == nil {
+		return
+	}
+	if bit := getTableBit(layout, key); c.cache.readTables.Load()&bit != bit {
+		c.cache.readTables.Or(bit)
+	}
+	shard, hash := c.lockShard(key)
+	defer shard.mu.Unlock()
+	if slot, _ := shard.find(hash, c.epoch, key); slot == nil && (version == shard.writeCount || version == anyVersion) {
+		shard.insert(hash, c.epoch, key, value, c.cache.ringBytes)
+	}
+}
+
+// recordWrite replaces or removes the entry of key. A nil value is a deletion.
+func (c cachedRows) recordWrite(layout *protocol.KeyLayout, key, value []byte) {
+	if c.cache == nil {
+		return
+	}
+	shard, hash := c.lockShard(key)
+	defer shard.mu.Unlock()
+	shard.writeCount++
+	slot, cached := shard.find(hash, c.epoch, key)
+	if slot != nil && value != nil && len(value) == len(cached) {
+		copy(cached, value)
+		return
+	}
+	if slot != nil {
+		*slot = 0
+	}
+	if value != nil && (!shard.hasWrapped || c.cache.readTables.Load()&getTableBit(layout, key) != 0) {
+		shard.insert(hash, c.epoch, key, value, c.cache.ringBytes)
+	}
+}
+
+// getTableBit returns zero for a raw key.
+func getTableBit(layout *protocol.KeyLayout, key []byte) uint64 {
+	if layout == nil {
+		return 0
+	}
+	id, _ := rowcodec.GetIndexID(layout, key)
+	return 1 << (id % 64)
+}
+
+func (s *rowCacheShard) getBucket(hash uint64) *[slotsPerBucket]uint64 {
+	return &s.buckets[uint64(uint32(hash/rowCacheShardCount))*uint64(len(s.buckets))>>32]
+}
+
+// getAge returns the distance of a slot's entry from head. The entry is overwritten
+// if that exceeds the length of the ring.
+func (s *rowCacheShard) getAge(slot uint64) uint64 { return s.head - slot&positionMask }
+
+// find returns the slot of key and its value inside the ring, or nil.
+func (s *rowCacheShard) find(hash, epoch uint64, key []byte) (slot *uint64, value []byte) {
+	if s.ring == nil {
+		return nil, nil
+	}
+	bucket := s.getBucket(hash)
+	for index, candidate := range bucket {
+		if (candidate^hash)>>positionBits != 0 || s.getAge(candidate) > uint64(len(s.ring)) {
+			continue
+		}
+		entry := s.ring[candidate&positionMask%uint64(len(s.ring)):]
+		keyEnd := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[8:]))
+		if binary.LittleEndian.Uint64(entry) == epoch && bytes.Equal(entry[entryHeaderBytes:keyEnd], key) {
+			return &bucket[index], entry[keyEnd : keyEnd+int(binary.LittleEndian.Uint16(entry[10:]))]
+		}
+	}
+	return nil, nil
+}
+
+// insert adds an entry for a key that has none, in place of the oldest of its bucket.
+func (s *rowCacheShard) insert(hash, epoch uint64, key, value []byte, ringBytes int) {
+	size, capacity := uint64(entryHeaderBytes+len(key)+len(value)), uint64(ringBytes)
+	if size > min(maxEntryBytes, capacity) {
+		return
+	}
+	if s.ring == nil || s.head+2*size > positionMask {
+		s.ring, s.buckets = make([]byte, ringBytes), make([][slotsPerBucket]uint64, ringBytes/ringBytesPerBucket)
+		s.head = 2 * capacity // Position zero, that of an empty slot, counts as overwritten.
+	}
+	if remaining := capacity - s.head%capacity; remaining <= size {
+		s.head, s.hasWrapped = s.head+remaining, true
+	}
+	entry := binary.LittleEndian.AppendUint64(s.ring[s.head%capacity:][:0], epoch)
+	entry = binary.LittleEndian.AppendUint16(entry, uint16(len(key)))
+	entry = binary.LittleEndian.AppendUint16(entry, uint16(len(value)))
+	copy(entry[len(entry):size], key)
+	copy(entry[len(entry)+len(key):size], value)
+
+	bucket, oldest := s.getBucket(hash), 0
+	for index, slot := range bucket {
+		if s.getAge(slot) > s.getAge(bucket[oldest]) {
+			oldest = index
+		}
+	}
+	bucket[oldest] = hash&^positionMask | s.head
+	s.head += size
+}
