@@ -25,6 +25,7 @@ const (
 // request is one scheduled request.
 type request struct {
 	scheduled      time.Duration
+	sent           time.Duration
 	key            history.Key
 	token          uint32
 	kind           requestKind

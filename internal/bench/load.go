@@ -116,6 +116,7 @@ func (r *Run) dispatchRequests(writeQueue, readQueue chan<- request) int {
 		select {
 		case queue <- next:
 		default:
+			next.sent = now
 			r.finishRequest(&next, now, false, 0, errQueueFull)
 		}
 	}
@@ -143,6 +144,12 @@ func (r *Run) finishRequest(finished *request, end time.Duration, hasRow bool, r
 		traffic.AcknowledgedReads.Add(1)
 	case hasRow:
 		traffic.AcknowledgedWrites.Add(1)
+	}
+	if observe := r.config.ObserveRequest; observe != nil {
+		observe(FinishedRequest{
+			Key: r.dataset.toOrderKey(finished.key), Scheduled: finished.scheduled, Sent: finished.sent, End: end,
+			IsWrite: finished.kind.isWrite(), IsPointRead: finished.kind == readRequest, IsFailed: err != nil,
+		})
 	}
 	second.unfinishedCount.Add(-1)
 }

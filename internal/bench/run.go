@@ -45,8 +45,18 @@ type Config struct {
 	StopAtFailedGate bool
 	// ServerPIDs lists, under any group names, local processes whose CPU time is reported.
 	ServerPIDs map[string][]int
+	// ObserveRequest, if set, is called for each request when it ends, from many goroutines.
+	ObserveRequest func(FinishedRequest)
 	// Output, if set, receives progress and the timeline.
 	Output io.Writer
+}
+
+// FinishedRequest describes one request. Its times are from Result.StartTime.
+type FinishedRequest struct {
+	Key OrderKey
+	// Sent is when the request left the generator's queue.
+	Scheduled, Sent, End           time.Duration
+	IsWrite, IsPointRead, IsFailed bool
 }
 
 // Run is one execution of a workload. Call Prepare, OfferLoad and Verify once
@@ -61,7 +71,7 @@ type Run struct {
 	isAborted atomic.Bool
 	// dispatchedSeconds is the number of seconds whose requests are all queued.
 	dispatchedSeconds atomic.Int64
-	history           *history.Orders
+	scanned           history.Orders // The final scan and its findings.
 
 	mu     sync.Mutex
 	result Result // Events, Errors and the spreads are guarded by mu during the load.
@@ -147,8 +157,19 @@ func (r *Run) Close() {
 	}
 }
 
-// GetHistory returns the recorded history after Verify.
-func (r *Run) GetHistory() *history.Orders { return r.history }
+// GetHistory returns what was recorded. Call it after OfferLoad. It has the final
+// scan only after Verify.
+func (r *Run) GetHistory() *history.Orders {
+	h := r.scanned
+	h.PreloadCounts, h.Contended = r.generator.preloadCounts, r.generator.listContendedRows()
+	h.Findings = history.Report{}
+	h.Findings.Merge(r.scanned.Findings)
+	for _, w := range r.workers {
+		h.Operations = append(h.Operations, w.chunks...)
+		h.Findings.Merge(w.findings)
+	}
+	return &h
+}
 
 func (r *Run) getElapsed() time.Duration { return time.Since(r.start) }
 

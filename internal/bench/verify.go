@@ -23,8 +23,8 @@ const (
 // available. An error means that there is no verdict.
 func (r *Run) Verify(ctx context.Context) (*Result, error) {
 	fmt.Fprintln(r.config.Output, "checking answers")
-	h := &history.Orders{PreloadCounts: r.generator.preloadCounts, Contended: r.generator.listContendedRows(), ScanStart: r.getElapsed()}
-	r.history = h
+	h := &r.scanned
+	h.ScanStart = r.getElapsed()
 	w := r.workers[0]
 	if err := w.retrySetupStep(ctx, func() error { return w.scanTables(ctx, h) }); err != nil {
 		return nil, fmt.Errorf("final scan: %w", err)
@@ -35,10 +35,7 @@ func (r *Run) Verify(ctx context.Context) (*Result, error) {
 	if err := r.lookUpSample(ctx, h); err != nil {
 		return nil, fmt.Errorf("read after the final scan: %w", err)
 	}
-	for _, w := range r.workers {
-		h.Operations = append(h.Operations, w.chunks...)
-		h.Findings.Merge(w.findings)
-	}
+	h = r.GetHistory()
 	r.result.Violations = h.Check()
 	r.result.Checked = countChecked(h)
 	r.result.summarize()

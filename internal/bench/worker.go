@@ -41,6 +41,7 @@ func newWorker(run *Run, client Client) *worker {
 // serveRequest retries r until it has a final answer or its timeout passes.
 func (w *worker) serveRequest(r *request) {
 	operation := history.Operation{Key: r.key, Token: r.token, Start: w.run.getElapsed()}
+	r.sent = operation.Start
 	deadline := r.scheduled + w.run.config.RequestTimeout
 	if operation.Start >= deadline || w.run.isAborted.Load() {
 		w.run.finishRequest(r, operation.Start, false, 0, errNotSent)

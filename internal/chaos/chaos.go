@@ -69,9 +69,10 @@ type session struct {
 	driver *mysqlclient.Driver
 	start  time.Time
 
-	mu     sync.Mutex
-	report Report           // Guarded by mu.
-	errors bench.ErrorTally // Errors of the transactional workloads. Guarded by mu.
+	mu       sync.Mutex
+	report   Report                  // Guarded by mu.
+	errors   bench.ErrorTally        // Errors of the transactional workloads. Guarded by mu.
+	requests []bench.FinishedRequest // Of the sale. Guarded by mu.
 }
 
 func newSession(config Config) *session {
@@ -96,7 +97,9 @@ func (s *session) buildSaleConfig() bench.Config {
 	workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 1000, 10_000, 5000
 	workload.Warmup, workload.Before, workload.Ramp = 0, 0, (s.config.Duration / 4).Truncate(time.Second)
 	workload.Hold = s.config.Duration - workload.Ramp
-	return bench.Config{Workload: workload, ScanInterval: 3 * time.Second, ConnectionCount: min(max(s.config.Rate/10, 64), 1024)}
+	return bench.Config{
+		Workload: workload, ScanInterval: 3 * time.Second, ConnectionCount: min(max(s.config.Rate/10, 64), 1024), ObserveRequest: s.recordRequest,
+	}
 }
 
 // run calls injectFaults during the load. That function returns once its context
@@ -130,11 +133,12 @@ func (s *session) run(ctx context.Context, injectFaults func(context.Context) er
 	loadErr := sale.OfferLoad(loadCtx)
 	stopLoad()
 	group.Wait()
-	if err := cmp.Or(ctx.Err(), faultErr, loadErr); err != nil {
-		return err
+	// A cluster that has not recovered cannot be scanned, but its history is still saved.
+	if err = cmp.Or(ctx.Err(), faultErr, loadErr); err == nil {
+		s.printf("load ended; checking the history")
+		err = s.checkRun(ctx, sale, workloads)
 	}
-	s.printf("load ended; checking the history")
-	return s.checkRun(ctx, sale, workloads)
+	return errors.Join(err, s.writeHistory(sale.GetHistory(), workloads))
 }
 
 // checkRun runs every check that it can, even if another cannot read its data.
@@ -143,7 +147,7 @@ func (s *session) checkRun(ctx context.Context, sale *bench.Run, workloads *tran
 	result, saleErr := sale.Verify(ctx)
 	if saleErr == nil {
 		findings.Merge(result.Violations)
-		s.checkDelays(result, &findings)
+		s.checkDelays(result.StartTime.Sub(s.start), &findings)
 		s.errors.Merge(result.Errors)
 	}
 	finalErr := workloads.readFinalState(ctx)
@@ -167,7 +171,7 @@ func (s *session) checkRun(ctx context.Context, sale *bench.Run, workloads *tran
 	defer s.mu.Unlock()
 	s.report.Sale = result
 	s.report.Violations.Merge(findings)
-	return errors.Join(saleErr, finalErr, ctx.Err(), s.writeHistory(sale.GetHistory(), workloads))
+	return errors.Join(saleErr, finalErr, ctx.Err())
 }
 
 func (s *session) getElapsed() time.Duration { return time.Since(s.start) }

@@ -27,39 +27,48 @@ type FaultRecord struct {
 	// Healed is the end of the fault, and Recovered the time at which all replicas were back.
 	Healed    time.Duration `json:"healed_ns"`
 	Recovered time.Duration `json:"recovered_ns"`
-	// These describe the sale's requests from Start to Recovered.
+	// These describe the sale's requests that were in progress from Start to Recovered.
 	MaxLatency  time.Duration `json:"max_latency_ns"`
 	FailedCount int64         `json:"failed"`
 
 	isDelayAllowed bool
 }
 
-// coversSecond reports whether a request of the second that begins at start can
-// have been in flight during the fault, if it took at most latency.
-func (f *FaultRecord) coversSecond(start, latency time.Duration) bool {
-	return start+time.Second+min(latency, bench.MaxDelay) >= f.Start && start <= f.Recovered+backlogAllowance
+// covers reports whether the fault can explain the outcome of a request, whose times
+// are from the start of the load. It cannot if the request was already overdue.
+func (f *FaultRecord) covers(request bench.FinishedRequest) bool {
+	return min(request.End, request.Scheduled+bench.MaxDelay) >= f.Start && request.Scheduled <= f.Recovered+backlogAllowance
 }
 
-// checkDelays completes the fault records and applies Config.MaxDelay.
-func (s *session) checkDelays(result *bench.Result, findings *history.Report) {
+func (s *session) recordRequest(request bench.FinishedRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.requests = append(s.requests, request)
+}
+
+// checkDelays completes the fault records and applies Config.MaxDelay to each
+// request. The sale began saleOffset after the load.
+func (s *session) checkDelays(saleOffset time.Duration, findings *history.Report) {
 	const noFault = "no fault"
-	for index, second := range result.Timeline {
-		traffic := second.SumTraffic()
-		latency, failedCount := traffic.GetMaxLatency(), traffic.Failures.Load()
-		start := result.StartTime.Sub(s.start) + time.Duration(index)*time.Second
-		isDelayAllowed, cause := s.config.MaxDelay == 0, noFault
-		for faultIndex := range s.report.Faults {
-			fault := &s.report.Faults[faultIndex]
-			if !fault.coversSecond(start, latency) {
+	for _, request := range s.requests {
+		request.Scheduled, request.Sent, request.End = request.Scheduled+saleOffset, request.Sent+saleOffset, request.End+saleOffset
+		latency, isDelayAllowed, cause := request.End-request.Scheduled, s.config.MaxDelay == 0, noFault
+		for index := range s.report.Faults {
+			fault := &s.report.Faults[index]
+			if !fault.covers(request) {
 				continue
 			}
-			if cause == noFault { // A second between two faults counts for the first.
-				fault.MaxLatency, fault.FailedCount, cause = max(fault.MaxLatency, latency), fault.FailedCount+failedCount, fault.Name
+			if cause == noFault { // A request that spans two faults counts for the first.
+				fault.MaxLatency, cause = max(fault.MaxLatency, latency), fault.Name
+				if request.IsFailed {
+					fault.FailedCount++
+				}
 			}
 			isDelayAllowed = isDelayAllowed || fault.isDelayAllowed
 		}
-		if !isDelayAllowed && (latency > s.config.MaxDelay || failedCount > 0) {
-			findings.Addf(delayed, "second %d (%s): the longest request took %s and %d failed", index, cause, latency, failedCount)
+		if !isDelayAllowed && (latency > s.config.MaxDelay || request.IsFailed) {
+			findings.Addf(delayed, "the request of %.3fs (%s) waited %s for a connection and then took %s; failed = %t",
+				request.Scheduled.Seconds(), cause, request.Sent-request.Scheduled, request.End-request.Sent, request.IsFailed)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -10,27 +9,30 @@ import (
 )
 
 func TestDelayIsAllowedOnlyDuringSomeFaults(t *testing.T) {
-	// Bucket 1000 holds latencies of about 1.7 s, and bucket 1100 of about 5 s.
-	const fast, slow, failed = `{"hot": {"writes": [[1000, 1]]}}`, `{"hot": {"writes": [[1100, 1]]}}`, `{"other": {"failures": 1}}`
+	const millisecond = time.Millisecond
 	for _, test := range []struct {
-		second        int
-		measurements  string
-		expectedCount int
-	}{{2, fast, 0}, {2, slow, 1}, {2, failed, 1}, {11, slow, 0}, {11, failed, 0}, {21, slow, 1}} {
+		scheduled, end time.Duration
+		isFailed       bool
+		expectedCount  int
+	}{
+		{2000 * millisecond, 3900 * millisecond, false, 0},
+		{2000 * millisecond, 4100 * millisecond, false, 1},
+		{2000 * millisecond, 2001 * millisecond, true, 1},
+		{9900 * millisecond, 9999 * millisecond, true, 1},   // It failed just before the fault.
+		{7900 * millisecond, 12000 * millisecond, false, 1}, // It was overdue before the fault.
+		{9900 * millisecond, 12000 * millisecond, true, 0},
+		{13900 * millisecond, 19000 * millisecond, false, 0},
+		{14100 * millisecond, 19000 * millisecond, false, 1},
+		{21000 * millisecond, 23100 * millisecond, false, 1},
+	} {
 		s := newSession(Config{MaxDelay: bench.MaxDelay})
 		s.report.Faults = []FaultRecord{
 			{Name: "kill-all", Start: 10 * time.Second, Recovered: 13 * time.Second, isDelayAllowed: true},
 			{Name: "kill-store", Start: 20 * time.Second, Recovered: 23 * time.Second},
 		}
-		result := &bench.Result{}
-		for range 30 {
-			result.Timeline = append(result.Timeline, &bench.Second{})
-		}
-		if err := json.Unmarshal([]byte(test.measurements), result.Timeline[test.second]); err != nil {
-			t.Fatal(err)
-		}
+		s.recordRequest(bench.FinishedRequest{Scheduled: test.scheduled - time.Second, End: test.end - time.Second, IsFailed: test.isFailed})
 		var findings history.Report
-		if s.checkDelays(result, &findings); findings.Counts[delayed] != test.expectedCount {
+		if s.checkDelays(time.Second, &findings); findings.Counts[delayed] != test.expectedCount {
 			t.Errorf("%+v: got %q", test, findings.FormatLines())
 		}
 	}

@@ -1,103 +1,104 @@
 package sale
 
 import (
-	"database/sql/driver"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hotsplit/hotsplit/internal/bench"
 	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
-const (
-	probeSellerCount = 20
-	probeInterval    = 50 * time.Millisecond
-	probeWindow      = 10 * time.Second
-)
+const gateWindow = 10 * time.Second
 
-// The sale's own percentiles cannot show the effect on other partitions: a twelfth
-// of its requests go to the dead store and occupy the shared connections. Probes
-// with their own connections therefore measure sellers that other stores lead.
+// Every request of the sale is assigned to its partition. Those that the dead store
+// led must be answered within 2 s, and all others must pass the gates in the 10 s
+// that start with the kill, for the hot seller and for the other sellers.
 func TestStoreFailsAtThePeak(t *testing.T) {
 	if !isFullSize {
 		t.Skip("asserts latencies; set HOTSPLIT_FULL_SIZE=1")
 	}
-	s := prepareSale(t, 4, func(w *bench.Workload) {
+	var mu sync.Mutex
+	var requests []bench.FinishedRequest
+	s := prepareSale(t, 4, func(config *bench.Config) {
+		w := &config.Workload
 		w.Rate, w.Before, w.Ramp, w.Hold = 4000, 0, 10*time.Second, 28*time.Second
+		// Requests that wait for the failover must not occupy the connections of the others.
+		config.ConnectionCount = 2000
+		config.ObserveRequest = func(request bench.FinishedRequest) {
+			mu.Lock()
+			defer mu.Unlock()
+			requests = append(requests, request)
+		}
 	})
-	s.Execute(s.OpenDatabase(0, mysqlclient.DefaultDatabase), createNotes)
-	var writeP99, readP99 time.Duration
+	var killTime time.Time
+	var isAffected func(bench.OrderKey) bool
 	s.offerLoad(func() {
-		time.Sleep(s.workload.Ramp/2 + 14*time.Second)
+		time.Sleep(s.workload.Ramp/2 + 15*time.Second)
 		store := s.findLeader(bench.FirstHotSeller)
-		var killer sync.WaitGroup
-		sellers := s.listSellersAwayFrom(store)
-		killer.Go(func() {
-			time.Sleep(time.Second)
-			store.Kill()
-		})
-		writeP99, readP99 = s.probeSellers(sellers)
-		killer.Wait()
+		isAffected, killTime = s.matchKeysLedBy(store), time.Now()
+		store.Kill()
+		time.Sleep(gateWindow)
 		s.Restart(store)
 	})
-	traffic := s.verify().SumMeasuredSeconds().SumTraffic()
-	t.Logf("longest request %s; other partitions: write p99 %s, read p99 %s", traffic.GetMaxLatency(), writeP99, readP99)
+	result := s.verify()
+	traffic := result.SumMeasuredSeconds().SumTraffic()
 	if traffic.GetMaxLatency() > bench.MaxDelay || traffic.Failures.Load() > 0 {
-		t.Errorf("%d requests failed, or one took over %s", traffic.Failures.Load(), bench.MaxDelay)
+		t.Errorf("%d requests failed, and the longest took %s; expected 0 and at most %s", traffic.Failures.Load(), traffic.GetMaxLatency(), bench.MaxDelay)
 	}
-	if writeP99 > 50*time.Millisecond || readP99 > 10*time.Millisecond {
-		t.Error("the other partitions left the gates of 50 ms for writes and 10 ms for reads")
-	}
-}
 
-// listSellersAwayFrom returns cold sellers that store does not lead. It may hold
-// their followers.
-func (s *sale) listSellersAwayFrom(store *cluster.Node) (sellers []int64) {
-	for seller := 1000; len(sellers) < probeSellerCount; seller++ {
-		if s.findLeader(seller) != store {
-			sellers = append(sellers, int64(seller))
+	windowStart := killTime.Sub(result.StartTime)
+	requests = slices.DeleteFunc(requests, func(r bench.FinishedRequest) bool {
+		return r.End < windowStart || r.Scheduled > windowStart+gateWindow
+	})
+	affected := listLatencies(requests, func(r bench.FinishedRequest) bool { return r.IsWrite && isAffected(r.Key) })
+	t.Logf("partitions of the dead store: %d writes, the longest took %s", len(affected), slices.Max(affected))
+	for sellers, isHot := range map[string]bool{"hot seller": true, "other sellers": false} {
+		isSelected := func(r bench.FinishedRequest) bool {
+			return !isAffected(r.Key) && (r.Key.SellerID == bench.FirstHotSeller) == isHot
+		}
+		writes := listLatencies(requests, func(r bench.FinishedRequest) bool { return r.IsWrite && isSelected(r) })
+		reads := listLatencies(requests, func(r bench.FinishedRequest) bool { return r.IsPointRead && isSelected(r) })
+		writeP99, readP99 := writes[len(writes)*99/100], reads[len(reads)*99/100]
+		t.Logf("other partitions, %s: p99 %s of %d writes, %s of %d point reads", sellers, writeP99, len(writes), readP99, len(reads))
+		if writeP99 > 50*time.Millisecond || readP99 > 10*time.Millisecond {
+			t.Errorf("the other partitions of the %s left the gates of 50 ms for writes and 10 ms for reads", sellers)
 		}
 	}
-	return sellers
 }
 
-// probeSellers writes and reads each seller on a fixed schedule for probeWindow.
-func (s *sale) probeSellers(sellers []int64) (writeP99, readP99 time.Duration) {
-	const probeCount = int(probeWindow / probeInterval)
-	writes, reads := make([]time.Duration, probeCount*len(sellers)), make([]time.Duration, probeCount*len(sellers))
-	var group sync.WaitGroup
-	start := time.Now()
-	startProbe := func(index int, latencies []time.Duration, send func(*mysqlclient.Connection, int64) error) {
-		group.Go(func() {
-			connection := s.driver.NewConnection(index)
-			defer connection.Close()
-			// Step -1 connects and prepares, and is not measured.
-			for step := -1; step < probeCount; step++ {
-				scheduled := start.Add(time.Duration(step+2)*probeInterval + time.Duration(index)*probeInterval/probeSellerCount)
-				time.Sleep(time.Until(scheduled))
-				if err := send(connection, int64(step)); err != nil {
-					s.t.Errorf("probe of seller %d: %v", sellers[index], err)
-				}
-				if step >= 0 {
-					latencies[index*probeCount+step] = time.Since(scheduled)
-				}
-			}
+// listLatencies returns the sorted latencies of the selected requests.
+func listLatencies(requests []bench.FinishedRequest, isSelected func(bench.FinishedRequest) bool) (latencies []time.Duration) {
+	for _, request := range requests {
+		if isSelected(request) {
+			latencies = append(latencies, request.End-request.Scheduled)
+		}
+	}
+	slices.Sort(latencies)
+	return latencies
+}
+
+// matchKeysLedBy returns a predicate for the orders whose partition store leads now.
+func (s *sale) matchKeysLedBy(store *cluster.Node) func(bench.OrderKey) bool {
+	definition, err := s.Control.GetCatalog(s.t.Context())
+	require.NoError(s.t, err)
+	snapshot, err := catalog.NewSnapshot(definition, nil)
+	require.NoError(s.t, err)
+	schema := snapshot.GetTable(mysqlclient.DefaultDatabase, "orders")
+	partitions, err := s.Control.ListPartitions(s.t.Context(), schema.Table.GroupId)
+	require.NoError(s.t, err)
+	return func(key bench.OrderKey) bool {
+		prefix := schema.AppendHashPrefix(nil, []rowcodec.Value{rowcodec.NewInt(key.SellerID), rowcodec.NewInt(key.OrderID)})
+		return slices.ContainsFunc(partitions, func(status *protocol.PartitionStatus) bool {
+			route := status.Route
+			return route.Partition.ContainsKey(prefix) && route.Partition.FindReplicaOnStore(route.LeaderStoreId).GetAddress() == store.Address
 		})
 	}
-	for index, seller := range sellers {
-		startProbe(index, writes, func(connection *mysqlclient.Connection, step int64) error {
-			_, err := connection.Execute("INSERT INTO notes VALUES (?, ?, 0)", seller, step)
-			return err
-		})
-		startProbe(index, reads, func(connection *mysqlclient.Connection, step int64) error {
-			return connection.Query("SELECT version FROM notes WHERE seller_id = ? AND order_id = ?", func([]string, []driver.Value) error { return nil }, seller, step-1)
-		})
-	}
-	group.Wait()
-	slices.Sort(writes)
-	slices.Sort(reads)
-	return writes[len(writes)*99/100], reads[len(reads)*99/100]
 }

@@ -39,7 +39,7 @@ type sale struct {
 }
 
 // prepareSale sends the load to the first routerCount routers.
-func prepareSale(t *testing.T, routerCount int, modifiers ...func(*bench.Workload)) *sale {
+func prepareSale(t *testing.T, routerCount int, modifiers ...func(*bench.Config)) *sale {
 	s := &sale{t: t, workload: bench.NewSaleWorkload()}
 	options := cluster.Options{StoreCount: 12, RouterCount: 4}
 	if w := &s.workload; isFullSize {
@@ -48,13 +48,15 @@ func prepareSale(t *testing.T, routerCount int, modifiers ...func(*bench.Workloa
 		w.Rate, w.Mix, w.PreloadCount, w.HotPreloadCount = 1000, bench.Mix{40, 30, 26, 2, 2}, 20_000, 500
 		w.Warmup, w.Before, w.Ramp, w.Hold = 0, time.Second, 4*time.Second, 15*time.Second
 	}
+	config := bench.Config{Workload: s.workload, Output: &s.output}
 	for _, modify := range modifiers {
-		modify(&s.workload)
+		modify(&config)
 	}
+	s.workload = config.Workload
 	s.Cluster = clustertest.Start(t, options)
 	s.driver = &mysqlclient.Driver{Addresses: s.ListAddresses(cluster.RoleRouter)[:routerCount], User: "root", Database: mysqlclient.DefaultDatabase}
 	var err error
-	if s.run, err = bench.NewRun(s.driver, bench.Config{Workload: s.workload, Output: &s.output}); err != nil {
+	if s.run, err = bench.NewRun(s.driver, config); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.run.Close)
