@@ -148,26 +148,6 @@ func TestEmptyNodeAtAPeersAddressEndsNoWait(t *testing.T) {
 	})
 }
 
-// The limit is in simulated time, so it measures the protocol's timeouts, not speed.
-func TestIdleGroupsFailOver(t *testing.T) {
-	runScenario(t, 1, nil, func(s *scenario) {
-		s.workloads.stop()
-		childIDs := s.splitEvenly(1024)
-		s.writeWatchedRow()
-		time.Sleep(5 * time.Second)
-		start := time.Now()
-		restore := s.getStore(1).cutPower()
-		s.writeWatchedRow()
-		for _, childID := range childIDs {
-			s.waitForLeader(childID, 1)
-		}
-		if elapsed := time.Since(start); elapsed > failoverLimit {
-			failf("all groups had failed over after %v, expected at most %v", elapsed, failoverLimit)
-		}
-		restore()
-	})
-}
-
 // Store 3 has not restarted, so neither the parent nor the child waits for a report from store 2.
 func TestSnapshotRestoresQuorumWhileAPeerIsDown(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {

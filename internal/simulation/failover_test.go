@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
@@ -140,4 +142,45 @@ func TestWritesResumeAfterAnyStoreFailure(t *testing.T) {
 	if slices.Sort(longest); len(longest) > 0 {
 		t.Logf("longest write of a run: median %d ms, maximum %d ms", longest[len(longest)/2], longest[len(longest)-1])
 	}
+}
+
+// Store 1 leads thousands of idle groups when it dies. Another partition, which it
+// only follows, is written throughout and must stay inside the write gate.
+func TestIdleGroupsFailOver(t *testing.T) {
+	const writeGate = 50 * time.Millisecond
+	runScenario(t, 1, func(o *clusterOptions) { o.syncDelay = time.Millisecond }, func(s *scenario) {
+		s.workloads.stop()
+		busyID := s.splitAtWatchedRow()
+		s.move(busyID, 2, 1, 3)
+		// The idle groups are cut from the parent, below the watched row's seller.
+		keys := slices.DeleteFunc(hashvector.DividePrefix(s.schema.Table.Layout, hashvector.AppendGroupPrefix(nil, s.schema.Table.GroupId), 0, 1<<16), func(key []byte) bool {
+			return bytes.Compare(key, s.getWatchedBoundary()) >= 0
+		})
+		idleIDs := slices.Concat(s.split(keys[1024:2048]...), s.split(keys[:1024]...))
+		var idleRowID rowID
+		for idleRowID = drawProbeID(); bytes.Compare(s.router.encodeKey(idleRowID), s.getWatchedBoundary()) >= 0; {
+			idleRowID.seller++
+		}
+		busyRowID := s.watchedID
+		busyRowID.line++
+		stopWarming := s.probeWrites(100*time.Millisecond, func() rowID { return busyRowID })
+		time.Sleep(5 * time.Second)
+		stopWarming()
+
+		stopBusy, start := s.probeWrites(5*time.Millisecond, func() rowID { return busyRowID }), time.Now()
+		restore := s.getStore(1).cutPower()
+		_, err := s.router.client.Mutate(context.Background(), s.router.newMutation(kvclient.Replace, idleRowID, 1))
+		requireSuccess("write a row of an idle group", err)
+		for _, idleID := range idleIDs {
+			s.waitForLeader(idleID, 1)
+		}
+		elapsed := time.Since(start)
+		time.Sleep(failoverLimit - elapsed)
+		latencies := stopBusy()
+		p99 := latencies[len(latencies)*99/100]
+		if s.counts["failover-ms"], s.counts["other-p99-ms"] = int(elapsed.Milliseconds()), int(p99.Milliseconds()); elapsed > failoverLimit || p99 > writeGate {
+			failf("all groups had failed over after %v, and writes elsewhere had a p99 of %v; expected at most %v and %v", elapsed, p99, failoverLimit, writeGate)
+		}
+		restore()
+	})
 }

@@ -8,31 +8,46 @@ import (
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 )
 
-// requireInsertions fails the run if an insertion is not acknowledged within the
-// router's timeout, which is below the promised 2 s.
-func (s *scenario) requireInsertions(clientCount int) (stop func()) {
+// requireInsertions runs clients without think time. It fails the run unless each
+// insertion is acknowledged within failoverLimit. stop returns the longest latency.
+func (s *scenario) requireInsertions(clientCount int) (stop func() time.Duration) {
 	var stops []func()
+	var longest time.Duration
 	for range clientCount {
 		stops = append(stops, runInBackground(func() {
-			if o := s.workloads.orders.insertOrder(s.router, drawSeller()); o.insertion != acknowledged {
-				failf("insertion of order %v is %s: %v", o.id, o.insertion, s.workloads.lastError)
+			start := time.Now()
+			o := s.workloads.orders.insertOrder(s.router, drawSeller())
+			if longest = max(longest, time.Since(start)); o.insertion != acknowledged || longest > failoverLimit {
+				failf("insertion of order %v is %s after %v: %v", o.id, o.insertion, time.Since(start), s.workloads.lastError)
 			}
 		}))
 	}
-	return combineFunctions(stops...)
+	return func() time.Duration {
+		combineFunctions(stops...)()
+		return longest
+	}
 }
 
-func TestSplitOnSlowDisksFailsNoWrite(t *testing.T) {
+func runSplitUnderFullLoad(t *testing.T, faults simdisk.Faults, clientCount int) {
 	runScenario(t, 1, nil, func(s *scenario) {
 		for _, n := range s.stores {
-			n.setDiskFaults(simdisk.Faults{SyncDelay: 40 * time.Millisecond})
+			n.setDiskFaults(faults)
 		}
-		stop := s.requireInsertions(32)
+		stop := s.requireInsertions(clientCount)
 		time.Sleep(2 * time.Second)
 		s.splitEvenly(16)
 		time.Sleep(2 * time.Second)
-		stop()
+		s.counts["longest-write-ms"] = int(stop().Milliseconds())
 	})
+}
+
+func TestSplitOnSlowDisksFailsNoWrite(t *testing.T) {
+	runSplitUnderFullLoad(t, simdisk.Faults{SyncDelay: 40 * time.Millisecond}, 32)
+}
+
+// The clients are limited only by the disks, which the log shares with flushes and compactions.
+func TestSplitOnSaturatedDisksFailsNoWrite(t *testing.T) {
+	runSplitUnderFullLoad(t, simdisk.Faults{SyncDelay: time.Millisecond, BytesPerSecond: 1 << 20}, 128)
 }
 
 // Simulated requests cost no CPU time, so this checks the retry protocol and not

@@ -1,11 +1,16 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
+	"runtime/metrics"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 )
@@ -100,6 +105,183 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 		if snapshotCount > 2 || writtenBytes < 10*retainedBytes {
 			failf("the move took %d snapshots and %d bytes of log, expected at most 2 and at least %d", snapshotCount, writtenBytes, 10*retainedBytes)
 		}
+	})
+}
+
+// runInterruptedCopy calls interrupt at the third chunk of a slow copy, while writes
+// make the leader truncate its log. The move must end with the snapshot that it began.
+func runInterruptedCopy(t *testing.T, interrupt func(*scenario)) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.CatchUpRetentionBytes = 16 << 20 }, func(s *scenario) {
+		s.insertOrders(250)
+		s.delayFrames(100*time.Millisecond, isSnapshotChunk)
+		delayChunk, chunkCount, sessionCount := s.intercept, 0, 0
+		s.intercept = func(frame simnet.Frame) bool {
+			if isSnapshotChunk(frame) {
+				if chunkCount++; chunkCount == 3 {
+					go interrupt(s)
+				}
+			} else if isResponse(frame, protocol.MethodSnapshot) && decodePayload[protocol.SnapshotResponse](frame).SessionId != 0 {
+				sessionCount++
+			}
+			return delayChunk(frame)
+		}
+		stop := runInBackground(func() { s.insertOrders(1) })
+		s.move(s.parentID, 1, 2, 4)
+		stop()
+		if sessionCount != 1 || chunkCount < 10 {
+			failf("the move took %d snapshots and %d chunks, expected 1 and at least 10", sessionCount, chunkCount)
+		}
+	})
+}
+
+func TestCopyResumesAfterBrokenConnections(t *testing.T) {
+	runInterruptedCopy(t, func(s *scenario) {
+		for range 3 {
+			s.network.ResetConnections("store4")
+			time.Sleep(600 * time.Millisecond)
+		}
+	})
+}
+
+// The cut outlasts the peers' liveness timeout, but not the connection timeout.
+func TestCopyResumesAfterItsTargetWasCutOff(t *testing.T) {
+	runInterruptedCopy(t, func(s *scenario) { time.AfterFunc(2800*time.Millisecond, s.cut(s.stores[3:4], s.stores[:3])) })
+}
+
+// limitApplyRate makes store 4 report to the leader that it applies the entries from
+// now on at bytesPerSecond. Applying costs no simulated time, so it cannot lag by itself.
+func (s *scenario) limitApplyRate(bytesPerSecond uint64) {
+	var appliedIndex uint64
+	idleTime := time.Now().Add(time.Second)
+	s.intercept = func(frame simnet.Frame) bool {
+		if byteCount := countEntryBytes(frame); byteCount > 0 {
+			idleTime = time.Now().Add(max(time.Until(idleTime), 0) + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
+			for _, m := range decodePayload[protocol.RaftBatch](frame).Messages {
+				time.AfterFunc(time.Until(idleTime), func() { appliedIndex = max(appliedIndex, m.Index+uint64(len(m.Entries))) })
+			}
+		}
+		if frame.From != "store4" || !isRaftTo("store1")(frame) {
+			return false
+		}
+		batch := decodePayload[protocol.RaftBatch](frame)
+		for _, m := range batch.Messages {
+			m.Applied = min(m.Applied, appliedIndex)
+		}
+		go s.pool.Send(s.getStore(1).address, protocol.MethodRaft, batch)
+		return true
+	}
+}
+
+// Store 4 applies two thirds of what the clients write, so it catches up only if the leader throttles them.
+func TestSlowLearnerThrottlesWritesUntilItCatchesUp(t *testing.T) {
+	configure := func(o *clusterOptions) {
+		o.syncDelay, o.storeConfig.CatchUpRetentionBytes = 100*time.Millisecond, 1<<30
+		o.storeConfig.LogFlushBytes, o.storeConfig.LogSegmentBytes = 4<<20, 4<<20
+	}
+	runScenario(t, 1, configure, func(s *scenario) {
+		s.workloads.stop()
+		var stops []func()
+		writeCount := 0
+		for range 256 {
+			stops = append(stops, runInBackground(func() {
+				if s.router.overwriteRows(1) == acknowledged {
+					writeCount++
+				}
+			}))
+		}
+		countWrites := func() int {
+			previousCount := writeCount
+			time.Sleep(2 * time.Second)
+			logf("%d writes in 2 s", writeCount-previousCount)
+			return writeCount - previousCount
+		}
+		var writtenBytes uint64
+		s.intercept = func(frame simnet.Frame) bool {
+			writtenBytes += countEntryBytes(frame)
+			return false
+		}
+		fullCount := countWrites()
+		s.limitApplyRate(writtenBytes / 3)
+		lowestCount := fullCount
+		stopCounting := runInBackground(func() { lowestCount = min(lowestCount, countWrites()) })
+		s.move(s.parentID, 1, 2, 4)
+		stopCounting()
+		if finalCount := countWrites(); lowestCount == 0 || lowestCount > fullCount*2/3 || finalCount < fullCount*3/4 {
+			failf("2 s had %d writes before the move, at least %d during it and %d after it; expected a dip, above 0, that ends", fullCount, lowestCount, finalCount)
+		}
+		combineFunctions(stops...)()
+	})
+}
+
+// overwriteRows replaces count of a few hundred rows that no workload uses, in one
+// partition. It thus adds log, but neither table data nor history.
+func (r *router) overwriteRows(count int) outcome {
+	const largestPadding = 127
+	var mutations []kvclient.Mutation
+	for id := drawProbeID(); len(mutations) < count; id.line++ {
+		mutations = append(mutations, r.newMutation(kvclient.Replace, id, largestPadding))
+	}
+	_, err := r.client.Mutate(context.Background(), mutations...)
+	return r.classify(err)
+}
+
+// getLiveHeapBytes returns the heap of all nodes at the last collection. It leaves
+// out the simulated disks, which keep a current and a durable copy of each file.
+func (c *cluster) getLiveHeapBytes() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	heapBytes := int64(sample[0].Value.Uint64())
+	for _, n := range c.listServers() {
+		heapBytes -= 2 * int64(n.getDiskBytes())
+	}
+	return heapBytes
+}
+
+func (n *node) getDiskBytes() uint64 { return n.disk.GetUsedBytes(func(string) bool { return true }) }
+
+// A real controller asks for a copy that crawls. It must give up, and until then the
+// log that is written must stay neither on disk nor in memory.
+func TestCrawlingMoveIsDroppedWithinBoundedResources(t *testing.T) {
+	const maxDiskBytes, maxHeapGrowthBytes = 4 << 20, 4 << 20
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount = 4
+		c := startCluster(options)
+		r := c.routers[1].current.router
+		stop := runInBackground(func() {
+			r.overwriteRows(20)
+			time.Sleep(20 * time.Millisecond)
+		})
+		time.Sleep(30 * time.Second) // Fills the caches and the deduplication state.
+		partition := c.listPartitions()[0].Route.Partition
+		target := c.stores[slices.IndexFunc(c.stores, func(n *node) bool { return partition.FindReplicaOnStore(n.current.identity.StoreId) == nil })]
+		c.delayFrames(time.Second, isSnapshotChunk)
+		initialHeapBytes, initialWriteCount := c.getLiveHeapBytes(), c.counts[string(acknowledged)]
+		stopMeasuring := runInBackground(func() {
+			time.Sleep(500 * time.Millisecond)
+			c.counts["heap-growth-bytes"] = max(c.counts["heap-growth-bytes"], int(c.getLiveHeapBytes()-initialHeapBytes))
+			for _, n := range c.stores {
+				c.counts["disk-bytes"] = max(c.counts["disk-bytes"], int(n.getDiskBytes()))
+			}
+		})
+		if err := c.changePartitions(newMoveRequest(partition.PartitionId, target), 10*time.Minute); err == nil || !strings.Contains(err.Error(), "no progress") {
+			failf("the move ended with %v, expected it to be dropped for lack of progress", err)
+		}
+		waitUntil("remove the learner", recoveryTimeout, func() error {
+			if route := c.listPartitions()[0].Route; len(route.Partition.Replicas) != 3 {
+				return errors.New(formatRoute(route))
+			}
+			return nil
+		})
+		stopMeasuring()
+		stop()
+		writtenBytes := (c.counts[string(acknowledged)] - initialWriteCount) * 20 * 127
+		if c.counts["disk-bytes"] > maxDiskBytes || c.counts["heap-growth-bytes"] > maxHeapGrowthBytes || writtenBytes < 4*maxHeapGrowthBytes {
+			failf("%d bytes were written, a store had %d on disk and the heap of all nodes grew by %d; expected at least %d, at most %d and at most %d",
+				writtenBytes, c.counts["disk-bytes"], c.counts["heap-growth-bytes"], 4*maxHeapGrowthBytes, maxDiskBytes, maxHeapGrowthBytes)
+		}
+		c.verifyAndReport()
 	})
 }
 

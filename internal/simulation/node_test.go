@@ -39,6 +39,7 @@ type node struct {
 	disk        *simdisk.Disk
 	diskFaults  simdisk.Faults
 	clockOffset time.Duration
+	onLog       func(message string) // Runs on the goroutine that logs.
 
 	current    *instance // Nil while the process is not running.
 	startCount int
@@ -95,7 +96,7 @@ func (n *node) start() {
 	n.startCount++
 	n.mayFail = false
 	n.setDiskFaults(n.diskFaults)
-	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: newLogger(n.name)}
+	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: n.newLogger()}
 	i.stopped, i.stop = context.WithCancel(context.Background())
 	n.current = i
 	exited := make(chan error, 1)
@@ -200,14 +201,28 @@ func (n *node) pause() (resume func()) {
 	}
 }
 
-func newLogger(nodeName string) *slog.Logger {
-	shortenTime := func(_ []string, attribute slog.Attr) slog.Attr {
+func (n *node) newLogger() *slog.Logger {
+	visitAttribute := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
 			attribute.Value = slog.StringValue(formatTime(time.Now()))
+		} else if attribute.Key == slog.MessageKey && n.onLog != nil {
+			n.onLog(attribute.Value.String())
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: shortenTime})).With("node", nodeName)
+	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: visitAttribute})).With("node", n.name)
+}
+
+// holdAtLog is a failpoint: it blocks the next goroutine of n that logs message, until release.
+func (n *node) holdAtLog(message string) (waitUntilHeld, release func()) {
+	isHeld, released := false, make(chan struct{})
+	n.onLog = func(logged string) {
+		if logged == message {
+			n.onLog, isHeld = nil, true
+			<-released
+		}
+	}
+	return func() { waitFor(fmt.Sprintf("hold %s at %q", n.name, message), func() bool { return isHeld }) }, func() { close(released) }
 }
 
 func runController(i *instance) error {

@@ -82,3 +82,12 @@ func (c *cluster) toggleIndex() {
 	)
 	logf("%T: %v", request.Operation, c.control.ChangeSchema(ctx, request))
 }
+
+// listPartitions returns the directory's view of the tables' partitions.
+func (c *cluster) listPartitions() []*protocol.PartitionStatus {
+	ctx, cancel := newCallContext()
+	defer cancel()
+	partitions, err := c.control.ListPartitions(ctx, c.schema.Table.GroupId)
+	requireSuccess("list the partitions", err)
+	return partitions
+}

@@ -58,11 +58,7 @@ func startScenario(options clusterOptions) *scenario {
 	s := &scenario{cluster: startCluster(options), nextChildID: firstChildID, watchedID: rowID{table: "counters", seller: hotSeller, id: -1}}
 	s.router = s.routers[0].current.router
 	s.workloads.requireProgress()
-	ctx, cancel := newCallContext()
-	defer cancel()
-	partitions, err := s.control.ListPartitions(ctx, s.schema.Table.GroupId)
-	requireSuccess("list the partitions", err)
-	s.parentID = partitions[0].Route.Partition.PartitionId
+	s.parentID = s.listPartitions()[0].Route.Partition.PartitionId
 	for _, n := range s.controllers {
 		n.kill()
 	}

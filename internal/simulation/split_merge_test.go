@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -147,8 +148,32 @@ func TestMissedMergeAndSplitAtTheSameKey(t *testing.T) {
 	})
 }
 
-// Slow syncs keep the deletion of the old replica in progress while the new one arrives.
+// The deletion of store 3's old replica is held after it has picked its range. The
+// range is split, and both halves are moved back and written to, before it continues.
 func TestDeletionSparesReturningReplica(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.insertOrders(50)
+		waitUntilHeld, release := s.getStore(3).holdAtLog("excising the rows of a destroyed replica")
+		s.move(s.parentID, 1, 2, 4)
+		waitUntilHeld()
+		childID := s.splitAtWatchedRow()
+		var moves sync.WaitGroup
+		for _, partitionID := range []uint64{s.parentID, childID} {
+			moves.Go(func() { s.move(partitionID, 3, 1, 2) })
+		}
+		for range 10 {
+			s.insertOrders(5)
+			s.writeWatchedRow()
+			s.readDirectly(500*time.Millisecond, 3)
+		}
+		release()
+		moves.Wait()
+		s.readDirectly(200*time.Millisecond, 3)
+	})
+}
+
+// Slow syncs keep the deletion of the old replica in progress while the new one arrives.
+func TestReplicaReturnsDuringSlowDeletion(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {
 		s.getStore(3).setDiskFaults(simdisk.Faults{SyncDelay: 30 * time.Millisecond})
 		for range 5 {
@@ -158,6 +183,35 @@ func TestDeletionSparesReturningReplica(t *testing.T) {
 			s.readDirectly(200*time.Millisecond, 3)
 		}
 		s.getStore(3).setDiskFaults(simdisk.Faults{})
+	})
+}
+
+// Store 3 has a split only in its memtable when it ingests the child's snapshot, and
+// then loses power. The child is durable, so the split that freed its span must be too.
+func TestIngestIsNotDurableBeforeItsSplit(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) {
+		third, flushBytes := s.getStore(3), s.options.storeConfig.LogFlushBytes
+		s.workloads.stop()
+		third.kill()
+		s.options.storeConfig.LogFlushBytes = 1 << 30
+		third.start()
+		waitUntil("start store 3", stepTimeout, third.checkReady)
+		s.options.storeConfig.LogFlushBytes = flushBytes
+		childID := s.splitAtWatchedRow()
+		waitFor("split on store 3", func() bool { return s.requireDisjointReplicas(3) == 2 })
+		heal := s.isolate(third)
+		s.outrunLog()
+		s.writeWatchedRow()
+		s.intercept = func(frame simnet.Frame) bool { return getOpenedPartition(frame) == s.parentID }
+		waitUntilHeld, _ := third.holdAtLog("installed snapshot")
+		heal()
+		waitUntilHeld()
+		s.intercept = isRaftTo("store3") // It must not replay the split yet.
+		third.cutPowerKeeping(0)()
+		waitFor("open store 3", func() bool { return third.current.isReady != nil })
+		if s.requireDisjointReplicas(3) != 2 {
+			failf("store 3 has lost the snapshot of p%d, which it had installed", childID)
+		}
 	})
 }
 

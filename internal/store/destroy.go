@@ -146,6 +146,7 @@ func (s *Store) releaseSpans(destroyed []*replica) error {
 		return err
 	}
 	for _, r := range destroyed {
+		s.logger.Debug("excising the rows of a destroyed replica", "partition", r.id)
 		if err := s.db.Excise(s.ctx, getRowSpan(r.getPartition())); err != nil {
 			return err
 		}

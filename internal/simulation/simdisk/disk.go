@@ -18,6 +18,8 @@ const capacityBytes = 1 << 40
 type Faults struct {
 	// A sync takes between one and two times SyncDelay.
 	SyncDelay time.Duration
+	// BytesPerSecond, if not zero, limits the writes of all files together.
+	BytesPerSecond int
 	// SyncErrorRate is the fraction of syncs that fail with EIO. As on Linux, the
 	// data stays readable, and a later sync succeeds without writing it.
 	SyncErrorRate float64
@@ -30,6 +32,8 @@ type Disk struct {
 	mu     sync.Mutex // Guards the fields below and all inodes.
 	root   *inode
 	faults Faults
+	// idleTime is when the throttled writes so far will have ended.
+	idleTime time.Time
 }
 
 // New returns an empty disk.

@@ -54,6 +54,7 @@ func (f *file) Write(data []byte) (int, error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	f.disk.waitForBandwidth(len(data))
 	f.disk.mu.Lock()
 	isRefused := f.disk.faults.IsFull && int(offset)+len(data) > len(f.inode.data)
 	if !isRefused {
@@ -65,6 +66,18 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
 	}
 	return len(data), nil
+}
+
+// waitForBandwidth queues a write behind the earlier ones.
+func (d *Disk) waitForBandwidth(byteCount int) {
+	d.mu.Lock()
+	var delay time.Duration
+	if rate := d.faults.BytesPerSecond; rate > 0 {
+		delay = max(time.Until(d.idleTime), 0) + time.Duration(byteCount)*time.Second/time.Duration(rate)
+		d.idleTime = time.Now().Add(delay)
+	}
+	d.mu.Unlock()
+	time.Sleep(delay)
 }
 
 func (f *file) Sync() error {
