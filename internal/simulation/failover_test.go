@@ -22,8 +22,12 @@ import (
 // The limits in this file are in simulated time, so they measure the protocol's
 // timeouts, not speed.
 
-// failoverLimit is the promised time from a store's death until writes resume.
-const failoverLimit = 2 * time.Second
+const (
+	// failoverLimit is the promised time from a store's death until writes resume.
+	failoverLimit = 2 * time.Second
+	// writeGate is the benchmark's limit on the p99 of writes.
+	writeGate = 50 * time.Millisecond
+)
 
 // probeWrites starts a write of a new row from drawID every interval, whether or
 // not the earlier ones have ended. It fails the run unless each is acknowledged
@@ -147,7 +151,6 @@ func TestWritesResumeAfterAnyStoreFailure(t *testing.T) {
 // Store 1 leads thousands of idle groups when it dies. Another partition, which it
 // only follows, is written throughout and must stay inside the write gate.
 func TestIdleGroupsFailOver(t *testing.T) {
-	const writeGate = 50 * time.Millisecond
 	runScenario(t, 1, func(o *clusterOptions) { o.syncDelay = time.Millisecond }, func(s *scenario) {
 		s.workloads.stop()
 		busyID := s.splitAtWatchedRow()

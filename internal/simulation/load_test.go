@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
+	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
 // requireInsertions runs clients without think time. It fails the run unless each
@@ -50,37 +54,53 @@ func TestSplitOnSaturatedDisksFailsNoWrite(t *testing.T) {
 	runSplitUnderFullLoad(t, simdisk.Faults{SyncDelay: time.Millisecond, BytesPerSecond: 1 << 20}, 128)
 }
 
-// Simulated requests cost no CPU time, so this checks the retry protocol and not
-// the controller's capacity.
+// All nodes lose the controllers for a minute, in which 1,200 routers restart. Simulated
+// requests cost no CPU time, so the load on the controllers is measured in requests.
 func TestRoutersRestartDuringControllerOutage(t *testing.T) {
-	const routerCount = 100
-	runScenario(t, 1, nil, func(s *scenario) {
-		s.workloads.stop()
-		s.splitEvenly(64)
-		restarted := s.createNodes("restarted-router", routerCount, runRouter)
+	const routerCount, maxRequestsPerRouter, drainLimit = 1200, 8, 10 * time.Second
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.partitionCount = 256
+		c := startCluster(options)
+		c.routers[0].current.router.scanAll("counters") // Loads the routes.
+		restarted := c.createNodes("restarted-router", routerCount, runRouter)
+		heal := c.cut(c.controllers, slices.Concat(c.stores, c.routers, restarted))
+		stopProbes := c.probeWrites(50*time.Millisecond, drawProbeID)
 		for _, n := range restarted {
 			n.start()
 		}
-		for range 60 {
-			time.Sleep(time.Second)
-			requireSuccess("write through a warm router", s.tryWriteWatchedRow())
-		}
-		for _, n := range s.controllers {
-			n.start()
-		}
-		waitUntil("read through every restarted router", stepTimeout, func() error {
-			for ; len(restarted) > 0; restarted = restarted[1:] {
-				n := restarted[0]
-				if err := n.checkReady(); err != nil {
-					return err
-				}
-				if _, err := n.current.router.readValue(n.current.router.client, s.watchedID); err != nil {
-					return err
-				}
-				n.kill()
+		time.Sleep(time.Minute)
+
+		requestCount, start := 0, time.Now()
+		c.intercept = func(frame simnet.Frame) bool {
+			if frame.Kind == transport.KindRequest && strings.HasPrefix(frame.From, "restarted") && strings.HasPrefix(frame.To, "controller") {
+				requestCount++
 			}
-			return nil
-		})
+			return false
+		}
+		heal()
+		for _, n := range restarted {
+			waitFor("start "+n.name, func() bool { return n.checkReady() == nil })
+		}
+		elapsed := time.Since(start)
+		var reads sync.WaitGroup
+		for _, n := range restarted {
+			reads.Go(func() {
+				_, err := n.current.router.readValue(n.current.router.client, drawProbeID())
+				requireSuccess("read through "+n.name, err)
+			})
+		}
+		reads.Wait()
+		c.counts["drain-ms"], c.counts["controller-requests"] = int(elapsed.Milliseconds()), requestCount
+		if longest := slices.Max(stopProbes()); longest > writeGate || elapsed > drainLimit || requestCount > maxRequestsPerRouter*routerCount {
+			failf("a warm write took %v, and the routers served after %v and %d requests to controllers; expected at most %v, %v and %d",
+				longest, elapsed, requestCount, writeGate, drainLimit, maxRequestsPerRouter*routerCount)
+		}
+		for _, n := range restarted {
+			n.kill()
+		}
+		c.verifyAndReport()
 	})
 }
 

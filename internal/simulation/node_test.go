@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -244,6 +245,7 @@ func runStore(i *instance) (err error) {
 	}
 	config := i.cluster.options.storeConfig
 	config.FS, config.Directory, config.Network, config.Server = i.disk, dataDirectory, i.host, transport.NewServer(i.logger)
+	client.RelayRoutes(config.Server)
 	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
 	config.Now, config.GetCPUTime, config.Logger = i.getTime, func() time.Duration { return 0 }, i.logger
 	if i.store, err = store.Open(config); err != nil {
@@ -274,18 +276,27 @@ func (i *instance) serve(running service, server *transport.Server) error {
 func runRouter(i *instance) error {
 	pool := transport.NewPool(i.host)
 	control := controlclient.New(pool, i.cluster.listControllerAddresses())
-	r := &router{instance: i, client: kvclient.New(kvclient.Config{Pool: pool, Directory: control, Now: i.getTime, Logger: i.logger})}
+	r := &router{instance: i, client: kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger})}
 	watcherConfig := controlclient.WatcherConfig{Logger: i.logger}
-	// The first router gets no route updates, so every change leaves it stale.
-	if i.node != i.cluster.routers[0] {
+	// The first router loads no map and gets no route updates, so it misses every
+	// route once, and every change leaves it stale.
+	isStale := i.node == i.cluster.routers[0]
+	if !isStale {
 		watcherConfig.OnRoutes = r.client.UpdateRoutes
 	}
 	var err error
 	if r.watcher, err = control.StartWatcher(context.Background(), watcherConfig); err != nil {
 		return err
 	}
+	if !isStale {
+		if err := r.client.LoadRoutes(context.Background()); err != nil {
+			return err
+		}
+	}
 	i.router, i.isReady = r, func() bool { return true }
-	i.cluster.workloads.startClients(r)
+	if slices.Contains(i.cluster.routers, i.node) {
+		i.cluster.workloads.startClients(r)
+	}
 	<-i.stopped.Done()
 	r.client.Close()
 	return nil
