@@ -72,20 +72,20 @@ func (s *adminSession) getCatalog(ctx context.Context) (*catalog.Snapshot, error
 	return catalog.NewSnapshot(definition, nil)
 }
 
-// resolveGroupID returns the table group that arguments name, directly or as
-// database.table, or zero for no arguments.
-func resolveGroupID(snapshot *catalog.Snapshot, arguments []string) (uint32, error) {
-	if len(arguments) == 0 {
-		return 0, nil
+// resolveGroup returns the catalog and the table group that arguments name,
+// directly or as database.table, or zero for no arguments.
+func (s *adminSession) resolveGroup(ctx context.Context, arguments []string) (snapshot *catalog.Snapshot, groupID uint32, err error) {
+	if snapshot, err = s.getCatalog(ctx); err != nil || len(arguments) == 0 {
+		return snapshot, 0, err
 	}
 	if group := snapshot.GetGroup(arguments[0]); group != nil {
-		return group.Id, nil
+		return snapshot, group.Id, nil
 	}
 	database, table, _ := strings.Cut(arguments[0], ".")
 	if schema := snapshot.GetTable(database, table); schema != nil {
-		return schema.Table.GroupId, nil
+		return snapshot, schema.Table.GroupId, nil
 	}
-	return 0, fmt.Errorf("unknown table %q: expected DATABASE.TABLE or the name of a table group", arguments[0])
+	return nil, 0, fmt.Errorf("unknown table %q: expected DATABASE.TABLE or the name of a table group", arguments[0])
 }
 
 func (s *adminSession) printJSON(value any) error {

@@ -36,11 +36,7 @@ partitions. A load of 1 is one small write, or two small reads, per second.`,
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
 		ctx, cancel := session.limitTime(ctx)
 		defer cancel()
-		snapshot, err := session.getCatalog(ctx)
-		if err != nil {
-			return err
-		}
-		groupID, err := resolveGroupID(snapshot, arguments)
+		_, groupID, err := session.resolveGroup(ctx, arguments)
 		if err != nil {
 			return err
 		}

@@ -36,11 +36,7 @@ func newPartitionsCommand() *cobra.Command {
 	}, func(ctx context.Context, session *adminSession, arguments []string) error {
 		ctx, cancel := session.limitTime(ctx)
 		defer cancel()
-		snapshot, err := session.getCatalog(ctx)
-		if err != nil {
-			return err
-		}
-		groupID, err := resolveGroupID(snapshot, arguments)
+		snapshot, groupID, err := session.resolveGroup(ctx, arguments)
 		if err != nil {
 			return err
 		}

@@ -144,12 +144,12 @@ func (e *Evaluator) evaluateCall(operator Operator, attribute int, operands []by
 	case Negate:
 		return e.keepError(rowcodec.Negate(first))
 	case IsNull:
-		return newBoolean(first.IsNull())
+		return rowcodec.NewBoolean(first.IsNull())
 	case Not:
 		if first.IsNull() {
 			return first
 		}
-		return newBoolean(!first.IsTrue())
+		return rowcodec.NewBoolean(!first.IsTrue())
 	case And, Or:
 		return e.evaluateConnective(operator == Or, first, operands, depth)
 	case Coalesce:
@@ -180,12 +180,12 @@ func (e *Evaluator) evaluateCall(operator Operator, attribute int, operands []by
 
 // evaluateConnective evaluates operands until one equals decisive, which is true for OR.
 func (e *Evaluator) evaluateConnective(decisive bool, value rowcodec.Value, operands []byte, depth int) rowcodec.Value {
-	result := newBoolean(!decisive)
+	result := rowcodec.NewBoolean(!decisive)
 	for ; ; value = e.evaluate(&operands, depth) {
 		if value.IsNull() {
 			result = value
 		} else if value.IsTrue() == decisive {
-			return newBoolean(decisive)
+			return rowcodec.NewBoolean(decisive)
 		}
 		if !e.hasOperand(operands) {
 			return result
@@ -213,18 +213,18 @@ func (e *Evaluator) evaluateComparison(operator Operator, collation *rowcodec.Co
 	right := e.evaluate(&operands, depth)
 	switch operator {
 	case NullSafeEqual:
-		return newBoolean(left.IsNull() && right.IsNull() || compare(Equal, left, right, collation).IsTrue())
+		return rowcodec.NewBoolean(left.IsNull() && right.IsNull() || compare(Equal, left, right, collation).IsTrue())
 	case Between:
 		isAbove := compare(GreaterOrEqual, left, right, collation)
 		isBelow := compare(LessOrEqual, left, e.evaluate(&operands, depth), collation)
-		if isAbove.IsTrue() || isAbove.IsNull() && isBelow == newBoolean(false) {
+		if isAbove.IsTrue() || isAbove.IsNull() && isBelow == rowcodec.NewBoolean(false) {
 			return isBelow
 		}
 		return isAbove
 	case In:
-		result := newBoolean(false)
+		result := rowcodec.NewBoolean(false)
 		for ; ; right = e.evaluate(&operands, depth) {
-			if isEqual := compare(Equal, left, right, collation); isEqual != newBoolean(false) {
+			if isEqual := compare(Equal, left, right, collation); isEqual != rowcodec.NewBoolean(false) {
 				result = isEqual
 			}
 			if result.IsTrue() || !e.hasOperand(operands) {
@@ -242,17 +242,10 @@ func compare(operator Operator, left, right rowcodec.Value, collation *rowcodec.
 	case !ok:
 		return rowcodec.Value{}
 	case order < 0:
-		return newBoolean(operator == Less || operator == LessOrEqual || operator == NotEqual)
+		return rowcodec.NewBoolean(operator == Less || operator == LessOrEqual || operator == NotEqual)
 	case order > 0:
-		return newBoolean(operator == Greater || operator == GreaterOrEqual || operator == NotEqual)
+		return rowcodec.NewBoolean(operator == Greater || operator == GreaterOrEqual || operator == NotEqual)
 	default:
-		return newBoolean(operator == Equal || operator == LessOrEqual || operator == GreaterOrEqual)
+		return rowcodec.NewBoolean(operator == Equal || operator == LessOrEqual || operator == GreaterOrEqual)
 	}
-}
-
-func newBoolean(condition bool) rowcodec.Value {
-	if condition {
-		return rowcodec.NewInt(1)
-	}
-	return rowcodec.NewInt(0)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -38,12 +39,7 @@ func (o *operation) increaseBackoff() time.Duration {
 // waitToRetry sleeps for the next backoff delay. It returns an error that
 // names reason if the operation has no time left.
 func (o *operation) waitToRetry(reason string) error {
-	timer := time.NewTimer(min(o.increaseBackoff(), time.Until(o.deadline)))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-o.ctx.Done():
-	}
+	_ = wait.Sleep(o.ctx, min(o.increaseBackoff(), time.Until(o.deadline)))
 	return o.checkDeadline(reason)
 }
 

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // The calls in this file cover a whole table group, by key, so splits and merges
@@ -116,10 +116,7 @@ func (c *Client) retryUntilDone(ctx context.Context, attempt func(*operation) er
 		if !sqlerror.HasCode(err, sqlerror.Retryable) {
 			return err
 		}
-		select {
-		case <-time.After(maxBackoff):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, maxBackoff)
 	}
 }
 

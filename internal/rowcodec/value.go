@@ -55,6 +55,14 @@ type Value struct {
 // NewInt returns a signed integer.
 func NewInt(number int64) Value { return Value{kind: KindInt, number: uint64(number)} }
 
+// NewBoolean returns the integer 1 or 0.
+func NewBoolean(isTrue bool) Value {
+	if isTrue {
+		return NewInt(1)
+	}
+	return NewInt(0)
+}
+
 // NewUint returns an unsigned integer.
 func NewUint(number uint64) Value { return Value{kind: KindUint, number: number} }
 

@@ -129,8 +129,8 @@ func (x *execution) showTopology(ctx context.Context, node *syntax.ShowTopology)
 			}
 		}
 		rows = append(rows, []any{
-			formatIDs("p", partition.PartitionId), x.getGroupName(groupID), hashvector.FormatBoundary(groupID, partition.Start),
-			hashvector.FormatBoundary(groupID, partition.End), status.Route.LeaderStoreId, formatIDs("", voters...), status.SizeBytes,
+			fmt.Sprint("p", partition.PartitionId), x.getGroupName(groupID), hashvector.FormatBoundary(groupID, partition.Start),
+			hashvector.FormatBoundary(groupID, partition.End), status.Route.LeaderStoreId, protocol.FormatIDs(voters), status.SizeBytes,
 			roundRate(status.Load.GetWritesPerSecond()), roundRate(status.Load.GetReadsPerSecond()), status.Pinned,
 		})
 	}
@@ -197,7 +197,7 @@ func (x *execution) showEvents(ctx context.Context, node *syntax.ShowClusterEven
 	for _, event := range events {
 		partition := ""
 		if event.PartitionId != 0 {
-			partition = formatIDs("p", event.PartitionId)
+			partition = fmt.Sprint("p", event.PartitionId)
 		}
 		rows = append(rows, []any{
 			event.EventId, rowcodec.NewDateTime(time.Unix(0, event.UnixNanoseconds), 6), event.Kind, x.getGroupName(event.GroupId), partition,
@@ -209,14 +209,6 @@ func (x *execution) showEvents(ctx context.Context, node *syntax.ShowClusterEven
 
 func (x *execution) getGroupName(groupID uint32) string {
 	return x.snapshot.GetGroupByID(groupID).GetName()
-}
-
-func formatIDs(prefix string, ids ...uint64) string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = fmt.Sprint(prefix, id)
-	}
-	return strings.Join(texts, ",")
 }
 
 func roundRate(rate float64) int64 { return int64(math.Round(rate)) }

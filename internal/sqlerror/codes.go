@@ -21,7 +21,6 @@ const (
 	AmbiguousColumn           Code = 1052
 	ServerShutdown            Code = 1053
 	UnknownColumn             Code = 1054
-	NotInGroupBy              Code = 1055
 	CannotGroupOn             Code = 1056
 	IdentifierTooLong         Code = 1059
 	DuplicateColumn           Code = 1060
@@ -29,7 +28,6 @@ const (
 	DuplicateKey              Code = 1062
 	WrongColumnSpecifier      Code = 1063
 	Syntax                    Code = 1064
-	EmptyQuery                Code = 1065
 	DuplicateAlias            Code = 1066
 	InvalidDefault            Code = 1067
 	MultiplePrimaryKeys       Code = 1068
@@ -40,7 +38,6 @@ const (
 	ColumnLengthTooBig        Code = 1074
 	WrongAutoIncrementKey     Code = 1075
 	WrongFieldTerminators     Code = 1083
-	CannotDropAllColumns      Code = 1090
 	CannotDropColumnOrIndex   Code = 1091
 	UnknownConnection         Code = 1094
 	KillDenied                Code = 1095
@@ -78,7 +75,6 @@ const (
 	Retryable                 Code = 1213
 	WrongUsage                Code = 1221
 	SelectColumnCount         Code = 1222
-	UserLimitReached          Code = 1226
 	PrivilegeRequired         Code = 1227
 	WrongVariableValue        Code = 1231
 	NotSupported              Code = 1235
@@ -127,7 +123,6 @@ const (
 	WrongArgumentCount        Code = 1582
 	DuplicatePartitionColumn  Code = 1652
 	TooManyPartitionColumns   Code = 1655
-	PartitionColumnType       Code = 1659
 	ArithmeticOverflow        Code = 1690
 	UnknownPartition          Code = 1735
 	TableGroupMismatch        Code = 1736
@@ -176,15 +171,15 @@ func (c Code) GetSQLState() string {
 		return "3D000"
 	case Retryable:
 		return "40001"
-	case DatabaseAccessDenied, UnknownDatabase, NotInGroupBy, IdentifierTooLong, DuplicateIndexName,
-		WrongColumnSpecifier, Syntax, EmptyQuery, DuplicateAlias, InvalidDefault, MultiplePrimaryKeys,
+	case DatabaseAccessDenied, UnknownDatabase, IdentifierTooLong, DuplicateIndexName,
+		WrongColumnSpecifier, Syntax, DuplicateAlias, InvalidDefault, MultiplePrimaryKeys,
 		TooManyIndexes, TooManyKeyColumns, KeyTooLong, UnknownKeyColumn, ColumnLengthTooBig,
-		WrongAutoIncrementKey, CannotDropAllColumns, CannotDropColumnOrIndex, WrongDatabaseName,
+		WrongAutoIncrementKey, CannotDropColumnOrIndex, WrongDatabaseName,
 		WrongTableName, ColumnSpecifiedTwice, TableWithoutColumns, UnknownCharacterSet, RowTooLarge,
 		TableAccessDenied, WrongColumnName, BlobInKey, NullablePrimaryKey, PrimaryKeyRequired, UnknownIndex,
 		PrivilegeRequired, WrongVariableValue, NotSupported, WrongIndexName, DoesNotExist, ScaleTooBig,
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
-		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled, UserLimitReached,
+		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
 		CollationMismatch, WrongFieldTerminators:
 		return "42000"
 	case TableExists:

@@ -75,11 +75,11 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 	comparison := newFunction(booleanType, operands, func(values []Value) (Value, error) {
 		if values[0].IsNull() || values[1].IsNull() {
 			if operator == expression.NullSafeEqual {
-				return newBoolean(values[0].IsNull() == values[1].IsNull()), nil
+				return rowcodec.NewBoolean(values[0].IsNull() == values[1].IsNull()), nil
 			}
 			return Value{}, nil
 		}
-		return newBoolean(satisfies(operator, rowcodec.CompareValues(values[0], values[1], collation))), c.checkNumericText(values)
+		return rowcodec.NewBoolean(satisfies(operator, rowcodec.CompareValues(values[0], values[1], collation))), c.checkNumericText(values)
 	})
 	if keepsColumnCollations(collation, operands) {
 		comparison.Operator = operator

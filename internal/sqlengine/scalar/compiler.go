@@ -77,7 +77,7 @@ func (c Compiler) compileNode(node ast.Expr) *Expression {
 	case *ast.NullVal:
 		return NewNull()
 	case ast.BoolVal:
-		literal := NewConstant(newBoolean(bool(node)))
+		literal := NewConstant(rowcodec.NewBoolean(bool(node)))
 		literal.Type = booleanType
 		return literal
 	case *ast.ColName:
@@ -100,7 +100,7 @@ func (c Compiler) compileNode(node ast.Expr) *Expression {
 		return newLogical(expression.Or, c.compileChain(nil, node, expression.Or)...)
 	case *ast.XorExpr:
 		return newStrictFunction(booleanType, c.compileAll(node.Left, node.Right), func(values []Value) (Value, error) {
-			return newBoolean(values[0].IsTrue() != values[1].IsTrue()), nil
+			return rowcodec.NewBoolean(values[0].IsTrue() != values[1].IsTrue()), nil
 		})
 	case *ast.NotExpr:
 		return newNot(c.Compile(node.Expr))

@@ -7,13 +7,14 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
 // newLogical returns AND or OR in three-valued logic.
 func newLogical(operator expression.Operator, operands ...*Expression) *Expression {
 	decisive := operator == expression.Or
 	return newOperation(booleanType, operands, func() (Value, error) {
-		result := newBoolean(!decisive)
+		result := rowcodec.NewBoolean(!decisive)
 		for _, operand := range operands {
 			value, err := operand.Evaluate()
 			switch {
@@ -22,7 +23,7 @@ func newLogical(operator expression.Operator, operands ...*Expression) *Expressi
 			case value.IsNull():
 				result = value
 			case value.IsTrue() == decisive:
-				return newBoolean(decisive), nil
+				return rowcodec.NewBoolean(decisive), nil
 			}
 		}
 		return result, nil
@@ -31,7 +32,7 @@ func newLogical(operator expression.Operator, operands ...*Expression) *Expressi
 
 func newNot(operand *Expression) *Expression {
 	return newUnaryFunction(booleanType, operand, func(value Value) (Value, error) {
-		return newBoolean(!value.IsTrue()), nil
+		return rowcodec.NewBoolean(!value.IsTrue()), nil
 	}).withOperator(expression.Not)
 }
 
@@ -46,9 +47,9 @@ func compileIs(operand *Expression, operator string) *Expression {
 	testsNull, testsTrue := strings.HasSuffix(operator, "null"), strings.HasSuffix(operator, "true")
 	test := newFunction(booleanType, []*Expression{operand}, func(values []Value) (Value, error) {
 		if testsNull || values[0].IsNull() {
-			return newBoolean(testsNull && values[0].IsNull()), nil
+			return rowcodec.NewBoolean(testsNull && values[0].IsNull()), nil
 		}
-		return newBoolean(values[0].IsTrue() == testsTrue), nil
+		return rowcodec.NewBoolean(values[0].IsTrue() == testsTrue), nil
 	})
 	if testsNull {
 		test.Operator = expression.IsNull

@@ -81,7 +81,7 @@ func (c Compiler) compileLike(node *ast.ComparisonExpr) *Expression {
 			return Value{}, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to ESCAPE")
 		}
 		isMatch, err := matcher.matchLike(getText(values[0]), getText(values[1]), escape)
-		return newBoolean(isMatch), err
+		return rowcodec.NewBoolean(isMatch), err
 	})
 }
 
@@ -118,6 +118,6 @@ func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
 				return Value{}, sqlerror.New(sqlerror.InvalidRegexp, "Regex error: %.200s", err.Error())
 			}
 		}
-		return newBoolean(compiled.MatchString(getText(values[0]))), nil
+		return rowcodec.NewBoolean(compiled.MatchString(getText(values[0]))), nil
 	})
 }

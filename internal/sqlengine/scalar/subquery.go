@@ -7,6 +7,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -41,9 +42,9 @@ func (c Compiler) compileExists(node *ast.Subquery) *Expression {
 	return newOperation(booleanType, newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })
 		if errors.Is(err, errFound) {
-			return newBoolean(true), nil
+			return rowcodec.NewBoolean(true), nil
 		}
-		return newBoolean(false), err
+		return rowcodec.NewBoolean(false), err
 	})
 }
 
@@ -134,11 +135,11 @@ func (c Compiler) newMembershipTest(left []*Expression, rightTypes []Type, getSe
 			return Value{}, err
 		}
 		leftSource.Row = values[:len(left)]
-		candidates, result := set.rows, newBoolean(false)
+		candidates, result := set.rows, rowcodec.NewBoolean(false)
 		hasNull := slices.ContainsFunc(leftSource.Row, Value.IsNull)
 		if set.hashTypes != nil && !hasNull {
 			if set.containsKey(leftSource.Row) {
-				return newBoolean(true), nil
+				return rowcodec.NewBoolean(true), nil
 			}
 			candidates, hasNull = set.rowsWithNull, true
 		}

@@ -258,7 +258,7 @@ func NewValue(native any) Value {
 	case Value:
 		return native
 	case bool:
-		return newBoolean(native)
+		return rowcodec.NewBoolean(native)
 	case string:
 		return rowcodec.NewString(native)
 	case []byte:
@@ -274,13 +274,6 @@ func NewValue(native any) Value {
 		return number
 	}
 	return rowcodec.NewString(fmt.Sprint(native))
-}
-
-func newBoolean(isTrue bool) Value {
-	if isTrue {
-		return rowcodec.NewInt(1)
-	}
-	return rowcodec.NewInt(0)
 }
 
 // NewTable returns a relation of rows of NewValue operands, with inferred types.
