@@ -104,11 +104,13 @@ func TestRoutersRestartDuringControllerOutage(t *testing.T) {
 	})
 }
 
+func (n *node) getTableBytes() uint64 {
+	return n.disk.GetUsedBytes(func(path string) bool { return strings.HasSuffix(path, ".sst") })
+}
+
 func TestMoveFreesDiskSpace(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {
-		getTableBytes := func() uint64 {
-			return s.getStore(3).disk.GetUsedBytes(func(path string) bool { return strings.HasSuffix(path, ".sst") })
-		}
+		getTableBytes := s.getStore(3).getTableBytes
 		s.outrunLog()
 		previousBytes := getTableBytes()
 		s.move(s.parentID, 1, 2, 4)

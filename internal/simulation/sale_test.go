@@ -17,7 +17,8 @@ import (
 
 const (
 	saleSeller = 88
-	// The sale counts as spread once this many stores lead a piece of its seller.
+	// The sale counts as spread once this many stores lead a piece of its seller, and
+	// no piece is moving.
 	spreadLeaderCount = 5
 )
 
@@ -67,11 +68,12 @@ func (c *cluster) measureSale() (splitDelay, spreadDelay time.Duration) {
 		if len(pieces) > 1 && splitDelay == 0 {
 			splitDelay = time.Since(start)
 		}
-		leaders := map[uint64]bool{}
+		leaders, isMoving := map[uint64]bool{}, false
 		for _, piece := range pieces {
 			leaders[piece.Route.LeaderStoreId] = true
+			isMoving = isMoving || len(piece.Route.Partition.Replicas) > 3
 		}
-		if delete(leaders, 0); len(leaders) >= spreadLeaderCount {
+		if delete(leaders, 0); len(leaders) >= spreadLeaderCount && !isMoving {
 			return splitDelay, time.Since(start)
 		}
 	}

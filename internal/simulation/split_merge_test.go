@@ -197,12 +197,16 @@ func TestIngestIsNotDurableBeforeItsSplit(t *testing.T) {
 		third.start()
 		waitUntil("start store 3", stepTimeout, third.checkReady)
 		s.options.storeConfig.LogFlushBytes = flushBytes
-		childID := s.splitAtWatchedRow()
+		time.Sleep(time.Second)
+		tableBytes, childID := third.getTableBytes(), s.splitAtWatchedRow()
 		waitFor("split on store 3", func() bool { return s.requireDisjointReplicas(3) == 2 })
 		heal := s.isolate(third)
 		s.outrunLog()
 		s.writeWatchedRow()
 		s.intercept = func(frame simnet.Frame) bool { return getOpenedPartition(frame) == s.parentID }
+		if third.getTableBytes() != tableBytes {
+			failf("store 3 has flushed its split, so the scenario tests nothing")
+		}
 		waitUntilHeld, _ := third.holdAtLog("installed snapshot")
 		heal()
 		waitUntilHeld()
