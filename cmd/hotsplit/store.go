@@ -89,7 +89,10 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	defer pool.Close()
 	ctx, stop := context.WithCancelCause(signalContext)
 	defer stop(nil)
-	link := &controllerLink{client: controlclient.New(pool, f.joinAddresses), logger: n.logger, stop: stop, warnings: rate.Sometimes{Interval: controllerWarningInterval}}
+	link := &controllerLink{
+		client: controlclient.New(pool, f.joinAddresses), logger: n.logger, stop: stop, warnings: rate.Sometimes{Interval: controllerWarningInterval},
+		sampleUtilization: newUtilizationSampler(), samples: rate.Sometimes{Interval: time.Second},
+	}
 
 	identity, err := store.Join(ctx, vfs.Default, f.dataDirectory, address, link)
 	if err != nil {
@@ -116,13 +119,19 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	return context.Cause(ctx)
 }
 
-// controllerLink is a store's controller client. It logs why the controller does
-// not answer, and stops the process if the store was removed from the cluster.
+// controllerLink is a store's controller client. It reports the machine's CPU
+// utilization, logs why the controller does not answer, and stops the process if
+// the store was removed from the cluster.
 type controllerLink struct {
 	client   *controlclient.Client
 	logger   *slog.Logger
 	stop     context.CancelCauseFunc
 	warnings rate.Sometimes
+
+	// Used only by SendHeartbeat, whose calls do not overlap.
+	sampleUtilization func() float64 // Nil if the platform has none.
+	samples           rate.Sometimes
+	utilization       float64
 }
 
 func (l *controllerLink) RegisterStore(ctx context.Context, request *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error) {
@@ -138,6 +147,10 @@ func (l *controllerLink) RegisterStore(ctx context.Context, request *protocol.Re
 }
 
 func (l *controllerLink) SendHeartbeat(ctx context.Context, request *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error) {
+	if l.sampleUtilization != nil {
+		l.samples.Do(func() { l.utilization = l.sampleUtilization() })
+	}
+	request.Statistics.CpuUtilization = l.utilization
 	response, err := l.client.SendHeartbeat(ctx, request)
 	if sqlerror.HasCode(err, sqlerror.WrongArguments) {
 		l.stop(err)

@@ -89,7 +89,7 @@ func (r *round) moveReplica(o *objective, source *store) bool {
 	for _, candidate := range r.listMoveCandidates(o, source) {
 		p := candidate.partition
 		s := r.newSelector(o, p)
-		s.excluded = source
+		s.excluded, s.peerLimit = source, balancingPeerLimit
 		if r.hasLastingImbalance(source) || r.hasLastingImbalance(candidate.receiver) {
 			s.peerLimit = relaxedPeerLimit
 		}

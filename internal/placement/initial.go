@@ -35,9 +35,7 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 	var placements []placement
 	for _, end := range append(hashvector.DividePrefix(layout, start, 0, group.InitialPartitionCount), groupEnd) {
 		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group, plannedLoad: load{write: minBalancedLoad}}
-		s := r.newSelector(o, p)
-		s.peerLimit, s.isUrgent, s.sharingCost = initialPeerLimit, true, 1e-4
-		target := s.selectPlacement(nil)
+		target := r.selectInitialPlacement(o, p, len(partitions))
 		if len(target.voters) <= group.ReplicaCount/2 {
 			return nil, fmt.Errorf("place table group %d: replication factor is %d, but only %d stores are up and have disk space",
 				groupID, group.ReplicaCount, len(target.voters))
@@ -53,6 +51,28 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, listStoreIDs(removeStore(target.voters, target.leader))...)
 	}
 	return partitions, nil
+}
+
+// selectInitialPlacement keeps each store within initialCopysetCount sets of voters,
+// unless that would put a store two replicas ahead, as when the stores do not
+// divide into such sets. placedCount is the number of the group's earlier partitions.
+func (r *round) selectInitialPlacement(o *objective, p *partition, placedCount int) placement {
+	countReplicas := func(target placement) (maxCount float64) {
+		for _, s := range target.voters {
+			maxCount = max(maxCount, s.usage[currentLoadDimension]/minBalancedLoad)
+		}
+		return maxCount
+	}
+	s := r.newSelector(o, p)
+	s.peerLimit, s.isUrgent, s.sharingCost = initialCopysetCount*(p.group.ReplicaCount-1), true, 1e-4
+	target := s.selectPlacement(nil)
+	if meanCount := float64(placedCount*p.group.ReplicaCount) / float64(max(1, len(r.activeStores))); countReplicas(target) > meanCount {
+		s.peerLimit = peerLimit
+		if wider := s.selectPlacement(nil); countReplicas(wider) < countReplicas(target)-1 {
+			return wider
+		}
+	}
+	return target
 }
 
 // assignLeaders gives each placement the voter that leads the fewest of them,

@@ -45,6 +45,7 @@ func NewPlanner(config Config) *Planner {
 // priority: each one sees the operators of the earlier steps as complete.
 func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r := p.startRound(cluster)
+	r.applyCPUPenalties()
 	r.measureValues()
 	r.splitHotValues()
 	r.expectPinnedLoad()

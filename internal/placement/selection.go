@@ -8,11 +8,14 @@ import (
 
 // Stores that share a partition are peers. Raft traffic is batched for each pair
 // of peers, and fewer pairs also mean fewer combinations of failures that lose a
-// quorum. A new group gives a store up to initialPeerLimit peers, which leaves
-// room for later moves. See journal/scatter-width.md.
+// quorum. See journal/scatter-width.md.
 const (
-	initialPeerLimit = 12
-	peerLimit        = 20
+	// initialCopysetCount is the number of sets of voters that a new group gives a
+	// store. With two, a failed store's leaderships and copies go to four peers.
+	initialCopysetCount = 2
+	// balancingPeerLimit applies to routine moves, and peerLimit to all others.
+	balancingPeerLimit = 10
+	peerLimit          = 20
 	// relaxedPeerLimit applies to a move that serves a store which has been out of
 	// balance for relaxationDelay. New stores can otherwise use up their peers on
 	// each other.

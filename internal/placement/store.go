@@ -49,6 +49,9 @@ type storeHistory struct {
 	refillTime, refillDelay time.Duration
 
 	nextReliefTime, fullHoldEndTime time.Duration
+
+	// See round.applyCPUPenalties.
+	averageUtilization, cpuPenalty float64
 }
 
 // delayRefill keeps the store from being filled up in a pause of a sale. The

@@ -432,9 +432,12 @@ type StoreStatistics struct {
 	LogBytes        uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	DiskFull        bool   `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The store is handing over its leaderships before it stops.
-	Stopping      bool `protobuf:"varint,11,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stopping bool `protobuf:"varint,11,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The busy fraction of the CPUs that the store may use, whichever process kept
+	// them busy, over about a second. Zero if unknown.
+	CpuUtilization float64 `protobuf:"fixed64,12,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -542,6 +545,13 @@ func (x *StoreStatistics) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *StoreStatistics) GetCpuUtilization() float64 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
 }
 
 // StoreHeartbeatRequest is sent every 250 ms while any partition has load, and
@@ -779,7 +789,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x05route\x18\x01 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12+\n" +
-	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\"\xa7\x03\n" +
+	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\"\xd0\x03\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -792,7 +802,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12\x1a\n" +
-	"\bstopping\x18\v \x01(\bR\bstopping\"\x8b\x03\n" +
+	"\bstopping\x18\v \x01(\bR\bstopping\x12'\n" +
+	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +

@@ -169,6 +169,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.LogBytes = m.LogBytes
 	r.DiskFull = m.DiskFull
 	r.Stopping = m.Stopping
+	r.CpuUtilization = m.CpuUtilization
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -470,6 +471,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		return false
 	}
 	if this.Stopping != that.Stopping {
+		return false
+	}
+	if this.CpuUtilization != that.CpuUtilization {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -989,6 +993,12 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CpuUtilization != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CpuUtilization))))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.Stopping {
 		i--
 		if m.Stopping {
@@ -1459,6 +1469,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	}
 	if m.Stopping {
 		n += 2
+	}
+	if m.CpuUtilization != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2520,6 +2533,17 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CpuUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4160,6 +4184,17 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CpuUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
