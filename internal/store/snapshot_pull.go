@@ -52,6 +52,10 @@ type snapshotPulls struct {
 type snapshotPull struct {
 	store  *Store
 	cancel context.CancelCauseFunc
+	// routineCtx ends with the pull, or when a member asks for it urgently. The pieces of
+	// a hot split inherit the learners of a routine move, whose pulls are already queued.
+	routineCtx context.Context
+	endRoutine context.CancelFunc
 	// notice is the member's latest request, received at noticeTime since Store.start.
 	notice      atomic.Pointer[protocol.RaftNotice]
 	noticeTime  atomic.Int64
@@ -97,6 +101,7 @@ func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalByt
 	if isNew && len(pulls.active) < maxWaitingPulls && !s.diskFull.Load() {
 		ctx, cancel := context.WithCancelCause(s.ctx)
 		pull.cancel, pulls.active[notice.PartitionId] = cancel, pull
+		pull.routineCtx, pull.endRoutine = context.WithCancel(ctx)
 		s.spawn(func() {
 			if err := pull.run(ctx); err != nil {
 				s.logger.Debug("snapshot not installed", "partition", notice.PartitionId, "error", err)
@@ -106,6 +111,9 @@ func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalByt
 			defer pulls.mu.Unlock()
 			delete(pulls.active, notice.PartitionId)
 		})
+	}
+	if notice.Urgent && pull.endRoutine != nil {
+		pull.endRoutine()
 	}
 	return pull.copiedBytes.Load(), pull.totalBytes.Load()
 }
@@ -122,11 +130,11 @@ func (p *snapshotPull) run(ctx context.Context) error {
 		return err
 	}
 	slots := s.pulls.routineSlots
-	if notice.Urgent {
+	if notice.Urgent || slots.Acquire(p.routineCtx, 1) != nil {
 		slots = s.pulls.urgentSlots
-	}
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return err
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
 	}
 	defer slots.Release(1)
 
@@ -264,7 +272,7 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 		}
 		request.ResumeKey = chunk.ResumeKey
 		if !p.notice.Load().Urgent {
-			if err := s.pulls.routineRate.WaitN(ctx, min(chunk.SizeVT(), int(request.ChunkBytes))); err != nil {
+			if err := s.pulls.routineRate.WaitN(p.routineCtx, min(chunk.SizeVT(), int(request.ChunkBytes))); err != nil && p.routineCtx.Err() == nil {
 				return err
 			}
 		}
