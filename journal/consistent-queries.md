@@ -37,3 +37,30 @@ and the generators on 16 cores. sysbench sends the queries. Mean / p99 in ms.
 | Newest 20 joined with their items, 20 per second for 4 s | 8.8 / 14.7 | 17.2 / 25.7 |
 
 No query failed, and the inserts' p99 was 9.1 ms either way in the first pair of runs.
+
+## Without a limit on partitions
+
+That limit made the guarantee depend on the partition count, and silently. So did the limit on keys: it counted pages that were only read
+ahead, and the few extra keys that each page visits.
+
+The cause of the limit was the applied index, which changes with any write, so nearly every query in a busy group fell through to a commit.
+
+| Option | Result |
+|---|---|
+| Drop the limit and keep the commit | A lookup by a secondary index would lock every writer of the table out while it prepares thousands of partitions |
+| Read twice above the limit | Still a weaker guarantee that depends on the partition count |
+| A last-written index for each hash of a key | Cannot tell whether a row entered and left a range |
+| **Each leader logs the keys that it writes, in memory** | One read tells whether a range was touched. A lost log only means a commit |
+
+Only the touched reads are committed. The others are checked again after that commit, so all were current at its instant. The log also replaced the
+second read of a list's rows, which missed a change that was undone. A result that is too large to validate now carries a warning.
+
+A table of 300 to 1,600 rows on 4,096 partitions and 3 stores, beside about 250 inserts/s, on 20 CPUs; three queries each, in one run:
+
+| Query | Seconds | Longest insert |
+|---|---|---|
+| 20 old rows by a secondary index | 0.32, 0.34, 0.32 | 5 ms |
+| The newest 20 by that index | 0.10, 0.10, 0.10 | 12 ms |
+| `COUNT(*)`, which every insert conflicts with | 1.18, 1.22, 1.37 | 0.96 s |
+
+No statement failed. The last row is the price of a snapshot without row versions: on a slower machine such a query can end with 1213.

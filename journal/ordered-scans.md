@@ -36,3 +36,29 @@ Asking 32 partitions for 50 rows each would transfer 1,600 to keep 50. Hashing s
 plus 8 (11 rows), and says up to which key it is complete. If that is not enough, another round follows.
 
 With 1,000,000 orders on 32 partitions and 4 stores, 300 lists/s beside 1,800 orders/s: p50 2.6 ms and p99 5.8 ms (one run, 16 cores, before the list of newest keys).
+
+## A split seller
+
+The figures above hid the cost of a list on 32 pieces: about 10 ms of store CPU. The guess was that validation, a second round, was to
+blame. A profile gave 55% to the first round's scans. A piece has only 8 hash vectors, so it never took "more than two seeks for each row", and the
+list of newest keys was not used where it mattered most.
+
+One seller with 30,000 orders on 32 pieces and 3 stores; 400 lists of 20 and 100 orders a second for 3 s (`hotsplit bench flash-sale --mix
+place=10,list=40 --hot-share 1 --rate 500`), servers on 8 CPUs. Three alternating runs; each row adds one change to the row above.
+
+| Change | Store CPU, µs a request | Router CPU | List p50, ms | List p99 |
+|---|---|---|---|---|
+| Before | 8,279, 8,546, 8,506 | 1,521, 1,554, 1,554 | 9.0, 9.9, 9.6 | 24, 34, 21 |
+| Validate by the [log of written keys](consistent-queries.md), not by reading again | 8,412, 8,432, 8,466 | 1,634, 1,641, 1,648 | 10.4, 9.9, 9.9 | 37, 27, 37 |
+| 5 rows from each piece in place of 9; keep a list after one seek for each row | 5,991, 5,364, 5,731 | 1,654, 1,534, 1,594 | 5.4, 4.7, 5.1 | 33, 13, 19 |
+| Send all requests from one goroutine | 5,924, 5,437, 5,637 | 1,221, 1,167, 1,201 | 4.9, 4.5, 4.4 | 15, 11, 15 |
+| A piece's list holds its first 24 rows; such pages and small checks are answered in line | 2,735, 2,822, 2,795 | 1,121, 1,147, 1,127 | 2.9, 2.9, 3.0 | 11, 11, 9 |
+
+The CPU figures include the orders and the idle cost of a sparse load. The log alone gained nothing here; it is kept because it is sound.
+The profile is now flat, and most of it is sockets and wake-ups for about 47 small requests.
+
+| Not built | Why |
+|---|---|
+| One request for each store | The requests for a store already share a write and a leadership confirmation. It needs a new method, and gains less as pieces spread over more stores |
+| Fetch keys first, then 20 rows | A third round, because those rows still need validation |
+| Skip validation for rows that were last written before the query began | In a sale the newest rows are never that old |
