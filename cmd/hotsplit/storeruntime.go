@@ -32,7 +32,6 @@ func getHeapBudget(memoryBytes int64) int64 {
 // tuneStoreRuntime configures the Go runtime for a store with the given memory
 // budget, except for what GOGC, GOMEMLIMIT and GOMAXPROCS set.
 func tuneStoreRuntime(memoryBytes int64) {
-	adviseHugePages(memoryBytes / 100 * storeRuntimeMemoryPercent)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGarbageCollectionPercent)
 	}

@@ -2,6 +2,4 @@
 
 package main
 
-func adviseHugePages(int64) {}
-
 func newUtilizationSampler() func() float64 { return nil }
