@@ -54,7 +54,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		return fmt.Errorf("invalid --listen: %w", err)
 	}
 	ctx := command.Context()
-	go adaptProcessorCount(ctx)
+	go adaptRouterRuntime(ctx)
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	running, err := router.Open(ctx, router.Config{
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
