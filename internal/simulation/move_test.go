@@ -195,6 +195,7 @@ func TestSlowLearnerThrottlesWritesUntilItCatchesUp(t *testing.T) {
 			logf("%d writes in 2 s", writeCount-previousCount)
 			return writeCount - previousCount
 		}
+		time.Sleep(time.Second) // The clients reach their full rate.
 		var writtenBytes uint64
 		s.intercept = func(frame simnet.Frame) bool {
 			writtenBytes += countEntryBytes(frame)
@@ -246,7 +247,8 @@ func TestCrawlingMoveIsDroppedWithinBoundedResources(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
 		options := newDefaultOptions()
-		options.storeCount = 4
+		// A controller's caches, which are far larger than these stores', fill during the run.
+		options.controllerCount, options.storeCount = 1, 4
 		c := startCluster(options)
 		r := c.routers[1].current.router
 		stop := runInBackground(func() {

@@ -238,7 +238,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
 		if now.Sub(state.lagTime) < 2*throttlePeriod {
-			s.adjustThrottle(now, lagBytes == 0 || lagBytes < state.lagBytes)
+			s.adjustThrottle(now, member.AppliedIndex >= state.targetIndex || lagBytes < state.lagBytes)
 		}
 		state.lagBytes, state.lagTime = lagBytes, now
 	}
@@ -250,11 +250,13 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		}
 		state.targetIndex, state.targetTime = s.commitIndex, now
 	}
-	if member.AppliedIndex < state.targetIndex {
+	// The throttle lasts until the member has settled. One that applies slower than
+	// the clients write would otherwise fall behind again first, for ever.
+	if member.AppliedIndex < state.targetIndex || state.settleDuration >= caughtUpLag {
 		return false
 	}
 	s.throttledUntil.Store(0)
-	return state.settleDuration < caughtUpLag
+	return true
 }
 
 // adjustThrottle halves the admission limit of writes after a period in which the
