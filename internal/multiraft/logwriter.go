@@ -78,14 +78,13 @@ func (n *Node) DropLog(partitionID uint64) {
 func (n *Node) runLogWriter() {
 	spare, pacingTimer := &logQueue{}, time.NewTimer(0)
 	defer pacingTimer.Stop()
-	holdsOutput := false
 	for {
 		select {
 		case <-n.stop:
 			return
 		case <-n.logWakeup:
 		}
-		queue := n.takeLogQueue(spare, holdsOutput)
+		queue := n.takeLogQueue(spare)
 		if queue == nil {
 			continue
 		}
@@ -98,15 +97,12 @@ func (n *Node) runLogWriter() {
 			n.unlock()
 			return
 		}
-		writeDuration := time.Since(start)
 		n.finishLogWrites(queue)
 		queue.batch.Clear()
-		holdsOutput = false
 		if delay := n.pacer.scale(maxLogWriteInterval) - time.Since(start); delay > 0 && queue.requestCount > 1 {
 			pacingTimer.Reset(delay)
 			select {
 			case <-pacingTimer.C:
-				holdsOutput = delay > writeDuration
 			case <-n.urgentWakeup:
 			}
 		}
@@ -117,14 +113,9 @@ func (n *Node) runLogWriter() {
 
 // takeLogQueue proposes what is pending and swaps the queue for spare. It
 // returns nil if there is nothing to write.
-//
-// If holdsOutput is set, the new entries leave only after the write, in one frame
-// with its acknowledgements. That halves the frames, and costs little time where
-// a write is shorter than the pause before it.
-func (n *Node) takeLogQueue(spare *logQueue, holdsOutput bool) *logQueue {
+func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
 	n.mu.Lock()
 	defer n.unlock()
-	n.holdsOutput = holdsOutput
 	queue := n.logQueue
 	queue.isDue = true // Suppresses a wake-up of this goroutine by itself.
 	proposers := n.proposerGroups
@@ -157,7 +148,7 @@ func (n *Node) writeLog(batch *raftlog.Batch) error {
 func (n *Node) finishLogWrites(queue *logQueue) {
 	n.mu.Lock()
 	defer n.unlock()
-	n.logWriteStart, n.holdsOutput = time.Time{}, false
+	n.logWriteStart = time.Time{}
 	for _, write := range queue.writes {
 		g := write.group
 		g.writeCount--

@@ -92,10 +92,8 @@ type Node struct {
 	applyQueue     []applyTask
 	callbacks      []func() // Run after mu is released.
 	lastTick       time.Time
-	// holdsOutput is set while the output for peers waits for the log write in progress.
-	holdsOutput bool
-	draining    bool
-	halted      bool // Closed or failed.
+	draining       bool
+	halted         bool // Closed or failed.
 }
 
 // NewNode returns a Node without groups. Call Start after adding the stored ones.
@@ -158,7 +156,7 @@ func (n *Node) StartDraining() {
 }
 
 func (n *Node) halt() {
-	n.halted, n.holdsOutput = true, false
+	n.halted = true
 	n.stalled.Store(true)
 	for _, g := range n.listGroups() {
 		g.remove()
@@ -208,9 +206,6 @@ func (n *Node) flush() {
 		}
 	}
 	n.dirtyGroups = resetSlice(n.dirtyGroups)
-	if n.holdsOutput {
-		return
-	}
 	for _, p := range n.dirtyPeers {
 		n.sendBatch(p)
 	}
@@ -239,7 +234,6 @@ func (n *Node) tick() {
 		return
 	}
 	now := time.Now()
-	n.holdsOutput = n.holdsOutput && now.Sub(n.logWriteStart) < maxLogWriteInterval
 	n.tickPeers(now)
 	n.expireEarlyMessages(now)
 	n.lastTick = now
