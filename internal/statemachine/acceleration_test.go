@@ -196,3 +196,17 @@ func TestReadDoesNotCacheRowDeletedDuringIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, protocol.AppendPackedRow(nil, protocol.PackedRow{}), f.read(newPointRead(row.Key)).Rows)
 }
+
+func TestOnlyUnwrittenKeysAreReadDuringCommit(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	first, second, other := newInsert(f.orders, 1, 1, 0), newInsert(f.orders, 1, 2, 0), newInsert(f.orders, 1, 3, 0)
+	f.write(newRequest(other))
+	for _, row := range []*protocol.Mutation{first, second} {
+		_, _, err := f.applier.Apply(f.state, f.partition, f.timestamp, newRequest(row))
+		require.NoError(t, err)
+	}
+	require.True(t, f.state.MayReadLastRun(newPointRead(first.Key)))
+	require.True(t, f.state.MayReadLastRun(newPointRead(second.Key)))
+	require.True(t, f.state.MayReadLastRun(f.newSellerScan(1, protocol.ScanOrder_ORDER_DESCENDING, 10)))
+	require.False(t, f.state.MayReadLastRun(newPointRead(other.Key)))
+}

@@ -79,6 +79,9 @@ func (a *Applier) Commit() error {
 func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
 	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes)}
 	a.writeSet.values = a.writeSet.values[:0]
+	if a.current.firstWrite == 0 {
+		clear(state.lastRunKeys[:])
+	}
 	if state.barrier != nil && request.Barrier == nil && a.isHeld(state, timestamp) {
 		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_OVERLOADED, "partition %d is paused for a backup", partition.PartitionId)}, 0, nil
 	}
@@ -98,6 +101,8 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
 		state.changes.addKey(write.Key, timestamp)
+		word, bit := state.getRunKeyBit(write.Key)
+		*word |= bit
 		state.rows.recordWrite(partition.Layout, write.Key, write.Value)
 		if write.Value != nil && state.keyScan.isCurrent() {
 			state.keyScan.AddKey(write.Key)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -78,6 +79,18 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		})
 	}
 	return plan, response
+}
+
+// MayReadLastRun reports whether the plan of request may read a key that the last run
+// wrote. If not, its iterator may be opened while that run is being committed.
+func (s *State) MayReadLastRun(request *protocol.ReadRequest) bool {
+	word, bit := s.getRunKeyBit(request.Key)
+	return *word&bit != 0 || request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0
+}
+
+func (s *State) getRunKeyBit(key []byte) (word *uint64, bit uint64) {
+	hash := xxh3.Hash(key)
+	return &s.lastRunKeys[hash/64%uint64(len(s.lastRunKeys))], 1 << (hash % 64)
 }
 
 func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.Schema, error) {

@@ -4,7 +4,8 @@
 // Apply is deterministic: replicas that apply the same requests with the same
 // timestamps hold the same keys, metadata included. No goroutine outlives
 // the call that starts it. The store serializes access to a State:
-// exclusively from Apply, Split or Merge through Commit, shared for PlanRead.
+// exclusively from Apply, Split or Merge through Commit, shared for PlanRead. A read
+// may be planned during the Commit of writes; see MayReadLastRun.
 package statemachine
 
 import (
@@ -49,6 +50,8 @@ type State struct {
 	newest  *newestCache           // Replaced whenever the partition's span changes.
 	changes *changeLog             // Replaced whenever the partition's span changes.
 	rows    cachedRows
+	// lastRunKeys has the bit of each key that the last run wrote; see getRunKeyBit.
+	lastRunKeys [32]uint64
 
 	// Only the Applier uses these, so it needs no exclusive access for them.
 	keyScan         *KeyScan // The latest that includes the partition's keys, or nil.

@@ -144,13 +144,22 @@ func (r *replica) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteR
 // with entry as the applied one, and releases the reads that waited for it.
 func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) error {
 	applier := r.store.applier
+	r.commitMu.Lock()
+	defer r.commitMu.Unlock()
 	r.mu.Lock()
 	err := evaluate()
 	if err == nil {
 		applied := protocol.AppliedState{ReplicaId: r.replicaID, Index: entry.Index, Term: entry.Term, SizeBytes: r.sizeBytes.Load()}
 		err = putRecord(applier.Batch(), r.appliedKey, &applied)
 	}
-	if err == nil {
+	if err == nil && entry.Control == nil {
+		// The commit takes longer than the evaluation, and can wait for an ingest or a flush.
+		r.committingIndex = entry.Index
+		r.mu.Unlock()
+		err = applier.Commit()
+		r.mu.Lock()
+		r.committingIndex = 0
+	} else if err == nil {
 		err = applier.Commit()
 	}
 	if err != nil {

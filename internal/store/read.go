@@ -21,6 +21,9 @@ const (
 	coldReadPeriod   = 20 * time.Millisecond
 )
 
+// errCommitPending reports that a read must be planned again under replica.commitMu.
+var errCommitPending = errors.New("the rows to read may be in a batch that is being committed")
+
 // read is a ReadRequest in progress.
 type read struct {
 	store        *Store
@@ -92,6 +95,10 @@ func (q *read) Confirm(readIndex uint64) {
 	}
 	defer s.tasks.Done()
 	plan, iterator, response, err := q.plan()
+	if errors.Is(err, errCommitPending) {
+		q.executeAsync()
+		return
+	}
 	// Planning answers from memory if it can; a scan that it could not answer takes long.
 	if iterator != nil && !statemachine.IsPointRead(&q.request) {
 		s.tasks.Go(func() { q.complete(plan, iterator, nil, nil) })
@@ -121,7 +128,15 @@ func (q *read) executeAsync() {
 	}
 }
 
-func (q *read) execute() { q.complete(q.plan()) }
+func (q *read) execute() {
+	plan, iterator, response, err := q.plan()
+	if errors.Is(err, errCommitPending) {
+		q.replica.commitMu.RLock()
+		plan, iterator, response, err = q.plan()
+		q.replica.commitMu.RUnlock()
+	}
+	q.complete(plan, iterator, response, err)
+}
 
 // complete answers the request with the results of plan.
 func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
@@ -153,9 +168,12 @@ func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, re
 	if failure := r.checkServing(q.request.Key); failure != nil {
 		return plan, nil, &protocol.ReadResponse{Failure: failure}, nil
 	}
-	q.readIndex = r.appliedIndex.Load()
+	q.readIndex = max(r.appliedIndex.Load(), r.committingIndex)
 	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
 		return plan, nil, response, nil
+	}
+	if r.committingIndex != 0 && r.machine.MayReadLastRun(&q.request) {
+		return plan, nil, nil, errCommitPending
 	}
 	iterator, err = r.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	return plan, iterator, nil, err

@@ -48,14 +48,19 @@ type replica struct {
 	// a snapshot. It then only reserves its span.
 	stopped atomic.Bool // Written under mu.
 
-	// mu is held exclusively from the evaluation of entries until their batch is
-	// committed, so readers see machine and Pebble at the same index.
-	mu           sync.RWMutex
-	machine      *statemachine.State
-	appliedTerm  uint64
-	readWaiters  []*read
-	recountCount int // Corrections of sizeBytes.
-	checksums    []*checksumTask
+	// commitMu is held exclusively from the evaluation of entries until their batch
+	// is committed. It is acquired before mu.
+	commitMu sync.RWMutex
+	// mu is held exclusively while entries are evaluated. Its readers see machine and
+	// Pebble at the same index, unless committingIndex is set: machine is then at that
+	// index, and Pebble may lack the last run.
+	mu              sync.RWMutex
+	committingIndex uint64
+	machine         *statemachine.State
+	appliedTerm     uint64
+	readWaiters     []*read
+	recountCount    int // Corrections of sizeBytes.
+	checksums       []*checksumTask
 
 	tracker   atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	admission admission
