@@ -61,7 +61,7 @@ func (f pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &pacedFile{File: file, store: f.store, burst: f.store.newBurst()}, nil
+	return &pacedFile{File: newBufferedFile(file), store: f.store, burst: f.store.newBurst()}, nil
 }
 
 func (f pacedFS) Unwrap() vfs.FS { return f.FS }

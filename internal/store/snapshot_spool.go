@@ -47,7 +47,7 @@ func (s *spool) startFile() error {
 		return err
 	}
 	s.paths, s.fileBytes = append(s.paths, path), 0
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.writerOptions)
 	if len(s.paths) == 1 {
 		return s.writer.DeleteRange(s.metadata.Start, s.metadata.End)
