@@ -32,6 +32,19 @@ A revocation is a schema change, so it must be rare. Three rules avoid it:
 The floor counts as a bound only once the job has pushed it to all partitions. A router that merely sees it in the catalog could
 store a value while some partition still accepts the old version.
 
+## Cost of a load
+
+Explicit values into a new table with `PRIMARY KEY (seller, id)` and no `AUTO_INCREMENT` option, on 3 stores. Seconds, three alternating runs.
+The release was compared with a later commit, which has other changes too. No load revoked a block.
+
+| Load | Before | After |
+|---|---|---|
+| 200,000 ascending values, 2,000 in a statement | 1.95, 1.77, 1.82 | 1.32, 1.60, 1.59 |
+| The same in random order | 1.79, 1.70, 1.77 | 1.46, 1.57, 1.28 |
+| 1,000 ascending values, one in a statement | 1.50, 1.32, 1.28 | 1.79, 1.53, 1.55 |
+
+The last row is slower because the first 64 values each call the controller, so that a small table has no gap.
+
 ## Not provided
 
 MySQL generates values above every explicit one. Here that would revoke the blocks for each new highest explicit value while any other

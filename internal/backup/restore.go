@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -37,8 +39,8 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 		return Summary{}, err
 	}
 	if len(existing.Tables) > 0 {
-		return Summary{}, fmt.Errorf("the cluster already has %d tables, such as %s; nothing was changed, restore into a cluster without tables",
-			len(existing.Tables), existing.Tables[0].FormatName())
+		return Summary{}, fmt.Errorf("the cluster already has %s, such as %s; nothing was changed, restore into a cluster without tables",
+			english.Plural(len(existing.Tables), "table", ""), existing.Tables[0].FormatName())
 	}
 	if err := s.restoreInto(ctx, manifest, source, existing); err != nil {
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete: drop its databases before you try again", err)

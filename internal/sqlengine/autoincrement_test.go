@@ -2,6 +2,8 @@ package sqlengine
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,4 +93,34 @@ func testExplicitValuesKeepBlocks(t *testing.T, f *fixture, c *client) {
 	other.mustRun("REPLACE INTO t VALUES (1, ?, 2), (2, 7, 0), (2, 1000000, 0)", generatedID)
 	c.mustRun("INSERT INTO t VALUES (3, ?, 0), (3, ? + 1, 0)", generatedID, generatedID)
 	require.Equal(t, uint64(1), c.getTable("t").Table.Version)
+}
+
+// testConcurrentExplicitValues stores values just ahead of those that both engines
+// generate, so that revocations overlap each other and the inserts.
+func testConcurrentExplicitValues(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (attempt INT, id BIGINT AUTO_INCREMENT, PRIMARY KEY (attempt, id)) PARTITION BY KEY (attempt) PARTITIONS 8")
+	var clock, latestID atomic.Uint64
+	var acknowledgeTimes sync.Map // Of explicit values.
+	var explicitWorkerCount atomic.Int32
+	explicitWorkerCount.Store(workerCount / 2)
+	startWorkers(t, f, c, func(worker *client, workerIndex int) {
+		if workerIndex >= workerCount/2 {
+			defer explicitWorkerCount.Add(-1)
+			for range 30 {
+				id := latestID.Load() + 3
+				worker.runUntilApplied(fmt.Sprintf("INSERT INTO t VALUES (%d, %d)", clock.Add(1), id))
+				acknowledgeTimes.LoadOrStore(id, clock.Add(1))
+			}
+			return
+		}
+		for explicitWorkerCount.Load() > 0 {
+			startTime := clock.Add(1)
+			worker.runUntilApplied(fmt.Sprintf("INSERT INTO t (attempt) VALUES (%d)", startTime))
+			if acknowledgeTime, found := acknowledgeTimes.Load(worker.lastInsertID); found && acknowledgeTime.(uint64) < startTime {
+				t.Errorf("value %d was generated after it was stored explicitly", worker.lastInsertID)
+			}
+			latestID.Store(worker.lastInsertID)
+		}
+	}).Wait()
+	require.Greater(t, c.getTable("t").Table.Version, uint64(1), "no block was revoked")
 }
