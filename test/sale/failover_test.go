@@ -1,6 +1,7 @@
 package sale
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -18,10 +19,15 @@ import (
 
 const gateWindow = 10 * time.Second
 
-// Every request of the sale is assigned to its partition. Those that the dead store
+func TestStoreFailsAtThePeak(t *testing.T) { killStoreAtThePeak(t, 0) }
+
+// Each store has 2,000 more replicas, which are idle until the dead store's peers wake them.
+func TestStoreWithIdleGroupsFailsAtThePeak(t *testing.T) { killStoreAtThePeak(t, 8000) }
+
+// killStoreAtThePeak assigns every request of the sale to its partition. Those that the dead store
 // led must be answered within 2 s, and all others must pass the gates in the 10 s
 // that start with the kill, for the hot seller and for the other sellers.
-func TestStoreFailsAtThePeak(t *testing.T) {
+func killStoreAtThePeak(t *testing.T, idlePartitionCount int) {
 	if !isFullSize {
 		t.Skip("asserts latencies; set HOTSPLIT_FULL_SIZE=1")
 	}
@@ -38,6 +44,8 @@ func TestStoreFailsAtThePeak(t *testing.T) {
 			requests = append(requests, request)
 		}
 	})
+	db := s.OpenDatabase(0, mysqlclient.DefaultDatabase)
+	s.Execute(db, fmt.Sprintf("CREATE TABLE idle (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS %d", max(idlePartitionCount, 12)))
 	var killTime time.Time
 	var isAffected func(bench.OrderKey) bool
 	s.offerLoad(func() {
@@ -45,7 +53,15 @@ func TestStoreFailsAtThePeak(t *testing.T) {
 		store := s.findLeader(bench.FirstHotSeller)
 		isAffected, killTime = s.matchKeysLedBy(store), time.Now()
 		store.Kill()
-		time.Sleep(gateWindow)
+		// Some of these rows are in idle partitions that the store led.
+		for id := range 100 {
+			s.Execute(db, fmt.Sprintf("INSERT INTO idle VALUES (%d)", id))
+		}
+		elapsed := time.Since(killTime)
+		if t.Logf("100 inserts into idle partitions ended %s after the kill", elapsed); elapsed > bench.MaxDelay {
+			t.Errorf("expected at most %s", bench.MaxDelay)
+		}
+		time.Sleep(gateWindow - elapsed)
 		s.Restart(store)
 	})
 	result := s.verify()
