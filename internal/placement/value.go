@@ -26,6 +26,9 @@ const (
 	// simultaneous sales are each of this size.
 	risingFactor   = 3
 	risingFraction = 0.33
+	// On stores above busyUtilization any value is hot from risingFraction: they would have
+	// no CPU time left for the copies if it grew. It stays warm down to warmFraction of both.
+	busyUtilization = 0.5
 	// A value is tracked from trackedFraction of the hot threshold, and keeps its
 	// partitions from merging from warmFraction.
 	trackedFraction = 0.2
@@ -179,9 +182,11 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 
 	cost := v.totalLoad.getCertainLeaderCost()
 	v.hotCost = hotCost
-	if cost*r.averageTotalLoad > risingFactor*history.averageLoad.getLeaderCost()*r.totalLoad && r.hasOverloadedStore(v) {
-		v.hotCost = max(minHotCost, risingFraction*hotCost)
+	earlyCost, utilization := max(minHotCost, risingFraction*hotCost), r.getRelievableUtilization(v)
+	if utilization > busyUtilization || (cost*r.averageTotalLoad > risingFactor*history.averageLoad.getLeaderCost()*r.totalLoad && r.hasOverloadedStore(v)) {
+		v.hotCost = earlyCost
 	}
+	isWarm := cost >= warmFraction*hotCost || (cost >= warmFraction*earlyCost && utilization > warmFraction*busyUtilization)
 	if cost >= v.hotCost && !history.isHot {
 		history.hotStartTime, history.hotStartCost = r.now, v.totalLoad.getLeaderCost()
 	}
@@ -197,7 +202,7 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 		if hot := findHotPrefix(p, v.prefix); hot != nil && len(hot.SampleKey) > len(history.sampleKey) {
 			history.sampleKey = hot.SampleKey
 		}
-		if history.isHot || cost >= warmFraction*hotCost {
+		if history.isHot || isWarm {
 			p.history.lastWarmTime = r.now
 		}
 		if history.isHot && len(v.partitions) > 1 {
@@ -209,6 +214,20 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 	if r.now < history.surgeEndTime || (history.isHot && len(v.partitions) > 1) {
 		r.rescaleAverages(v)
 	}
+}
+
+// getRelievableUtilization returns the CPU utilization of the busiest store that holds
+// v, or zero if the cluster is too small to take v's load elsewhere.
+func (r *round) getRelievableUtilization(v *value) float64 {
+	utilization := 0.0
+	for _, p := range v.partitions {
+		for _, s := range p.voters {
+			if len(r.activeStores) >= 2*len(p.voters) {
+				utilization = max(utilization, s.history.averageUtilization)
+			}
+		}
+	}
+	return utilization
 }
 
 func (r *round) hasOverloadedStore(v *value) bool {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +69,12 @@ func (p *snapshotPulls) initialize(config Config) {
 	p.active = map[uint64]*snapshotPull{}
 }
 
+func (p *snapshotPulls) isActive(partitionID uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.active[partitionID] != nil
+}
+
 // cancelIfRemoved cancels the copy of a partition that no longer includes the store.
 func (p *snapshotPulls) cancelIfRemoved(newer *protocol.Descriptor, storeID uint64) {
 	p.mu.Lock()
@@ -129,6 +134,8 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	if err := s.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
 		return err
 	}
+	// This wait holds no slot, or two stores could wait for each other's queued copies.
+	source, header := p.openEarlierLearner(ctx)
 	slots := s.pulls.routineSlots
 	if notice.Urgent || slots.Acquire(p.routineCtx, 1) != nil {
 		slots = s.pulls.urgentSlots
@@ -139,9 +146,11 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	defer slots.Release(1)
 
 	start := time.Now()
-	source, header, err := p.openSource(ctx)
-	if err != nil {
-		return err
+	var err error
+	if source == nil {
+		if source, header, err = p.openVoter(ctx); err != nil {
+			return err
+		}
 	}
 	p.totalBytes.Store(uint64(max(header.Applied.SizeBytes, 0)))
 	spool := s.newSpool(header.State.Partition)
@@ -162,44 +171,6 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	s.logger.Info("installed snapshot", "partition", notice.PartitionId, "source", source.StoreId, "index", applied.Index,
 		"bytes", spool.rowBytes, "copy", copyDuration, "install", time.Since(start)-copyDuration)
 	return nil
-}
-
-// openSource opens a snapshot on the first member that has a recent one. The
-// order rotates with the partition id and ends with the requester, which is
-// usually the leader and the busiest.
-func (p *snapshotPull) openSource(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse, error) {
-	s, notice := p.store, p.notice.Load()
-	if err := p.checkRequired(notice.Index); err != nil {
-		return nil, nil, err
-	}
-	candidates := slices.DeleteFunc(slices.Clone(notice.Partition.Replicas), func(member *protocol.Replica) bool {
-		return member.ReplicaId == notice.To || member.ReplicaId == notice.From || !member.IsOldVoter() || !s.node.IsStoreLive(member.StoreId)
-	})
-	if count := uint64(len(candidates)); count > 0 {
-		first := (notice.PartitionId + notice.To) % count
-		candidates = slices.Concat(candidates[first:], candidates[:first])
-	}
-	if requester := notice.Partition.FindReplica(notice.From); requester != nil {
-		candidates = append(candidates, requester)
-	}
-	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, PartitionId: notice.PartitionId, ReplicaId: notice.To, MinIndex: notice.Index}
-	if old := s.replicas.get(notice.PartitionId); old != nil {
-		// A replica that stopped at an entry needs a snapshot that includes it.
-		request.MinIndex = max(request.MinIndex, old.appliedIndex.Load()+1)
-	}
-	errs := []error{errors.New("no member has a snapshot")}
-	for _, source := range candidates {
-		header, err := p.call(ctx, source, request, snapshotOpenTimeout)
-		if err == nil && header.Failure == nil {
-			if !s.isPulledBy(header.State.GetPartition(), notice) || header.Applied.GetTerm() == 0 || header.Applied.Index == 0 {
-				return nil, nil, fmt.Errorf("store %d sent the invalid snapshot header %v, %v", source.StoreId, header.State, header.Applied)
-			}
-			// The state outlives the response, whose buffer it would keep in memory.
-			return source, header.CloneVT(), nil
-		}
-		errs = append(errs, err, errors.New(header.Failure.GetMessage()))
-	}
-	return nil, nil, errors.Join(errs...)
 }
 
 // checkRequired returns an error if a snapshot at index is of no use any more.

@@ -47,6 +47,9 @@ func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotReq
 	}
 	if err != nil {
 		response = &protocol.SnapshotResponse{Failure: newUnavailableFailure(err)}
+		if request.SessionId == 0 && s.pulls.isActive(request.PartitionId) {
+			response.Failure.Code = protocol.FailureCode_OVERLOADED
+		}
 	}
 	return response, nil
 }

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+const (
+	// learnerTimeout is how long an earlier learner may neither copy nor serve a snapshot.
+	learnerTimeout    = 300 * time.Millisecond
+	learnerPollPeriod = 20 * time.Millisecond
+)
+
+// errSourceCopying reports a source that is itself copying the partition.
+var errSourceCopying = errors.New("the source is copying the partition")
+
+// openEarlierLearner waits until the first learner of an urgent move has the partition,
+// and opens a snapshot there. The voters are overloaded by the hot value, and so send
+// each piece once rather than once for each new replica. It returns nil if the
+// snapshot must come from a voter.
+func (p *snapshotPull) openEarlierLearner(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse) {
+	notice := p.notice.Load()
+	isLearner := func(member *protocol.Replica) bool { return member.Role == protocol.ReplicaRole_ROLE_LEARNER }
+	index := slices.IndexFunc(notice.Partition.Replicas, func(member *protocol.Replica) bool {
+		return isLearner(member) && member.ReplicaId < notice.To
+	})
+	if index < 0 || !notice.Urgent || !isLearner(notice.Partition.FindReplica(notice.To)) {
+		return nil, nil
+	}
+	source := notice.Partition.Replicas[index]
+	for lastCopying := time.Now(); time.Since(lastCopying) < learnerTimeout; {
+		header, err := p.openSnapshot(ctx, source, learnerTimeout)
+		if err == nil {
+			return source, header
+		}
+		if errors.Is(err, errSourceCopying) {
+			lastCopying = time.Now()
+		}
+		if wait.Sleep(ctx, learnerPollPeriod) != nil || p.checkRequired(p.notice.Load().Index) != nil {
+			break
+		}
+	}
+	return nil, nil
+}
+
+// openVoter opens a snapshot on the first voter that has a recent one. The
+// order rotates with the partition id and ends with the requester, which is
+// usually the leader and the busiest.
+func (p *snapshotPull) openVoter(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse, error) {
+	notice := p.notice.Load()
+	if err := p.checkRequired(notice.Index); err != nil {
+		return nil, nil, err
+	}
+	candidates := slices.DeleteFunc(slices.Clone(notice.Partition.Replicas), func(member *protocol.Replica) bool {
+		return member.ReplicaId == notice.To || member.ReplicaId == notice.From || !member.IsOldVoter() || !p.store.node.IsStoreLive(member.StoreId)
+	})
+	if count := uint64(len(candidates)); count > 0 {
+		first := (notice.PartitionId + notice.To) % count
+		candidates = slices.Concat(candidates[first:], candidates[:first])
+	}
+	if requester := notice.Partition.FindReplica(notice.From); requester != nil {
+		candidates = append(candidates, requester)
+	}
+	errs := []error{errors.New("no member has a snapshot")}
+	for _, source := range candidates {
+		header, err := p.openSnapshot(ctx, source, snapshotOpenTimeout)
+		if err == nil {
+			return source, header, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, nil, errors.Join(errs...)
+}
+
+// openSnapshot starts a session on source and returns its header.
+func (p *snapshotPull) openSnapshot(ctx context.Context, source *protocol.Replica, timeout time.Duration) (*protocol.SnapshotResponse, error) {
+	s, notice := p.store, p.notice.Load()
+	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, PartitionId: notice.PartitionId, ReplicaId: notice.To, MinIndex: notice.Index}
+	if old := s.replicas.get(notice.PartitionId); old != nil {
+		// A replica that stopped at an entry needs a snapshot that includes it.
+		request.MinIndex = max(request.MinIndex, old.appliedIndex.Load()+1)
+	}
+	header, err := p.call(ctx, source, request, timeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case header.Failure.GetCode() == protocol.FailureCode_OVERLOADED:
+		return nil, errSourceCopying
+	case header.Failure != nil:
+		return nil, errors.New(header.Failure.Message)
+	case !s.isPulledBy(header.State.GetPartition(), notice) || header.Applied.GetTerm() == 0 || header.Applied.Index == 0:
+		return nil, fmt.Errorf("store %d sent the invalid snapshot header %v, %v", source.StoreId, header.State, header.Applied)
+	}
+	// The state outlives the response, whose buffer it would keep in memory.
+	return header.CloneVT(), nil
+}
