@@ -14,7 +14,8 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	// peerTimeout is how long a silent store counts as live.
 	peerTimeout = 800 * time.Millisecond
-	// unreachableTimeout replaces peerTimeout once connections to a store fail.
+	// unreachableTimeout replaces peerTimeout once connections to a store fail, or the
+	// store reports itself unhealthy, which it does only after a timeout of its own.
 	unreachableTimeout = 300 * time.Millisecond
 	// stallTimeout is how long one log write may take before the store reports
 	// itself unhealthy, so that its followers elect other leaders.
@@ -186,7 +187,7 @@ func (n *Node) tickPeers(now time.Time) {
 			continue
 		}
 		timeout := peerTimeout
-		if p.unreachable {
+		if p.unreachable || p.lastHeard.After(p.lastHealthy) {
 			timeout = unreachableTimeout
 		}
 		if p.live && !paused && now.Sub(p.lastHealthy) > timeout {

@@ -63,7 +63,7 @@ func drawProbeID() rowID {
 // own disk, oldDisk or an empty one.
 func (c *cluster) failStore(n *node, oldDisk *simdisk.Disk) {
 	downtime := rand.N(chooseOne(500*time.Millisecond, 1500*time.Millisecond, 3*time.Second))
-	restore, kind := n.start, chooseOne("kill", "kill", "power-loss", "power-loss", "pause", "isolation")
+	restore, kind := n.start, chooseOne("kill", "kill", "power-loss", "power-loss", "pause", "isolation", "inbound-cut", "outbound-cut", "disk-stall")
 	logf("fail %s by %s for %v", n.name, kind, downtime)
 	switch kind {
 	case "kill":
@@ -75,6 +75,17 @@ func (c *cluster) failStore(n *node, oldDisk *simdisk.Disk) {
 		restore = n.pause()
 	case "isolation":
 		restore = c.isolate(n)
+	case "inbound-cut":
+		restore = c.cutOneWay(c.listNodes(), []*node{n})
+	case "outbound-cut":
+		restore = c.cutOneWay([]*node{n}, c.listNodes())
+	case "disk-stall":
+		normal := n.diskFaults
+		n.setDiskFaults(simdisk.Faults{SyncDelay: downtime})
+		restore = func() {
+			n.setDiskFaults(normal)
+			time.Sleep(2 * downtime) // The last slow sync ends.
+		}
 	}
 	if disk := chooseOne(nil, oldDisk, oldDisk, simdisk.New()); disk != nil && n.current == nil {
 		logf("replace the disk of %s, empty = %t", n.name, disk != oldDisk)
