@@ -16,12 +16,11 @@ const operatorDelay = 30 * time.Second
 // for "forget" only if a disk was lost together with a second failure: a restart of
 // another voter, or the demotion of a dead one. Without one, the operator does nothing.
 func (j *injector) forgetLostDisksIfBlocked() {
-	hasRestartedPeer := func(lost *node, peers []*node) bool {
-		return slices.ContainsFunc(peers, func(peer *node) bool { return peer != lost && peer.startCount > 1 })
+	hasSecondFailure := func(lost *node, peers []*node) bool {
+		return lost != nil && (j.hasShortDeadTimeout() || slices.ContainsFunc(peers, func(peer *node) bool { return peer != lost && peer.startCount > 1 }))
 	}
-	lostController, lostStore := j.dataLosses["controller"], j.dataLosses["store"]
-	mayForgetController := lostController != nil && hasRestartedPeer(lostController, j.controllers)
-	mayForgetStore := lostStore != nil && (hasRestartedPeer(lostStore, j.stores) || j.hasShortDeadTimeout())
+	lostController := j.dataLosses["controller"]
+	mayForgetController, mayForgetStore := hasSecondFailure(lostController, j.controllers), hasSecondFailure(j.dataLosses["store"], j.stores)
 	start := time.Now()
 	waitUntil("recover", recoveryTimeout, func() error {
 		err := j.checkHealth()
