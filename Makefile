@@ -43,7 +43,7 @@ generate:
 		--plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
 		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
 		--go_out=paths=source_relative:. \
-		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal:. \
+		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/hotsplit/hotsplit/internal/protocol.WriteRequest:. \
 		$(PROTOS)
 
 # Runs SEEDS random fault simulations from seed SEED, one on each core at a time.

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -265,7 +266,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	if m == nil {
 		return (*WriteRequest)(nil)
 	}
-	r := new(WriteRequest)
+	r := WriteRequestFromVTPool()
 	r.RequiredTerm = m.RequiredTerm
 	r.Session = m.Session
 	r.Slot = m.Slot
@@ -3131,6 +3132,43 @@ func (m *PreparedFragment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_WriteRequest = sync.Pool{
+	New: func() interface{} {
+		return &WriteRequest{}
+	},
+}
+
+func (m *WriteRequest) ResetVT() {
+	if m != nil {
+		f0 := m.Key[:0]
+		for _, mm := range m.Mutations {
+			mm.Reset()
+		}
+		f1 := m.Mutations[:0]
+		for _, mm := range m.RowChecks {
+			mm.Reset()
+		}
+		f2 := m.RowChecks[:0]
+		for _, mm := range m.RangeChecks {
+			mm.Reset()
+		}
+		f3 := m.RangeChecks[:0]
+		m.Reset()
+		m.Key = f0
+		m.Mutations = f1
+		m.RowChecks = f2
+		m.RangeChecks = f3
+	}
+}
+func (m *WriteRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_WriteRequest.Put(m)
+	}
+}
+func WriteRequestFromVTPool() *WriteRequest {
+	return vtprotoPool_WriteRequest.Get().(*WriteRequest)
+}
 func (m *Mutation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5337,7 +5375,14 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5371,7 +5416,14 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RowChecks = append(m.RowChecks, &RowCheck{})
+			if len(m.RowChecks) == cap(m.RowChecks) {
+				m.RowChecks = append(m.RowChecks, &RowCheck{})
+			} else {
+				m.RowChecks = m.RowChecks[:len(m.RowChecks)+1]
+				if m.RowChecks[len(m.RowChecks)-1] == nil {
+					m.RowChecks[len(m.RowChecks)-1] = &RowCheck{}
+				}
+			}
 			if err := m.RowChecks[len(m.RowChecks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5405,7 +5457,14 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RangeChecks = append(m.RangeChecks, &RangeCheck{})
+			if len(m.RangeChecks) == cap(m.RangeChecks) {
+				m.RangeChecks = append(m.RangeChecks, &RangeCheck{})
+			} else {
+				m.RangeChecks = m.RangeChecks[:len(m.RangeChecks)+1]
+				if m.RangeChecks[len(m.RangeChecks)-1] == nil {
+					m.RangeChecks[len(m.RangeChecks)-1] = &RangeCheck{}
+				}
+			}
 			if err := m.RangeChecks[len(m.RangeChecks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9438,7 +9497,14 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9472,7 +9538,14 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RowChecks = append(m.RowChecks, &RowCheck{})
+			if len(m.RowChecks) == cap(m.RowChecks) {
+				m.RowChecks = append(m.RowChecks, &RowCheck{})
+			} else {
+				m.RowChecks = m.RowChecks[:len(m.RowChecks)+1]
+				if m.RowChecks[len(m.RowChecks)-1] == nil {
+					m.RowChecks[len(m.RowChecks)-1] = &RowCheck{}
+				}
+			}
 			if err := m.RowChecks[len(m.RowChecks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9506,7 +9579,14 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RangeChecks = append(m.RangeChecks, &RangeCheck{})
+			if len(m.RangeChecks) == cap(m.RangeChecks) {
+				m.RangeChecks = append(m.RangeChecks, &RangeCheck{})
+			} else {
+				m.RangeChecks = m.RangeChecks[:len(m.RangeChecks)+1]
+				if m.RangeChecks[len(m.RangeChecks)-1] == nil {
+					m.RangeChecks[len(m.RangeChecks)-1] = &RangeCheck{}
+				}
+			}
 			if err := m.RangeChecks[len(m.RangeChecks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -52,7 +52,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 	if err != nil {
 		return err
 	}
-	defer clear(requests)
+	defer s.requests.reset()
 	responses := s.responses[:0]
 	err = r.commitEntry(&entries[len(entries)-1], func() error {
 		for entryIndex := range entries {
@@ -91,6 +91,9 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 // startKeyScan adds the partition's keys to the applier's filter, if that is due.
 func (r *replica) startKeyScan() {
 	s := r.store
+	if r.id == protocol.ControllerPartitionID {
+		return // Its few writes are not worth the memory.
+	}
 	if scan := s.applier.StartKeyScan(r.machine, r.sizeBytes.Load()); scan != nil {
 		span := getRowSpan(r.getPartition())
 		s.spawn(func() {
@@ -103,25 +106,18 @@ func (r *replica) startKeyScan() {
 // prefetchWrites returns the requests of entries, after it has read the rows that they name.
 func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]*protocol.WriteRequest, error) {
 	s := r.store
-	s.requests = s.requests[:0]
 	for entryIndex := range entries {
 		entry := &entries[entryIndex]
 		s.applier.SkipsDuplicateChecks = entry.HasNoDuplicate
-		for index, payload := range entry.Writes {
-			var request *protocol.WriteRequest
-			if entry.Proposals != nil {
-				request = &entry.Proposals[index].Owner.(*write).request
-			} else {
-				request = &protocol.WriteRequest{}
-				if err := request.UnmarshalVTUnsafe(payload); err != nil {
-					return nil, err
-				}
+		for index := range entry.Writes {
+			request, err := s.requests.add(entry, index)
+			if err != nil {
+				return nil, err
 			}
-			s.requests = append(s.requests, request)
 			s.applier.QueuePrefetch(r.machine, request)
 		}
 	}
-	return s.requests, s.applier.Prefetch(r.machine, r.getPartition())
+	return s.requests.all, s.applier.Prefetch(r.machine, r.getPartition())
 }
 
 func (r *replica) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {

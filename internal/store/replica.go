@@ -135,7 +135,9 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 		if machine, err = statemachine.Load(s.db, partition); err != nil {
 			return nil, fmt.Errorf("load partition %d: %w", partition.PartitionId, err)
 		}
-		machine.UseRowCache(s.rowCache)
+		if partition.PartitionId != protocol.ControllerPartitionID { // Which is not read by key.
+			machine.UseRowCache(s.rowCache)
+		}
 	}
 	r = &replica{
 		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,

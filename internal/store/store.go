@@ -48,7 +48,7 @@ type Store struct {
 	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges.
 	// requests and responses are buffers of the applier.
-	requests  []*protocol.WriteRequest
+	requests  runRequests
 	responses []*protocol.WriteResponse
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
