@@ -93,14 +93,17 @@ func (w *transactionWorkloads) start(ctx context.Context, group *sync.WaitGroup)
 	}
 }
 
-// runBankStep transfers money, audits all accounts or reads one without a transaction.
+// runBankStep transfers money, audits all accounts, or reads all or one without a transaction.
 func (w *transactionWorkloads) runBankStep(connection *mysqlclient.Connection, random *rand.Rand) {
 	from := random.Int64N(accountCount)
 	to := (from + 1 + random.Int64N(accountCount-1)) % accountCount
 	switch draw := random.IntN(10); {
 	case draw == 0:
 		w.runTransaction("audit", &w.accounts, connection, func(t *attempt) error { return t.readRows(accountCount, "") })
-	case draw < 3:
+	case draw == 1:
+		t := w.newAttempt(&w.accounts, connection)
+		w.recordAttempt("query", t, t.readRows(accountCount, ""))
+	case draw < 4:
 		t := w.newAttempt(&w.accounts, connection)
 		w.recordAttempt("balance", t, t.readRows(1, " WHERE id = ?", from))
 	default:

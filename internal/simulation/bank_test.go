@@ -37,8 +37,11 @@ func (w *bankWorkload) loadRows(r *router) {
 }
 
 func (w *bankWorkload) runStep(r *router) bool {
-	if rand.IntN(6) == 0 {
-		return w.checkTotal(r)
+	switch rand.IntN(6) {
+	case 0:
+		return checkTotal(r.scanTablesAtomically("accounts"))
+	case 1:
+		return checkTotal(r.queryAccounts())
 	}
 	from := rand.Int64N(accountCount)
 	t := &transfer{
@@ -74,8 +77,28 @@ func (t *transfer) runTransaction(r *router) error {
 	return transaction.Commit(context.Background())
 }
 
-func (w *bankWorkload) checkTotal(r *router) bool {
-	rows, err := r.scanTablesAtomically("accounts")
+// queryAccounts reads all accounts as an autocommit SELECT does, by a scan or by key.
+func (r *router) queryAccounts() (rows map[rowID]int64, err error) {
+	isScan := rand.IntN(2) == 0
+	isSnapshot, err := r.client.RunQuery(context.Background(), func(ctx context.Context, _ *kvclient.ReadSet) (err error) {
+		executor := queryExecutor{r.client, ctx}
+		if isScan {
+			rows, err = r.scanTable(executor, "accounts")
+			return err
+		}
+		rows = map[rowID]int64{}
+		for index := int64(0); index < accountCount && err == nil; index++ {
+			rows[getAccountID(index)], err = r.readValue(executor, getAccountID(index))
+		}
+		return err
+	})
+	if r.classify(err) == acknowledged && !isSnapshot {
+		failf("a query of %d accounts was not a snapshot", accountCount)
+	}
+	return rows, err
+}
+
+func checkTotal(rows map[rowID]int64, err error) bool {
 	if err != nil {
 		return false
 	}
@@ -84,7 +107,7 @@ func (w *bankWorkload) checkTotal(r *router) bool {
 		total += balance
 	}
 	if total != accountCount*initialBalance {
-		failf("a committed transaction read a total of %d, expected %d: %v", total, accountCount*initialBalance, rows)
+		failf("a query or a committed transaction read a total of %d, expected %d: %v", total, accountCount*initialBalance, rows)
 	}
 	return true
 }

@@ -26,10 +26,27 @@ func (w *counterWorkload) runStep(r *router) bool {
 		created := &counter{id: rowID{table: "counters", seller: drawSeller(), id: int64(len(w.counters))}}
 		w.counters, idle = append(w.counters, created), append(idle, created)
 	}
-	if rand.IntN(3) == 0 {
+	switch rand.IntN(6) {
+	case 0, 1:
 		return chooseOne(w.counters...).read(r)
+	case 2:
+		return w.listNewestCounters(r)
 	}
 	return chooseOne(idle...).increment(r) == acknowledged
+}
+
+func (w *counterWorkload) listNewestCounters(r *router) bool {
+	var minimums []int64
+	for _, c := range w.counters {
+		minimums = append(minimums, c.acknowledgedCount)
+	}
+	rows, minID, err := r.listNewestRows("counters", hotSeller)
+	for index, minimum := range minimums {
+		if c := w.counters[index]; err == nil && c.id.seller == hotSeller && c.id.id >= minID {
+			c.requireValue(rows[c.id], minimum)
+		}
+	}
+	return r.classify(err) == acknowledged
 }
 
 func (c *counter) increment(r *router) outcome {

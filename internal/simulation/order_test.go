@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // orderWorkload inserts each order with its items once, deletes some, and checks
@@ -18,6 +19,8 @@ type order struct {
 	itemCount int64
 	insertion outcome
 	deletion  outcome // refused until a deletion is sent.
+	// isKept forbids a deletion, after which a repeated insertion would succeed.
+	isKept bool
 }
 
 func (o *order) listRowIDs() []rowID {
@@ -41,6 +44,10 @@ func (w *orderWorkload) runStep(r *router) bool {
 		return o.deletion == acknowledged
 	case choice < 12:
 		return w.scanSeller(r, o.id.seller)
+	case choice < 14:
+		return w.listNewestOrders(r, o.id.seller)
+	case choice < 15 && o.insertion == acknowledged && o.deletion == refused:
+		return o.requireDuplicateKey(r)
 	}
 	return o.read(r)
 }
@@ -53,10 +60,22 @@ func (w *orderWorkload) insertOrder(r *router, seller int64) *order {
 }
 
 func (o *order) deleteIfPresent(r *router) {
-	if o.insertion == acknowledged && o.deletion == refused {
+	if o.insertion == acknowledged && o.deletion == refused && !o.isKept {
 		o.deletion = unknown
 		o.deletion = o.write(r, kvclient.Delete)
 	}
+}
+
+// requireDuplicateKey inserts a row of the order again, with another value.
+func (o *order) requireDuplicateKey(r *router) bool {
+	o.isKept = true
+	id := chooseOne(o.listRowIDs()...)
+	_, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.Insert, id, -1))
+	isDuplicate := sqlerror.HasCode(err, sqlerror.DuplicateKey)
+	if !isDuplicate && r.classify(err) == acknowledged {
+		failf("row %v was inserted a second time", id)
+	}
+	return isDuplicate
 }
 
 func (o *order) write(r *router, kind protocol.MutationKind) outcome {
@@ -89,13 +108,28 @@ func (o *order) requirePresence(before order, isPresent bool) {
 	}
 }
 
-func (w *orderWorkload) scanSeller(r *router, seller int64) bool {
-	var before []order
+func (w *orderWorkload) copyOrders(seller int64) (copies []order) {
 	for _, o := range w.orders {
 		if o.id.seller == seller {
-			before = append(before, *o)
+			copies = append(copies, *o)
 		}
 	}
+	return copies
+}
+
+func (w *orderWorkload) listNewestOrders(r *router, seller int64) bool {
+	before := w.copyOrders(seller)
+	rows, minID, err := r.listNewestRows("orders", seller)
+	for _, o := range before {
+		if _, isPresent := rows[o.id]; err == nil && o.id.id >= minID {
+			w.orders[o.id.id].requirePresence(o, isPresent)
+		}
+	}
+	return r.classify(err) == acknowledged
+}
+
+func (w *orderWorkload) scanSeller(r *router, seller int64) bool {
+	before := w.copyOrders(seller)
 	schema := r.getSchema("orders")
 	index := schema.Primary
 	if len(schema.Indexes) > 0 && schema.Table.Indexes[0].Public {

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/controlclient"
@@ -129,13 +132,48 @@ func (r *router) scanRows(executor kvclient.Executor, schema *rowcodec.Schema, i
 	if len(prefix) > 0 {
 		scan.Order = chooseOne(kvclient.Unordered, kvclient.Ascending, kvclient.Descending)
 	}
+	return r.runScan(executor, scan)
+}
+
+// listNewestRows returns a seller's last few rows. It has every row whose id is at least minID.
+func (r *router) listNewestRows(table string, seller int64) (rows map[rowID]int64, minID int64, err error) {
+	schema, limit := r.getSchema(table), chooseOne(3, 8)
+	keys := schema.NewRange(schema.Primary, []rowcodec.Value{rowcodec.NewInt(seller)}, rowcodec.Bound{}, rowcodec.Bound{})
+	rows, err = r.runScan(r.client, kvclient.Scan{Schema: schema, Range: keys, Order: kvclient.Descending, Limit: limit})
+	if len(rows) == limit {
+		minID = slices.MinFunc(slices.Collect(maps.Keys(rows)), func(a, b rowID) int { return cmp.Compare(a.id, b.id) }).id
+	}
+	return rows, minID, err
+}
+
+// queryExecutor reads under the context of one attempt of kvclient.Client.RunQuery.
+type queryExecutor struct {
+	kvclient.Executor
+	ctx context.Context
+}
+
+// Get uses GetMany, because a query does not record Client.Get.
+func (q queryExecutor) Get(_ context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
+	rows, err := q.GetMany(q.ctx, schema, [][]byte{key})
+	if err != nil {
+		return nil, err
+	}
+	return rows[0], nil
+}
+
+func (q queryExecutor) Scan(_ context.Context, scan kvclient.Scan) *kvclient.Scanner {
+	return q.Executor.Scan(q.ctx, scan)
+}
+
+func (r *router) runScan(executor kvclient.Executor, scan kvclient.Scan) (map[rowID]int64, error) {
+	schema := scan.Schema
 	scanner := executor.Scan(context.Background(), scan)
 	defer scanner.Close()
 	rows := map[rowID]int64{}
 	for row, isValid := scanner.Next(); isValid; row, isValid = scanner.Next() {
 		id, value := r.decodeRow(schema.Table.Name, row.Value)
 		if _, isDuplicate := rows[id]; isDuplicate {
-			failf("scan of %s %v returned row %v twice", schema.Table.Name, prefix, id)
+			failf("scan of %s returned row %v twice", schema.Table.Name, id)
 		}
 		rows[id] = value
 	}
