@@ -38,6 +38,22 @@ These came from working through schedules before the code ran.
 A clone cannot take part beside its original: a data directory is bound to its advertised address, and answers to probes
 go to that address.
 
+## An empty node is not the operator
+
+At first an empty node at a peer's address counted as `forget`, on the argument that the peer's disk was gone, so that waiting could
+save nothing. That was wrong: the node may only have been started on the wrong directory. In the simulation, writes committed on A
+and B, A returned with an old disk and B with an empty one, and A and C answered with the older value 1.8 s into the run. B's own
+disk had the write. The mark also outlived B's return, so A could later have acknowledged writes alone in B's name.
+
+| Option | Result |
+|---|---|
+| Peers or the controller remember a counter of each disk, and forget only if the restarted disk is not behind it | Not built. A copy taken after the last report passes, so it narrows the loss and does not exclude it. |
+| Forget after the dead-store timeout | Not built. It loses the same write, later. |
+| Only the operator forgets | Chosen. |
+| Also make a lost voter a learner at once, ahead of its repair | Chosen. A restart then needs the operator only within seconds of the loss, not for the whole rebuild. |
+
+The price: 7 of 100 random simulation runs, which overlap many faults, now need the operator.
+
 ## Cost
 
 With three replicas, a restart while another voter is down blocks the partition until that voter returns, is removed,

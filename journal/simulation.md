@@ -82,7 +82,18 @@ One at a time, against seed 1 of the scenarios and 12 random seeds.
 | Range reads are not validated in one partition | Every random seed: write skew |
 | An unknown outcome is reported as retryable | 4 of 12 random seeds |
 | The log is truncated above the flushed index | Nothing at first; now `TestLogKeepsUnflushedWrites` |
-| No flush before a snapshot's ingest | **Not caught** in 92 random seeds. Pebble flushes by itself when an ingest overlaps the memtable, which may make the flush redundant; I did not prove that. |
+| No flush before a snapshot's ingest | Not a bug; see below |
+| A destroyed replica frees its span before its rows are deleted | `TestDeletionSparesReturningReplica`: a row was missing |
+| No log is kept for a learner that falls silent | `TestCopyResumesAfterItsTargetWasCutOff`: two snapshots |
+| No catch-up throttle | `TestSlowLearnerThrottlesWritesUntilItCatchesUp` |
+| The log for a learner is unbounded | `TestCrawlingMoveIsDroppedWithinBoundedResources`: the move was never dropped |
+| The end of a move is not saved with the next one | `TestEndedMoveIsNotResumedAfterFailover` in `internal/controller` |
+
+The flush before an ingest is redundant for safety, which is why 92 random seeds missed its removal. An ingest holds the partition's
+own state and applied index. Every unflushed split or merge that it depends on wrote those keys, so the ingest overlaps the memtable,
+and Pebble flushes first by itself. Other partitions' deletions are flushed before their span is free.
+`TestIngestIsNotDurableBeforeItsSplit` builds the case, with the split only in the memtable and a power loss straight after the
+ingest. It passes without the flush, and guards that behavior of Pebble.
 
 Recovery hides durability bugs: one replica that keeps a write repairs the others. The random runs missed both planted ones,
 and they showed only when all replicas lost every unsynced byte together. Removing only the store's ownership check at apply

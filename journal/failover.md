@@ -1,0 +1,43 @@
+# The 2 s failover
+
+## Problem
+
+Chaos seed 32 (`--stores 3 --zones 1`) once answered nine writes with 1180 after 1.9 s, during `rollback-store`. The log showed
+three suspects: one peer noticed the kill 0.5 s after the other, the store returned with its old disk and forced elections, and a
+merge was aborted just afterwards. The guarantee was narrowed for want of a cause.
+
+## Finding the cause
+
+`TestWritesResumeAfterAnyStoreFailure` sweeps the kind of failure, its length and the disk that returns, and times every write.
+
+| Sweep | Seeds | Failed | Longest write of the others |
+|---|---|---|---|
+| Failures at random times | 100 | 0 | 1.25 s |
+| Failures just after a step of a split, merge or move | 60 | 1 | 1.78 s |
+| After changes 1 and 2 | 100 | 2 | 1.46 s |
+| After change 3 | 150 | 0 | 1.85 s, from the harness; see below |
+| With one-way cuts and stalled disks added | 60 | 4 | 1.84 s |
+| After change 4 | 60 | 0 | 1.62 s |
+
+I expected the old disk, and the first row clears it: with its forced elections no write took over 1.25 s. The cause was the
+merge. Its freeze lasts milliseconds, so random times miss it, while chaos merges several times a second on starved CPUs. The
+logs of the chaos run were not kept, so this is the mechanism that fits them, not a replay.
+
+1. **A merge that lost its leader kept the right partition frozen** for the election (up to 1 s), until the next maintenance tick
+   (0.5 s), and for a second attempt to freeze, which waited 0.8 s for the failed store. An interrupted merge is now noticed within
+   20 ms and always aborted. The unfreeze goes to all replicas at once, where a silent one used to cost 0.5 s.
+2. **The replica with the longest log could be backing off.** If it noticed the failure first, the other refused its pre-votes, and
+   its fourth attempt could come 1.7 s after the failure. It now campaigns at once when a shorter log asks for its vote. I found
+   this by reading, and did not measure it apart from 1.
+3. **A rolled-back replica of an idle partition never caught up** if its old descriptor did not name the leader. Its ping went to
+   the old members, and the leader believed that it was up to date. It blocked its children's snapshots too, while `status` showed
+   all replicas, so the next failure took the quorum. A recovery probe now wakes the leader.
+4. **A store that reported itself unhealthy got a whole liveness timeout more.** A stalled disk took 1 s + 0.8 s to detect, and a
+   store that hears nobody 0.8 s + 0.8 s. The second wait is now 0.3 s.
+
+The 1.85 s came from frames that a host without power "retransmitted" when its cut healed, which made it look alive for another
+0.8 s. The sweep now resets its connections.
+
+The peers notice a kill at different times because only one with traffic sees a failed connection: an idle pair redials for each
+heartbeat, and a queued send counts as a success. That costs 0.5 s of the 2 s after a kill, no more than a power loss does, and
+was left.
