@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -142,10 +143,12 @@ func (n *Node) runApplier() {
 func (n *Node) exchangeApplyTasks(finished []applyTask) []applyTask {
 	n.mu.Lock()
 	defer n.unlock()
+	now := time.Now()
 	for _, task := range finished {
 		if g := task.group; g != nil && !g.removed {
 			g.applied = task.message.Entries[len(task.message.Entries)-1].GetIndex()
 			g.duplicateIndex = max(g.duplicateIndex, task.duplicateIndex)
+			g.release.addApplied(task.message.Entries, now)
 			g.deliverResponses(task.message.Responses)
 			g.evictEntries()
 		}

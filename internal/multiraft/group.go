@@ -115,6 +115,7 @@ type Group struct {
 	readIndex        uint64
 	lastQueued       entryID // The last entry of the log, written or not.
 	applied          uint64
+	release          release
 	// No applied entry above duplicateIndex found a duplicate key.
 	duplicateIndex uint64
 	noDuplicates   indexRange // As last stated by a leader.

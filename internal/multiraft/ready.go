@@ -113,10 +113,13 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		wire.LiveMatch, wire.AllMatch = g.liveMatch, g.allMatch
-		wire.Applied, wire.DuplicateIndex = g.applied, g.duplicateIndex
+		if len(m.Entries) == 0 {
+			g.release.index = g.applied
+		}
+		wire.Applied, wire.DuplicateIndex = g.release.index, g.duplicateIndex
 		if g.applied >= g.announceIndex {
 			// Followers apply writes after the leader, and so skip its duplicate checks.
-			wire.Commit = min(wire.Commit, g.applied)
+			wire.Commit = min(wire.Commit, max(g.release.index, g.announceIndex))
 		}
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		wire.Applied = g.applied
