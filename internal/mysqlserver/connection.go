@@ -190,7 +190,7 @@ func (c *connection) runCommand(command byte, payload []byte) error {
 	case commandSetOption:
 		return c.setOption(payload)
 	case commandStatistics:
-		c.writePacket(fmt.Appendf(nil, "Threads: %d", c.server.GetConnectionCount()))
+		c.writePacket(fmt.Appendf(nil, "Uptime: %d  Threads: %d", int(time.Since(c.server.startTime).Seconds()), c.server.GetConnectionCount()))
 		return nil
 	default:
 		return newUnknownCommandError(command)

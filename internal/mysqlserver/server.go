@@ -58,6 +58,7 @@ type Config struct {
 type Server struct {
 	config     Config
 	listener   net.Listener
+	startTime  time.Time
 	isDraining atomic.Bool
 	// done is closed when the accept loop and all connections have ended.
 	done    chan struct{}
@@ -76,7 +77,7 @@ func Start(listener net.Listener, config Config) *Server {
 	config.MaxPreparedStatements = cmp.Or(config.MaxPreparedStatements, DefaultMaxPreparedStatements)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	server := &Server{config: config, listener: listener, done: make(chan struct{}), connections: map[*connection]struct{}{}}
+	server := &Server{config: config, listener: listener, startTime: time.Now(), done: make(chan struct{}), connections: map[*connection]struct{}{}}
 	go server.acceptConnections()
 	return server
 }
