@@ -56,8 +56,8 @@ type Statement struct {
 }
 
 // Prepare binds text to the current database. It does not validate text.
-func (s *Session) Prepare(text string) *Statement {
-	return &Statement{session: s, text: text, database: s.session.GetDatabase()}
+func (s *Session) Prepare(text string) Statement {
+	return Statement{session: s, text: text, database: s.session.GetDatabase()}
 }
 
 func (s *Statement) getPlan() *plan {

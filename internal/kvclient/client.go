@@ -100,6 +100,9 @@ type Client struct {
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 
+	readBuffers   objectPool[readBuffers]
+	commitBuffers objectPool[commitBuffers]
+
 	retries         *prometheus.CounterVec
 	twoPhaseCommits prometheus.Counter
 

@@ -19,12 +19,12 @@ import (
 // first: they lock their reads and writes. The primary then evaluates its part
 // and records the commit in one log entry, which is the serialization point.
 // Without other partitions, that entry is all there is.
-func (c *Client) commit(ctx context.Context, work *workload, schemas schemaSet, size transactionSize) (Result, error) {
+func (c *Client) commit(ctx context.Context, buffers *commitBuffers, work *workload, schemas schemaSet, size transactionSize) (Result, error) {
 	op := c.newOperation(ctx)
 	op.deadline = op.deadline.Add(size.getExtraTimeout())
 	var blockedKey []byte
 	for {
-		attempt := commitAttempt{client: c, schemas: schemas, work: *work, blockedKey: blockedKey}
+		attempt := commitAttempt{client: c, buffers: buffers, schemas: schemas, work: *work, blockedKey: blockedKey}
 		err := attempt.run(&op)
 		attempt.finish(err)
 		if err == nil {
@@ -61,6 +61,7 @@ func (r *refusedPart) Error() string { return r.response.Failure.Message }
 // commitAttempt is one try at a commit, under one transaction id.
 type commitAttempt struct {
 	client  *Client
+	buffers *commitBuffers // For the primary's request and response. Only run needs it.
 	schemas schemaSet
 	work    workload
 	result  Result
@@ -90,7 +91,7 @@ func (a *commitAttempt) run(op *operation) error {
 		if len(a.preparedSpans) > 0 {
 			step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
 		}
-		response, err := a.client.writeOnce(op, primary.newRequest(step), a.schemas)
+		response, err := a.client.writeOnce(op, primary.fillRequest(&a.buffers.request, step), &a.buffers.response, a.schemas)
 		switch {
 		case err != nil:
 			return err
@@ -181,7 +182,7 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	_ = runUntilError(len(parts), func(index int) error {
 		own := shared
-		responses[index], errs[index] = client.writeOnce(&own, parts[index].newRequest(step), schemas)
+		responses[index], errs[index] = client.writeOnce(&own, parts[index].fillRequest(&protocol.WriteRequest{}, step), &protocol.WriteResponse{}, schemas)
 		return errs[index]
 	})
 	for index, part := range parts {

@@ -130,7 +130,7 @@ func (c *Client) validateChangedReads(ctx context.Context, changed, unchanged []
 }
 
 func (c *Client) commitReads(ctx context.Context, reads []*recordedRead) error {
-	attempt := commitAttempt{client: c}
+	attempt := commitAttempt{client: c, buffers: &commitBuffers{}}
 	attempt.work, attempt.schemas = buildWorkload(reads)
 	err := attempt.run(new(c.newOperation(ctx)))
 	attempt.finish(err)

@@ -15,11 +15,16 @@ const maxKeysPerRead = 512
 
 // read returns the successful response to request.
 func (c *Client) read(ctx context.Context, schema *rowcodec.Schema, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
+	return c.readInto(ctx, schema, request, &protocol.ReadResponse{})
+}
+
+// readInto is read with the caller's memory for the response.
+func (c *Client) readInto(ctx context.Context, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) (*protocol.ReadResponse, error) {
 	op := c.newOperation(ctx)
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
 	for {
-		response := &protocol.ReadResponse{}
+		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodRead, key: request.Key, request: request, response: response}
 		err := e.run(&op)
 		switch {
@@ -42,7 +47,10 @@ func (c *Client) read(ctx context.Context, schema *rowcodec.Schema, request *pro
 
 // Get implements Executor. The read is linearizable.
 func (c *Client) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
-	response, err := c.read(ctx, schema, &protocol.ReadRequest{Key: key, TableId: schema.Table.Id, TableVersion: schema.Table.Version})
+	buffers := c.readBuffers.acquire()
+	defer c.releaseReadBuffers(buffers)
+	buffers.request = protocol.ReadRequest{Key: key, TableId: schema.Table.Id, TableVersion: schema.Table.Version}
+	response, err := c.readInto(ctx, schema, &buffers.request, &buffers.response)
 	if err != nil {
 		return nil, err
 	}

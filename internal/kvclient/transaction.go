@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -19,11 +18,10 @@ const maxCachedBytes = MaxTransactionBytes
 // need not be consistent with each other. It holds nothing on the stores, so
 // dropping it rolls it back. It is not safe for concurrent use.
 type Transaction struct {
-	client    *Client
-	schemas   schemaSet
-	size      transactionSize
-	writes    mutation.Buffer[writeAnnotation]
-	evaluator mutation.Evaluator
+	*commitBuffers // Nil after Commit.
+	client         *Client
+	schemas        schemaSet
+	size           transactionSize
 
 	rowChecks   []*protocol.RowCheck
 	reads       map[string]rowRead
@@ -33,7 +31,6 @@ type Transaction struct {
 	// The context of the Mutate call in progress, for transactionStorage.
 	ctx           context.Context
 	isBlindInsert bool
-	isFinished    bool
 }
 
 type rowRead struct {
@@ -47,7 +44,9 @@ type Savepoint int
 
 // Begin starts a transaction without contacting any store.
 func (c *Client) Begin() *Transaction {
-	return &Transaction{client: c, evaluator: mutation.Evaluator{UniqueIndexesOnly: true}}
+	buffers := c.commitBuffers.acquire()
+	buffers.evaluator.UniqueIndexesOnly = true
+	return &Transaction{commitBuffers: buffers, client: c}
 }
 
 // RunTransaction runs body in a transaction and commits it. After a conflict
@@ -166,12 +165,18 @@ func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.Range
 }
 
 // Commit validates the reads and applies the writes atomically. Whatever it
-// returns, the transaction is over.
+// returns, the transaction is over, and no other method may be called.
 func (t *Transaction) Commit(ctx context.Context) error {
-	if t.isFinished {
+	if t.commitBuffers == nil {
 		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
 	}
-	t.isFinished = true
+	err := t.commitWorkload(ctx)
+	t.client.releaseCommitBuffers(t.commitBuffers, t.size)
+	t.commitBuffers = nil
+	return err
+}
+
+func (t *Transaction) commitWorkload(ctx context.Context) error {
 	if err := t.size.check(); err != nil {
 		return err
 	}
@@ -179,6 +184,6 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if len(work.mutations) == 0 && len(work.rangeChecks) == 0 && len(work.rowChecks) <= 1 {
 		return nil // A single linearizable read is its own serialization point.
 	}
-	_, err := t.client.commit(ctx, &work, t.schemas, t.size)
+	_, err := t.client.commit(ctx, t.commitBuffers, &work, t.schemas, t.size)
 	return err
 }

@@ -167,7 +167,7 @@ func (t *Transaction) buildWorkload() workload {
 	if slices.ContainsFunc(t.schemas, mutation.HasUniqueIndex) {
 		mutationCount *= 2
 	}
-	work := newWorkload(mutationCount)
+	work := t.newWorkload(mutationCount)
 	work.rowChecks, work.rangeChecks = t.rowChecks, t.rangeChecks
 	var inserts []Mutation
 	for index := range t.writes.Writes {

@@ -17,15 +17,6 @@ type workload struct {
 	emptyKey    []byte                 // Set only if there is nothing else: the key of a bare commit.
 }
 
-// newWorkload allocates room for mutationCount calls of addMutation.
-func newWorkload(mutationCount int) workload {
-	storage, mutations := make([]protocol.Mutation, mutationCount), make([]*protocol.Mutation, mutationCount)
-	for index := range storage {
-		mutations[index] = &storage[index]
-	}
-	return workload{mutations: mutations[:0]}
-}
-
 func (w *workload) addMutation(m *Mutation) {
 	w.mutations = w.mutations[:len(w.mutations)+1]
 	encoded := w.mutations[len(w.mutations)-1]
@@ -46,8 +37,10 @@ func (w *workload) getFirstKey() []byte {
 	return w.emptyKey
 }
 
-func (w *workload) newRequest(step *protocol.TransactionStep) *protocol.WriteRequest {
-	return &protocol.WriteRequest{Key: w.getFirstKey(), Mutations: w.mutations, RowChecks: w.rowChecks, RangeChecks: w.rangeChecks, Step: step}
+// fillRequest overwrites request and returns it.
+func (w *workload) fillRequest(request *protocol.WriteRequest, step *protocol.TransactionStep) *protocol.WriteRequest {
+	*request = protocol.WriteRequest{Key: w.getFirstKey(), Mutations: w.mutations, RowChecks: w.rowChecks, RangeChecks: w.rangeChecks, Step: step}
+	return request
 }
 
 // getBounds returns the least key of w, and the greatest key or range end.

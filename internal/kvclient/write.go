@@ -7,14 +7,14 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
-// writeOnce applies request at most once and returns its final outcome, which
-// may be a failure.
+// writeOnce applies request at most once and returns response with its final
+// outcome, which may be a failure.
 //
 // Invariant: after an ambiguous attempt it returns the outcome recorded under
 // the same request id, or error 1180. It takes a new id only once the old one
 // can never be applied. Otherwise a retry could apply the request twice, or a
 // client could be told that an applied write was not.
-func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, schemas schemaSet) (*protocol.WriteResponse, error) {
+func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, response *protocol.WriteResponse, schemas schemaSet) (*protocol.WriteResponse, error) {
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
 	for {
@@ -25,7 +25,7 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, schema
 		s.sequence++
 		request.Session, request.Slot, request.Sequence = c.session, s.id, s.sequence
 		request.IssuedAt = entry.AdjustTimestamp(c.config.Now().UnixNano())
-		response := &protocol.WriteResponse{}
+		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodWrite, key: request.Key, request: request, response: response}
 		err = e.run(op)
 		code := response.Failure.GetCode()
@@ -87,7 +87,8 @@ func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, err
 	}
 	var size transactionSize
 	var schemas schemaSet
-	work := newWorkload(len(mutations))
+	buffers := c.commitBuffers.acquire()
+	work := buffers.newWorkload(len(mutations))
 	for index := range mutations {
 		m := &mutations[index]
 		size.addKey(len(m.Key) + len(m.Row) + len(m.Filter) + len(m.Assignments))
@@ -97,5 +98,7 @@ func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, err
 	if err := size.check(); err != nil {
 		return Result{}, err
 	}
-	return c.commit(ctx, &work, schemas, size)
+	result, err := c.commit(ctx, buffers, &work, schemas, size)
+	c.releaseCommitBuffers(buffers, size)
+	return result, err
 }

@@ -109,7 +109,7 @@ func convertColumns(columns []sqlengine.Column) []mysqlserver.Column {
 // statement implements mysqlserver.Statement.
 type statement struct {
 	session  *session
-	fastPath *fastpath.Statement
+	fastPath fastpath.Statement
 	text     string
 	kind     statementKind
 	// database was the current one at Prepare. As in MySQL, it resolves the
