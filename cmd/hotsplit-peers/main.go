@@ -75,6 +75,7 @@ func main() {
 		return cluster.PinProcess(cpus)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	go bench.DeferCollections(ctx)
 	err := command.ExecuteContext(ctx)
 	stop()
 	if err != nil {

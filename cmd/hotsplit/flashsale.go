@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -99,11 +97,7 @@ func (f *flashSaleFlags) runCommand(command *cobra.Command) error {
 	if f.isCreateOnly {
 		return f.driver.CreateSchema(command.Context())
 	}
-	// The history holds no pointers and dominates the heap, so collections are
-	// short. A larger target only makes the early ones less frequent.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
-	}
+	go bench.DeferCollections(command.Context())
 	var result *bench.Result
 	var err error
 	if f.isSearch {
