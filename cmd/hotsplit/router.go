@@ -48,7 +48,6 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	if isProtected && rootPassword == "" {
 		return fmt.Errorf("address %s is not on loopback: set $HOTSPLIT_ROOT_PASSWORD, or --insecure on a trusted network", f.listenAddress)
 	}
-	go router.ReleaseMemoryWhenIdle(command.Context())
 	listener, err := net.Listen("tcp", f.listenAddress)
 	if err != nil {
 		return fmt.Errorf("invalid --listen: %w", err)
@@ -65,6 +64,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	if err != nil {
 		return ignoreCancellation(ctx, err)
 	}
+	go running.ReleaseMemoryWhenIdle(ctx)
 	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses), func() dashboard.Latency {
 		summary := running.GetSummary()
 		return dashboard.Latency{ReadP99Milliseconds: summary.Reads.P99Milliseconds, WriteP99Milliseconds: summary.Writes.P99Milliseconds}

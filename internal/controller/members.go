@@ -81,9 +81,8 @@ func (s *service) checkRemainingQuorum(ctx context.Context, group *protocol.Desc
 	return nil
 }
 
-// replaceMember advances the group toward its current voters without the one
-// at address, plus joining if that is not nil. Changes run one at a time: a new
-// Reconfigure target would cancel the previous one.
+// replaceMember is reconfigureGroup under membershipLock. Changes run one at a
+// time: a new Reconfigure target would cancel the previous one.
 func (s *service) replaceMember(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, jobWaitTimeout)
 	defer cancel()
@@ -91,7 +90,12 @@ func (s *service) replaceMember(ctx context.Context, address string, joining *pr
 		return &protocol.JobResponse{}, nil
 	}
 	defer s.membershipLock.release()
+	return s.reconfigureGroup(ctx, address, joining, outcome)
+}
 
+// reconfigureGroup advances the group, until ctx ends, toward its current members
+// without the one at address, plus joining if that is not nil.
+func (s *service) reconfigureGroup(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
 	for ctx.Err() == nil {
 		route, isLeader := s.controller.getLeadership()
 		if !isLeader {
@@ -99,8 +103,8 @@ func (s *service) replaceMember(ctx context.Context, address string, joining *pr
 		}
 		var target []*protocol.Replica
 		for _, member := range route.Partition.Replicas {
-			if member.Address != address && member.IsNewVoter() {
-				target = append(target, &protocol.Replica{StoreId: member.StoreId, Address: member.Address})
+			if member.Address != address {
+				target = append(target, newMember(member, member.IsNewVoter()))
 			}
 		}
 		if joining != nil {
@@ -122,6 +126,13 @@ func (s *service) replaceMember(ctx context.Context, address string, joining *pr
 		}
 	}
 	return &protocol.JobResponse{}, nil
+}
+
+func newMember(member *protocol.Replica, isVoter bool) *protocol.Replica {
+	if isVoter {
+		return &protocol.Replica{StoreId: member.StoreId, Address: member.Address}
+	}
+	return &protocol.Replica{StoreId: member.StoreId, Address: member.Address, Role: protocol.ReplicaRole_ROLE_LEARNER}
 }
 
 // checkClusterID makes a node of another cluster try its other addresses, one

@@ -131,6 +131,52 @@ func TestControllerRemovalKeepsAQuorum(t *testing.T) {
 	})
 }
 
+func (c *testCluster) waitForLearner(node *testNode) {
+	c.t.Helper()
+	c.waitForStatus(node.name+" is a learner", func(status *protocol.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Controllers, func(member *protocol.ControllerStatus) bool { return member.Address == node.address && !member.Voter })
+	})
+	time.Sleep(time.Second) // The joint configuration ends.
+}
+
+func TestDeadControllerIsDemotedAndPromotedOnReturn(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		dead := c.controllers[2]
+		dead.kill()
+		c.waitForLearner(dead)
+		// A restart no longer waits for the dead controller.
+		c.controllers[0].kill()
+		c.startController(c.controllers[0])
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+		c.startController(dead)
+		c.waitForVoters(c.controllers...)
+
+		// A controller that was only cut off does not ask to join.
+		others := []string{"controller0", "controller1"}
+		healInbound, healOutbound := c.network.Cut(others, []string{dead.name}), c.network.Cut([]string{dead.name}, others)
+		c.waitForLearner(dead)
+		healInbound()
+		healOutbound()
+		c.waitUntil("the return is recorded", func() bool { return c.countEvents("votes again") > 0 })
+		c.controllers[0].kill()
+		require.True(c.t, sqlerror.HasCode(c.changeSchema(newCreateDatabase("shop")), sqlerror.DatabaseExists))
+	})
+}
+
+func TestSpareControllerReplacesADeadOne(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.startController(c.defineController())
+		c.waitForVoters(c.controllers...)
+		for _, node := range c.controllers[:2] {
+			node.kill()
+			c.waitForLearner(node)
+		}
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+		require.NoError(c.t, c.client.RemoveController(c.ctx, c.controllers[0].address))
+		require.Len(c.t, c.getStatus().Controllers, 3)
+	})
+}
+
 func TestForgottenControllerUnblocksARestart(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		c.controllers[2].kill()

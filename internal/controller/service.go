@@ -105,6 +105,7 @@ func (s *service) startServing() {
 	s.startGoroutine(func() { s.watchers.deliverChanges(s.ctx) })
 	s.startGoroutine(s.flushChanges)
 	s.startGoroutine(s.runPlanner)
+	s.startGoroutine(s.superviseMembers)
 	for _, saved := range s.operators {
 		s.launchOperator(saved)
 	}
