@@ -2,7 +2,6 @@ package placement
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -10,8 +9,8 @@ const (
 	utilizationAveragingTime = 3 * time.Second
 	// A store below minPenalizedUtilization has CPU time to spare, however slow it is.
 	minPenalizedUtilization = 0.6
-	// pressureTolerance is the difference from the median pressure that counts as
-	// equal: 28% more or less idle time.
+	// pressureTolerance is the difference from the pressure of the mean utilization
+	// that counts as equal: 28% more or less idle time.
 	pressureTolerance = 0.25
 	// cpuPenaltyRate is the change of a penalty in each second, for each unit of pressure.
 	cpuPenaltyRate = 0.05
@@ -28,24 +27,23 @@ const (
 // getPressure converts a utilization to the logarithm of the queueing delay that it
 // causes. Batching flattens utilization near saturation, where differences matter most.
 func getPressure(utilization float64) float64 {
-	return -math.Log(max(1-utilization, 0.02))
+	return -math.Log(max(1-utilization, 0.01))
 }
 
 // applyCPUPenalties makes a store look more loaded, by a fraction of the mean load,
-// if its CPUs stay busier than the median store's under equal load. Balancing then
+// if its CPUs stay busier than the mean under equal load. Balancing then
 // relieves a slow or shared machine until it is as busy as the others. Stores that
 // share their CPUs report one utilization and get no penalty. See journal/balancing.md.
 func (r *round) applyCPUPenalties() {
 	if len(r.activeStores) == 0 {
 		return
 	}
-	pressures := make([]float64, len(r.activeStores))
-	for index, s := range r.activeStores {
+	var meanUtilization float64
+	for _, s := range r.activeStores {
 		history := s.history
 		history.averageUtilization += min(1, float64(r.interval)/float64(utilizationAveragingTime)) * (s.Statistics.GetCpuUtilization() - history.averageUtilization)
-		pressures[index] = getPressure(history.averageUtilization)
+		meanUtilization += history.averageUtilization / float64(len(r.activeStores))
 	}
-	medianPressure := slices.Sorted(slices.Values(pressures))[len(pressures)/2]
 
 	meanLoad := r.meanUsage[averageLoadDimension]
 	for _, s := range r.activeStores {
@@ -54,8 +52,8 @@ func (r *round) applyCPUPenalties() {
 	}
 	// A sale's own stores are busy because of its load, which has yet to show in the averages.
 	isSteady := meanLoad > minBalancedLoad && !r.hasUrgentOperator && math.Abs(r.totalLoad-r.averageTotalLoad) < r.averageTotalLoad/4
-	for index, s := range r.activeStores {
-		history, excessPressure := s.history, pressures[index]-medianPressure
+	for _, s := range r.activeStores {
+		history, excessPressure := s.history, getPressure(s.history.averageUtilization)-getPressure(meanUtilization)
 		excessLoad := s.usage[averageLoadDimension]/r.meanUsage[averageLoadDimension] - 1
 		currentExcessLoad := s.usage[currentLoadDimension]/r.meanUsage[currentLoadDimension] - 1
 		switch {
