@@ -17,7 +17,7 @@ dist: build
 	rm -rf dist
 	mkdir -p dist/$(RELEASE)/bin
 	cp bin/hotsplit dist/$(RELEASE)/bin
-	cp -r $(wildcard *.md) LICENSE docs deploy dist/$(RELEASE)
+	cp -r $(wildcard *.md) LICENSE docs journal deploy dist/$(RELEASE)
 	cd dist && tar -czf $(RELEASE).tar.gz $(RELEASE) && rm -r $(RELEASE) && sha256sum *.tar.gz > SHA256SUMS
 
 demo: build

@@ -173,8 +173,20 @@ func (w *Watcher) followChanges(ctx context.Context) {
 		w.client.updateAddresses(response.ControllerAddresses)
 		if len(response.Routes) > 0 && w.config.OnRoutes != nil {
 			w.config.OnRoutes(response.Routes)
+			w.logRoutes(ctx, response.Routes)
 		}
 	}
+}
+
+func (w *Watcher) logRoutes(ctx context.Context, routes []*protocol.Route) {
+	if !w.config.Logger.Enabled(ctx, slog.LevelDebug) {
+		return
+	}
+	partitionIDs := make([]uint64, len(routes))
+	for index, route := range routes {
+		partitionIDs[index] = route.GetPartition().GetPartitionId()
+	}
+	w.config.Logger.Debug("routes changed", "partitions", protocol.FormatIDs(partitionIDs))
 }
 
 // installCatalog makes definition current if it is present and newer.
