@@ -72,6 +72,9 @@ func TestStepIsSpreadWithinThreeSeconds(t *testing.T) {
 				m.runFor(20 * time.Second)
 				checkLoadRatio(m, 5*time.Second)
 				m.checkMembership(3, test.zoneCount)
+				if peerCount := getMean(m.getPeerCounts()); peerCount > balancingPeerLimit {
+					t.Errorf("a store has %.1f peers on average, expected at most %d", peerCount, balancingPeerLimit)
+				}
 				if hottest := m.lastPlan.HotValues[0]; !slices.Equal(hottest.Prefix, m.makeKey(saleSeller)) || !hottest.IsHot ||
 					hottest.WritesPerSecond < 0.28*w.writesPerSecond || hottest.WritesPerSecond > 0.42*w.writesPerSecond || len(hottest.SampleKey) == 0 {
 					t.Errorf("hottest value is %+v, expected the seller with 35%% of the writes", hottest)

@@ -89,6 +89,9 @@ type selector struct {
 	// sharingCost is charged for each partition that a candidate already shares
 	// with the other voters.
 	sharingCost float64
+	// newPeerCost is charged, in margins of the objective, for each voter that is not
+	// yet a peer of the candidate.
+	newPeerCost float64
 	// excluded is never chosen. It may be nil.
 	excluded *store
 	// ignoresFullHold admits stores that were recently full but have space again.
@@ -171,7 +174,10 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
 		candidateRank.cost = s.objective.getCost(&candidate.usage, added)
 		for _, voter := range voters {
-			candidateRank.cost += s.sharingCost * float64(s.getSharedCount(voter, candidate))
+			sharedCount := s.getSharedCount(voter, candidate)
+			if candidateRank.cost += s.sharingCost * float64(sharedCount); sharedCount == 0 {
+				candidateRank.cost += s.newPeerCost * copyCost
+			}
 		}
 		if !isMember {
 			candidateRank.cost += copyCost

@@ -12,6 +12,9 @@ const (
 	// firstSpreadMargin applies to the first placement of a new piece, which has
 	// no earlier decision to be stable against.
 	firstSpreadMargin = 0.02
+	// newPeerMargin is the fraction of the mean load by which a store must be less
+	// loaded to be worth a new pair of peers. See journal/scatter-width.md.
+	newPeerMargin = 0.1
 	// A surging partition is moved again only if one of its stores is more than
 	// surgeTolerance plus the noise above the mean, and after urgentCooldown.
 	surgeTolerance = 0.06
@@ -78,6 +81,9 @@ func (r *round) spreadSurgingPartitions() {
 func (r *round) newUrgentSelector(p *partition, margin float64) selector {
 	s := r.newSelector(r.newUrgentObjective(margin), p)
 	s.isUrgent = true
+	if len(r.activeStores) > peerLimit { // A smaller cluster has few peers anyway.
+		s.newPeerCost = newPeerMargin / margin
+	}
 	return s
 }
 
