@@ -16,7 +16,7 @@ const (
 	// balanceSearchInterval separates the searches on a store that had no move.
 	balanceSearchInterval = 3 * time.Second
 	// These bound the time that one round spends on balancing.
-	maxSourceCount        = 128
+	maxSourceCount        = 64
 	maxOperatorsPerStore  = 4
 	rotatingReceiverCount = 4
 	// A store is overloaded from overloadFactor times the mean average load.

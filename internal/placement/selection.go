@@ -163,15 +163,16 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 	var best *store
 	var bestRank rank
 	for _, candidate := range s.stores {
-		isMember := slices.Contains(p.voters, candidate)
-		if !s.isEligible(candidate) || slices.Contains(voters, candidate) {
-			continue
-		}
 		candidateRank := rank{conflictCount: countConflictsWith(candidate, voters)}
 		if best != nil && candidateRank.conflictCount > bestRank.conflictCount {
 			continue
 		}
 		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
+		if best != nil && candidateRank.conflictCount == bestRank.conflictCount && candidateRank.excessPeerCount > bestRank.excessPeerCount ||
+			!s.isEligible(candidate) || slices.Contains(voters, candidate) {
+			continue
+		}
+		isMember := slices.Contains(p.voters, candidate)
 		candidateRank.cost = s.objective.getCost(&candidate.usage, added)
 		for _, voter := range voters {
 			sharedCount := s.getSharedCount(voter, candidate)
