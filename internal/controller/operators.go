@@ -142,15 +142,10 @@ func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilenc
 	return nil
 }
 
-// cancelBlockedOperators frees partitions for repair. Only a routine copy waits
-// for a silent store, because it may have copied a lot. The caller holds mu.
+// cancelBlockedOperators frees partitions for repair. The caller holds mu.
 func (s *service) cancelBlockedOperators() {
 	for _, running := range s.operators {
-		maxSilence := storeDownTimeout
-		if !running.record.Urgent && len(running.progress) > 0 {
-			maxSilence = stallTimeout
-		}
-		err := s.checkRequiredStores(running.record, maxSilence)
+		err := s.checkRequiredStores(running.record, running.getMaxSilence())
 		if err == nil && running.isManual {
 			err = s.checkNoRepairDue(running.record.Voters)
 		}

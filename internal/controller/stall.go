@@ -15,9 +15,11 @@ const (
 	installBytesPerSecond = 100 << 20
 	// queueTimeout applies while other copies to the target store advance.
 	queueTimeout = 10 * time.Minute
-	// catchUpTimeout bounds how long a shrinking log lag counts as progress,
-	// because noise also makes it shrink now and then.
-	catchUpTimeout = 30 * time.Minute
+	// catchUpTimeout, plus a second for each catchUpBytesPerSecond copied, bounds how
+	// long a shrinking log lag counts as progress, because noise also makes it shrink
+	// now and then. A longer copy leaves more log.
+	catchUpTimeout        = 30 * time.Minute
+	catchUpBytesPerSecond = 16 << 20
 	// maxCopyRestartCount is how often a copy may start over and still count.
 	maxCopyRestartCount = 2
 )
@@ -41,7 +43,7 @@ func (d *stallDetector) measureStall(now time.Time, generation uint64, progress 
 	case copiedBytes < d.copiedBytes && d.restartCount < maxCopyRestartCount:
 		d.copiedBytes = copiedBytes
 		d.restartCount++
-	case lagEntries < d.lagEntries && now.Sub(d.copyTime) < catchUpTimeout:
+	case lagEntries < d.lagEntries && now.Sub(d.copyTime) < catchUpTimeout+time.Duration(copiedBytes/catchUpBytesPerSecond)*time.Second:
 		d.progressTime = now
 	}
 	d.lagEntries = lagEntries
@@ -73,4 +75,17 @@ func (s *service) recordProgress(running *operator, stall *stallDetector, genera
 		return fmt.Errorf("no progress for %v", stallDuration.Round(time.Second))
 	}
 	return nil
+}
+
+// getMaxSilence returns how long the operator waits for a silent store that is not yet
+// dead. It grows with the bytes that a cancellation would discard. The caller holds mu.
+func (o *operator) getMaxSilence() time.Duration {
+	maxSilence := storeDownTimeout
+	if !o.record.Urgent && len(o.progress) > 0 {
+		maxSilence = stallTimeout
+	}
+	for _, copied := range o.progress {
+		maxSilence += time.Duration(copied.CopiedBytes/installBytesPerSecond) * time.Second
+	}
+	return maxSilence
 }

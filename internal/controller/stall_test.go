@@ -36,3 +36,15 @@ func TestStallDetector(t *testing.T) {
 	noisyLag := func(second uint64) (uint64, uint64) { return 1, 1000 + second%2 }
 	require.Greater(t, measureLongestStall(3600, noisyLag), stallTimeout)
 }
+
+func TestLargeMoveOutlastsLongCatchUpAndSilence(t *testing.T) {
+	const catchUpSeconds, copiedBytes = 7200, 200 << 30
+	shrinkingLag := func(second uint64) (uint64, uint64) { return copiedBytes, catchUpSeconds - second }
+	require.Less(t, measureLongestStall(catchUpSeconds, shrinkingLag), stallTimeout)
+
+	// A move requested by statement is urgent.
+	move := &operator{record: &protocol.OperatorRecord{Urgent: true}, progress: []*protocol.CopyProgress{{CopiedBytes: 10 << 20}}}
+	require.Equal(t, storeDownTimeout, move.getMaxSilence())
+	move.progress[0].CopiedBytes = 4 << 30
+	require.Greater(t, move.getMaxSilence(), 30*time.Second)
+}
