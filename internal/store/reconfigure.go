@@ -24,8 +24,10 @@ const (
 	settleDivisor     = 4
 	maxSettleDuration = 5 * time.Second
 	// throttlePeriod is the interval at which a member's lag must shrink.
-	throttlePeriod  = 3 * time.Second
-	maxReplicaCount = 7
+	throttlePeriod = 3 * time.Second
+	// A lag that would be gone in finalPeriodCount periods is near its end.
+	finalPeriodCount = 4
+	maxReplicaCount  = 7
 )
 
 // catchUp follows a member that is to become a voter or the leader.
@@ -238,7 +240,8 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
 		if now.Sub(state.lagTime) < 2*throttlePeriod {
-			s.adjustThrottle(now, member.AppliedIndex >= state.targetIndex || lagBytes < state.lagBytes)
+			isCaughtUp, isShrinking := member.AppliedIndex >= state.targetIndex, lagBytes < state.lagBytes
+			s.adjustThrottle(now, isShrinking, isCaughtUp || isShrinking && lagBytes <= finalPeriodCount*(state.lagBytes-lagBytes))
 		}
 		state.lagBytes, state.lagTime = lagBytes, now
 	}
@@ -262,14 +265,17 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 // adjustThrottle halves the admission limit of writes after a period in which the
 // lag grew, and otherwise raises it by a quarter. The lag thus shrinks in three of
 // four periods, and one slow period of a member that keeps up delays no write.
-func (r *replica) adjustThrottle(now time.Time, isLagShrinking bool) {
+// Near the end the limit is kept, since a rise would make the lag grow once more.
+func (r *replica) adjustThrottle(now time.Time, isLagShrinking, isNearEnd bool) {
 	elapsed, percent := now.Sub(r.store.start), int64(100)
 	if int64(elapsed) < r.throttledUntil.Load() {
 		percent = r.throttlePercent.Load()
 	}
-	if isLagShrinking {
+	switch {
+	case isNearEnd:
+	case isLagShrinking:
 		percent = min(percent+percent/4+1, 100)
-	} else {
+	default:
 		percent = max(percent/2, 1)
 	}
 	r.throttlePercent.Store(percent)
