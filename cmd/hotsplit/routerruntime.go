@@ -16,8 +16,9 @@ const (
 	releaseDelay = time.Second
 
 	minProcessorCount = 2
-	// targetProcessorUtilization leaves room for bursts within a sample period.
-	targetProcessorUtilization = 0.7
+	// targetProcessorUtilization is low because a thread that waits for a shared CPU
+	// holds its processor without using CPU time.
+	targetProcessorUtilization = 0.45
 
 	// While a router uses minBusyCPUs, its heap may grow by busyHeapGrowthBytes between
 	// collections. The live heap is so small that the default collects every second.
@@ -26,7 +27,7 @@ const (
 )
 
 // adaptRouterRuntime fits the Go runtime to the CPU time in use until ctx ends, except
-// for what GOMAXPROCS and GOGC set. It keeps GOMAXPROCS just above that time, because
+// for what GOMAXPROCS and GOGC set. It keeps GOMAXPROCS in proportion to that time, because
 // the scheduler wakes an idle thread for almost every request if it has one, which costs
 // more than the request. See journal/store-cpu.md and journal/router-cpu.md.
 func adaptRouterRuntime(ctx context.Context) {
