@@ -1,8 +1,10 @@
 package statemachine
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -18,19 +20,28 @@ func (f *fixture) newOrder(seller, id int64) *protocol.WriteRequest {
 	return request
 }
 
-// applyAll decodes and applies payloads as a follower does, and commits every runLength requests.
+// applyAll decodes and applies payloads as a store does, in runs of runLength requests.
 func (f *fixture) applyAll(payloads [][]byte, runLength int) {
-	for index, payload := range payloads {
-		request := &protocol.WriteRequest{}
-		err := request.UnmarshalVTUnsafe(payload)
-		response, _, applyErr := f.applier.Apply(f.state, f.partition, f.timestamp, request)
-		if err != nil || applyErr != nil || response.Failure != nil {
-			f.Fatal(err, applyErr, response)
+	requests := make([]protocol.WriteRequest, runLength)
+	for run := range slices.Chunk(payloads, runLength) {
+		var err error
+		for index, payload := range run {
+			requests[index].ResetVT()
+			err = errors.Join(err, requests[index].UnmarshalVTUnsafe(payload))
+			f.applier.QueuePrefetch(f.state, &requests[index])
 		}
-		if (index+1)%runLength == 0 || index == len(payloads)-1 {
-			if err := f.applier.Commit(); err != nil {
-				f.Fatal(err)
+		err = errors.Join(err, f.applier.Prefetch(f.state, f.partition))
+		for index := range run {
+			response, _, applyErr := f.applier.Apply(f.state, f.partition, f.timestamp, &requests[index])
+			if applyErr != nil || response.Failure != nil {
+				f.Fatal(applyErr, response)
 			}
+		}
+		if err = errors.Join(err, f.applier.Commit()); err != nil {
+			f.Fatal(err)
+		}
+		if scan := f.startKeyScan(); scan != nil {
+			scan()
 		}
 	}
 }
@@ -44,13 +55,15 @@ func encodeRequests(count int, firstSequence uint64, newRequest func(index int64
 	return payloads
 }
 
-// BenchmarkApply measures one replica's cost for one request, after 200,000 orders.
+// BenchmarkApply measures a leader's cost for one request, after 200,000 orders.
 func BenchmarkApply(b *testing.B) {
 	const preloadCount, sellerCount = 200_000, 10_000
 	for _, workload := range []string{"insert", "order", "update", "hot-row"} {
 		for _, runLength := range []int{1, 64} {
 			b.Run(fmt.Sprintf("%s/run=%d", workload, runLength), func(b *testing.B) {
 				f := newFixture(b, benchmarkMemTable)
+				f.state.UseRowCache(NewRowCache(80 << 20))
+				f.applier.UseKeyFilter(40 << 20)
 				f.applyAll(encodeRequests(preloadCount, 1, func(id int64) *protocol.WriteRequest { return f.newOrder(id%sellerCount, id) }), 64)
 				random := rand.New(rand.NewPCG(1, 1))
 				payloads := encodeRequests(b.N, preloadCount+1, func(index int64) *protocol.WriteRequest {

@@ -78,7 +78,7 @@ func (f *splitFixture) applyRun(requests []*protocol.WriteRequest) (responses []
 }
 
 // startKeyScan returns a function that runs the scan which is due, or nil.
-func (f *splitFixture) startKeyScan() func() {
+func (f *fixture) startKeyScan() func() {
 	scan := f.applier.StartKeyScan(f.state, 0)
 	if scan == nil {
 		return nil
