@@ -24,8 +24,35 @@ In the model, disjoint triples also kept 12 stores from balancing by leadership 
 was overloaded together, and replicas had to move. A limit that is too strict blocks balancing altogether; see
 [balancing.md](balancing.md).
 
-## Choice
+## First choice
 
-A new group uses up to 12 peers and prefers stores that share the fewest partitions. Balancing may go to 20, and to 28
-for a store that stays out of balance. The limit is kept for the number of heartbeats and connections, and for the
-number of triples whose loss would lose data. At 1,000 model stores the mean is 19 peers.
+At first, a new group used up to 12 peers and preferred stores that share the fewest partitions. Balancing could go to 20, and to 28
+for a store that stays out of balance. The limit was kept for the number of heartbeats and connections, and for the
+number of triples whose loss would lose data. At 1,000 model stores the mean was 19 peers.
+
+## Near saturation, on separate machines
+
+The choice above was wrong for a large cluster. On one machine a packet is nearly free and the stores were far from
+saturation. On one-core virtual machines most of a store's core goes to packets, and 6 stores in three zones have 4 peers
+each where 96 had 12.
+
+| 24 stores, 288 partitions, 100,000 requests/s offered | Answered requests/s | Segments a store sent each second |
+|---|---|---|
+| Up to 12 peers (a6a5007) | 53,000 | 11,900 |
+| 4 peers | 81,000 | 9,200 |
+
+Each is one run on the same machines, and the second build had half an hour of other changes too.
+
+A new group now gives a store two sets of voters, so 4 peers. One set was not chosen: all of a failed store's leaderships
+would go to two stores, which would also be the only sources of its copies, and no leadership could leave a triple. A strict
+limit of 4 left 10 stores with 57 to 86 replicas each, so a placement may add a peer if that avoids a lead of two replicas.
+
+The limit of the first placement does not last unless later moves respect it. In the model:
+
+| Stores; Zipf traffic, then a 35% sale | Cost of a new peer, of the mean load | Mean peers | Busiest store |
+|---|---|---|---|
+| 96 | 0; 0.05; 0.15; 0.4 | 17.0; 8.5; 7.3; 6.5 | 1.13; 1.16; 1.16; 1.16 |
+| 300 | 0; 0.05; 0.15; 0.4 | 19.4; 9.0; 7.4; 6.8 | 1.19; 1.16; 1.13; 1.18 |
+
+Hot pieces now pay 0.1. Routine balancing stops at 10 peers instead of 20, which took the mean after filling new stores
+from 17 to 9 on 300 stores. A repair may still use 20, so that the copies of a dead store go to many receivers.

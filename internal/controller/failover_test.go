@@ -17,6 +17,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 // killLeaderAtEachStep runs the change that prepare returns again and again. Run
@@ -284,5 +285,32 @@ func TestCheckReportsAnUnreachableStore(t *testing.T) {
 		c.createTable("orders", "", 1)
 		c.stores[2].kill()
 		require.Contains(c.t, strings.Join(c.checkCluster().Problems, "\n"), "store 3: not inspected")
+	})
+}
+
+// The end of a move is normally saved with a delay. A later move of the same
+// partition must not be saved without it, or the next leader would run both.
+func TestEndedMoveIsNotResumedBesideALaterOne(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 1)
+		route := c.listPartitions(orders)[0].Route
+		moveTo := func(storeID uint64) error {
+			return c.client.ChangePartitions(c.ctx, newMove(orders, route.Partition.PartitionId, fmt.Sprint(storeID)))
+		}
+		leader, isStarted := c.findLeader(), make(chan struct{}, 1)
+		require.NoError(c.t, moveTo(route.LeaderStoreId%3+1))
+		c.network.SetInterceptor(func(frame simnet.Frame) bool {
+			if frame.Method == protocol.MethodAdmin {
+				wait.Notify(isStarted)
+			}
+			return frame.Method == protocol.MethodAdmin
+		})
+		result := make(chan error, 1)
+		go func() { result <- moveTo(route.LeaderStoreId) }()
+		<-isStarted
+		leader.kill()
+		require.Len(c.t, c.getStatus().Operators, 1)
+		c.network.SetInterceptor(nil)
+		require.NoError(c.t, <-result)
 	})
 }

@@ -159,7 +159,7 @@ func (e *experiment) createTable() {
 	e.groupID = hashvector.FirstUserGroupID
 }
 
-// startRouters starts all watchers at once. Each also loads one page of routes.
+// startRouters starts all watchers at once. Each also pages through the whole map.
 func (e *experiment) startRouters() (stop func()) {
 	closers := make([]func(), *routerCount)
 	var starts sync.WaitGroup
@@ -169,8 +169,7 @@ func (e *experiment) startRouters() (stop func()) {
 			client := controlclient.New(pool, e.addresses)
 			watcher, err := client.StartWatcher(e.t.Context(), controlclient.WatcherConfig{OnRoutes: func(routes []*protocol.Route) { e.recordDelays(routes, seen) }})
 			if err == nil {
-				start, end := hashvector.GetGroupSpan(e.groupID)
-				_, err = client.ListRoutes(e.t.Context(), start, end, 256)
+				err = e.loadRoutes(controlclient.NewDirectory(client))
 			}
 			if err != nil {
 				e.t.Error(err)
@@ -186,6 +185,18 @@ func (e *experiment) startRouters() (stop func()) {
 		for _, closeRouter := range closers {
 			closeRouter()
 		}
+	}
+}
+
+// loadRoutes asks for what a starting router asks for, but keeps nothing.
+func (e *experiment) loadRoutes(directory *controlclient.Directory) error {
+	start, end := hashvector.GetGroupSpan(e.groupID)
+	for {
+		routes, err := directory.ListRoutes(e.t.Context(), start, end, protocol.MaxRoutePageSize)
+		if err != nil || len(routes) < protocol.MaxRoutePageSize {
+			return err
+		}
+		start = routes[len(routes)-1].Partition.End
 	}
 }
 

@@ -107,6 +107,7 @@ func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []s
 	transport.HandleUnary(server, protocol.MethodWrite, m.handleWrite)
 	server.Serve(listener)
 	client, address := controlclient.New(pool, controllerAddresses), listener.Addr().String()
+	client.RelayRoutes(server)
 	registration, err := client.RegisterStore(t.Context(), &protocol.RegisterStoreRequest{Nonce: uint64(index + 1), Address: address})
 	require.NoError(t, err)
 	m.mu.Lock()
