@@ -51,8 +51,8 @@ type lookupResult struct {
 	err    error
 }
 
-// ListRoutes is Client.ListRoutes, except that the routes may be up to
-// relayCacheDuration old and have only the fields of a protocol.RoutePage.
+// ListRoutes is Client.ListRoutes, except that the routes may be up to a
+// second old and have only the fields of a protocol.RoutePage.
 func (d *Directory) ListRoutes(ctx context.Context, start, end []byte, limit int) ([]*protocol.Route, error) {
 	request := &protocol.ListRoutesRequest{Start: start, End: end, Limit: uint32(limit), Compact: true}
 	relays, isNextPage := d.chooseRelays(start)

@@ -58,7 +58,9 @@ type service struct {
 	events         eventLog
 	hotValues      []placement.HotValue
 	valueTexts     map[string]*valueText // By hash vector prefix.
-	manualMoves    []uint64              // Partition ids to tell the planner about.
+	routePages     map[routePageKey]encodedMessage
+	routePageTime  time.Time // When routePages was last emptied.
+	manualMoves    []uint64  // Partition ids to tell the planner about.
 	// observingSince is when this service last began to receive heartbeats
 	// without interruption. Earlier silence does not count against a store.
 	observingSince    time.Time

@@ -37,14 +37,6 @@ func (s *service) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
 	return response.GetCatalog(), err
 }
 
-func (s *service) listRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
-	routes, err := s.ListRoutes(ctx, request.Start, request.End, clampLimit(request.Limit, maxPageSize))
-	if request.Compact {
-		return &protocol.ListRoutesResponse{Page: protocol.NewRoutePage(routes)}, err
-	}
-	return &protocol.ListRoutesResponse{Routes: routes}, err
-}
-
 func (s *service) listPartitions(_ context.Context, request *protocol.ListPartitionsRequest) (*protocol.ListPartitionsResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

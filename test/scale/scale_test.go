@@ -38,6 +38,10 @@ var (
 // partitionWriteRate gives 240,000 writes/s at 60,000 partitions.
 const partitionWriteRate = 4
 
+// maxConcurrentLoads keeps this process, which holds both ends of each router's
+// connections to the stores, within its limit on open files.
+const maxConcurrentLoads = 200
+
 type experiment struct {
 	t         *testing.T
 	addresses []string
@@ -163,13 +167,14 @@ func (e *experiment) createTable() {
 func (e *experiment) startRouters() (stop func()) {
 	closers := make([]func(), *routerCount)
 	var starts sync.WaitGroup
+	loadSlots := make(chan struct{}, maxConcurrentLoads)
 	for index := range closers {
 		starts.Go(func() {
 			pool, seen := transport.NewPool(transport.TCP{}), map[uint64]bool{}
 			client := controlclient.New(pool, e.addresses)
 			watcher, err := client.StartWatcher(e.t.Context(), controlclient.WatcherConfig{OnRoutes: func(routes []*protocol.Route) { e.recordDelays(routes, seen) }})
 			if err == nil {
-				err = e.loadRoutes(controlclient.NewDirectory(client))
+				err = e.loadRoutes(loadSlots)
 			}
 			if err != nil {
 				e.t.Error(err)
@@ -189,7 +194,12 @@ func (e *experiment) startRouters() (stop func()) {
 }
 
 // loadRoutes asks for what a starting router asks for, but keeps nothing.
-func (e *experiment) loadRoutes(directory *controlclient.Directory) error {
+func (e *experiment) loadRoutes(slots chan struct{}) error {
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	pool := transport.NewPool(transport.TCP{})
+	defer pool.Close()
+	directory := controlclient.NewDirectory(controlclient.New(pool, e.addresses))
 	start, end := hashvector.GetGroupSpan(e.groupID)
 	for {
 		routes, err := directory.ListRoutes(e.t.Context(), start, end, protocol.MaxRoutePageSize)
