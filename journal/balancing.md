@@ -47,3 +47,27 @@ The damping was not removed afterwards, so its gain on top of that is not known.
 New stores take the hottest partitions first and reach the mean load with a fraction of the data. They also choose each
 other as peers, since all are empty, and use up their limit. Raising the weight of size from 0.25 to 0.6 did not help.
 The 120-store test passed the first of these versions, so run the benchmark after any change to balancing.
+
+## Slow machines
+
+Under equal requests, the one-core stores of a 24-store cluster were 88 to 100% busy, and the same ones were at the top in four runs.
+The slowest store sets the sustained rate of all.
+
+- **Dividing utilization by load** to get each store's cost was rejected on paper. Stores that share CPUs report one
+  utilization, so every difference in load would read as a difference in speed, and balancing would stop.
+- **A penalty that grows while a store is busier than the others** is zero in that case. It is added to the store's average load,
+  so the existing balancer acts on it, with leadership transfers first.
+- **Utilization is flat near saturation,** because batches grow: these stores are 96% busy at little over half their rate. The penalty
+  therefore follows the logarithm of the idle time.
+- **Comparing with the median store** did almost nothing, since the median was itself 98% busy. The reference is now the mean utilization.
+- **A penalty that always decays** caused a transfer every two minutes in the model. It now decays only on a store with spare CPU time.
+
+With the median as reference, one run each:
+
+| 24 stores | Without the penalty | With it |
+|---|---|---|
+| 72,000 requests/s: write p99; longest request | 983 ms; 1,475 ms | 541 ms; 705 ms, after 9 transfers |
+| 100,000 offered: answered | 81,000 | 72,000, after no transfer |
+
+The second row shows the noise between runs, so a gain on real machines is not established. In the model, where four of 24 stores are 40% slower,
+the busiest store falls from 99% to under 86% within 90 s, and balancing then stops.

@@ -97,3 +97,10 @@ and TRUNCATE. Five bugs were planted:
 | The first address treats a silent peer as empty | `TestEmptyControllerRejoins` |
 | Catalog read without a quorum | nothing at first, because the old leader stepped down before the test asked; now `TestDeposedLeaderServesNoStaleCatalog` |
 | Silence counts while the controller itself is cut off | nothing at first; now `TestIsolatedControllersDeclareNoStoreDead` |
+
+## A dead controller
+
+A dead voter blocked the restart of any other member, which waits for every voter's report, and a spare fourth controller added no
+tolerance. The leader now makes a member a learner after the dead timeout and a voter when it answers, as the planner does for stores.
+Removing it instead was rejected: a controller that was only cut off never asks to join again. The price is that of the stores' rule: while
+two voters remain, the returning third cannot stand in for one of them until it has been promoted.

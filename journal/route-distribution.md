@@ -1,0 +1,42 @@
+# Getting the partition map to 1,200 routers
+
+## Problem
+
+A router started with an empty map and looked up 256 routes at the controller for each miss, with up to 256 lookups in
+flight. When all 1,200 routers restarted under load, those lookups timed out, were sent again, and 19% of requests failed for
+12 s. The same misses explain two smaller findings. A controller failover delayed one request by 1.5 s, and a router that was
+cut off from the controllers failed a few requests each second: its map still had gaps, and a store keeps only its last 1,024
+departed descriptors.
+
+## Options
+
+| Option | Bytes from the controller for 60,000 partitions and 1,200 routers | Outcome |
+|---|---|---|
+| Full routes on demand, as before | About 8 GB (estimated at 110 bytes a route) | Failed as above |
+| Compact pages (25 bytes a route) from the controller | 1.8 GB (computed) | Not built: it fills the link that heartbeats and the controllers' own Raft group use |
+| Every store watches the whole map and serves it | 0.45 GB, once | Not built: 300 more watchers and 7 MB on each store, for an event that is rare |
+| Compact pages, relayed by any store | 0.45 GB | Only four routers share each copy |
+| Compact pages, each relayed by the stores at the end of the previous page | 60 MB for the first pages, and under 40 MB each half second for the rest | Chosen |
+
+The last rule needs no coordination: all routers read the same page, so they choose among the same 24 stores or fewer for the next.
+A store caches an answer for 500 ms and holds at most 64.
+
+With the relay alone, the leader still used 2.5 cores during a restart in `test/scale`, encoding the same 30 pages. Caching the
+encoded pages for 500 ms brought that to 0.74.
+
+The relay also answers a router that gets no reply from the controller within 150 ms. Forwarding hints that never expire were the
+alternative. They cannot help when the stores that hold them are gone, and they grow without bound.
+
+A table that is created after a router's start is loaded at its first use, from the start of the gap rather than from the key, so that
+those pages are shared too. A router has at most four lookups for misses and four refreshes in flight.
+
+## The idle router
+
+An idle router had 43 MB resident without any partition: 12 MB of its own, and 31 MB of the executable. The kernel maps the pages
+around each fault, and the SQL engine's initialization touches most of the file. Those pages are clean and shared, so they cost the
+machine little, but they count. An idle router now unmaps them, and about 6 MB come back. That lowers the resident size, not the page cache.
+
+The first version called a router idle if it allocated under 100 KB/s, which a router with 30 requests/s also does. It now must
+have run no statement.
+
+The whole map takes about 120 bytes a route, 7 MB in all, because neighbours share their boundary and their list of stores.
