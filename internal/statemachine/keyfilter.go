@@ -11,9 +11,10 @@ const (
 	// A key sets five bits of one word. A full filter has about 2% false positives.
 	keysPerFilterWord = 6
 	// scanBytesPerSeek is the row data that a scan reads for the cost of one seek.
-	scanBytesPerSeek = 1 << 10
-	// A larger partition than maxScanBytesPerWord times the filter's words is not scanned.
-	maxScanBytesPerWord = 64 * keysPerFilterWord
+	scanBytesPerSeek = 4 << 10
+	// A larger partition than maxScanBytesPerWord times the filter's words is not scanned:
+	// 10 GiB for the default memory budget.
+	maxScanBytesPerWord = 2 << 10
 	// wordsPerSeek relates the cost of clearing the filter to that of one seek.
 	wordsPerSeek = 4096
 )
