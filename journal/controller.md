@@ -42,6 +42,7 @@ quorum can still be dropped.
 replicas stop waiting. Waiting for an operator instead would block a whole-cluster
 restart with one wiped disk, and the operator could only give the same answer. Because
 a wrong mount looks the same, the old store is revived if its directory returns.
+The first part was later withdrawn: with a rolled-back disk it can lose an acknowledged write, so only `forget` ends the wait.
 
 ## CPU at 60,000 partitions
 

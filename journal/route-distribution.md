@@ -4,8 +4,8 @@
 
 A router started with an empty map and looked up 256 routes at the controller for each miss, with up to 256 lookups in
 flight. When all 1,200 routers restarted under load, those lookups timed out, were sent again, and 19% of requests failed for
-12 s. The same misses explain two smaller findings. A controller failover delayed one request by 1.5 s, and a router that was
-cut off from the controllers failed a few requests each second: its map still had gaps, and a store keeps only its last 1,024
+12 s. The same misses probably explain two smaller findings. A controller failover delayed one request by 1.5 s, and a router that was
+cut off from the controllers failed a few requests each second: its map may still have had gaps, and a store keeps only its last 1,024
 departed descriptors.
 
 ## Options
