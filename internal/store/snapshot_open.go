@@ -25,16 +25,17 @@ var errSourceCopying = errors.New("the source is copying the partition")
 // each piece once rather than once for each new replica. It returns nil if the
 // snapshot must come from a voter.
 func (p *snapshotPull) openEarlierLearner(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse) {
-	notice := p.notice.Load()
 	isLearner := func(member *protocol.Replica) bool { return member.Role == protocol.ReplicaRole_ROLE_LEARNER }
-	index := slices.IndexFunc(notice.Partition.Replicas, func(member *protocol.Replica) bool {
-		return isLearner(member) && member.ReplicaId < notice.To
-	})
-	if index < 0 || !notice.Urgent || !isLearner(notice.Partition.FindReplica(notice.To)) {
-		return nil, nil
-	}
-	source := notice.Partition.Replicas[index]
 	for lastCopying := time.Now(); time.Since(lastCopying) < learnerTimeout; {
+		// The first learner may be one that a cancelled move left, and be removed meanwhile.
+		notice := p.notice.Load()
+		index := slices.IndexFunc(notice.Partition.Replicas, func(member *protocol.Replica) bool {
+			return isLearner(member) && member.ReplicaId < notice.To
+		})
+		if index < 0 || !notice.Urgent || !isLearner(notice.Partition.FindReplica(notice.To)) {
+			break
+		}
+		source := notice.Partition.Replicas[index]
 		header, err := p.openSnapshot(ctx, source, learnerTimeout)
 		if err == nil {
 			return source, header
