@@ -41,3 +41,22 @@ The 1.85 s came from frames that a host without power "retransmitted" when its c
 The peers notice a kill at different times because only one with traffic sees a failed connection: an idle pair redials for each
 heartbeat, and a queued send counts as a success. That costs 0.5 s of the 2 s after a kill, no more than a power loss does, and
 was left.
+
+## Result
+
+At `900e40a`, 1,500 seeds with 6,000 failures failed no write. The longest write of a run was 0.95 s at the median, 1.60 s at the 99th
+percentile and 1.74 s at most. Chaos seed 32 passed three runs of five minutes, each alone on 8 cores; during the faults that allow no
+delay, its longest request took 0.99 s.
+
+## The slow backlogs
+
+Chaos seed 910331 had reported requests of up to 7.8 s after outages, which took at most 1.1 s once sent. It shared 16 CPUs with three
+other runs.
+
+| CPUs for the run | Used | Runs | Requests over 2 s outside the faults that allow it |
+|---|---|---|---|
+| 8 | 5.0 to 5.3 | 3 | 0; the longest took 0.98 s |
+| 3 | All | 1 | 2,532, and no wrong answer |
+
+The run needs five CPUs and had four. An outage of 8 s queues 8,000 requests in the generator, and without spare CPU time they drain
+slowly. Nothing was changed in the system or in the allowance. A violation now says how long its request waited for a connection.

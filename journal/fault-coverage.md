@@ -40,11 +40,22 @@ orders, ranges without gaps or overlaps, equal replica checksums, and no crash. 
 
 | # | In simulated time, seed 1 | On processes |
 |---|---|---|
-| 9 | 128 clients on disks of 1 MiB/s; the longest write took 0.60 s. | |
+| 9 | 128 clients on disks of 1 MiB/s; the longest write took 0.60 s. | See below. |
 | 14 | 21 MB were written in 3 minutes. A store had at most 1.1 MB on disk, and the heap of all nodes grew by 5 MB, mostly caches. | |
 | 16 | The seller was split after 0.63 s and spread after 0.75 s; on a quiet cluster after 0.47 s and 0.55 s. | |
 | 21 | All routers served 1.0 s after the cut healed, after 4 requests to the controllers each. No warm write took 50 ms. | See docs/scale.md. |
 | 26 | All groups had leaders after 0.92 s. Writes elsewhere had a p99 of 11 ms. | See docs/guarantees.md. |
+
+Row 9 on processes: three stores shared one disk capped at 40 MiB/s, on a virtual machine of 8 cores, with rows of 1 KB. Three
+sellers were split 16 ways, 8 s apart. No request failed, and no answer was wrong.
+
+| Requests/s | Disk MiB/s | Longest request in the second of each split | Longest of the run |
+|---|---|---|---|
+| 2,000 | 25 to 40 | 0.23, 0.16, 0.05 s | 1.7 s, before the first split |
+| 2,600 | 30 to 40, at the cap in the last 25 s | 0.07, 0.19, 0.82 s | 4.6 s, 16 s after the last split |
+
+The second rate is more than the disk sustains, so the generator's queue grew, with or without a split: its first seconds, before
+any split, took 3.6 s. Latency counts from the scheduled time.
 
 ## What the complete tests found
 
@@ -52,9 +63,12 @@ orders, ranges without gaps or overlaps, equal replica checksums, and no crash. 
   inherited the cancelled move's learners. Their copies were queued as routine before the urgent move began, and stayed behind the
   rebalance: 3 seeds of 6 took 1.7 to 5.5 s, against 0.5 s on a quiet cluster. A first version of the test counted only leaders, passed, and also
   passed with urgent copies disabled; that is how I noticed. An urgent request now takes a copy out of the queue, which alone still
-  failed 8 seeds of 24, by up to 16 s, and out of its wait for bandwidth, after which none failed.
+  failed 8 seeds of 24, by up to 16 s, and out of its wait for bandwidth, after which none failed. Later, one seed of 10 lost
+  300 ms waiting to copy from an inherited learner that had been removed. With that fixed, the spread took at most 0.2 s longer than on
+  a quiet cluster in 48 seeds.
 - **The test of the catch-up throttle caught a regression within minutes.** A new wait for the learner to settle ended the throttle
   first, so a slow learner never finished. A throttled disk could not drive this test: the learner reported a stalled log, counted as
-  dead, and the throttle never started. The test therefore rewrites the learner's reports of its applied index.
+  dead, and the throttle never started. The test therefore rewrites the learner's reports of its applied index. It also showed that raising the limit
+  whenever the lag shrinks kept pushing a nearly finished learner back, once for over two minutes. The limit now stays near the end.
 - **The old test of a resumed copy** counted requests for a snapshot, of which a follower that has not applied the new membership
   refuses one. That is the likely cause of its one failure in 48. It now counts sessions, and fails without the log retention.

@@ -52,7 +52,8 @@ disk had the write. The mark also outlived B's return, so A could later have ack
 | Only the operator forgets | Chosen. |
 | Also make a lost voter a learner at once, ahead of its repair | Chosen. A restart then needs the operator only within seconds of the loss, not for the whole rebuild. |
 
-The price: 7 of 100 random simulation runs, which overlap many faults, now need the operator.
+The price: of 2,000 random simulation runs, which overlap many faults, 111 needed `store forget` and 27 `controller forget`. None of
+1,500 runs with one failure at a time did.
 
 ## Cost
 

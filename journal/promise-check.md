@@ -42,10 +42,10 @@ clear them. Seed 910331 was not run again.
 - **910117.** A leader was cut off while its partition moved to other stores. It still counted its old members as live, because their
   stores were, and refused every pre-vote. The new leader's disk was then emptied, and nothing else could tell it of the higher term.
   A pre-vote from a higher term is now answered (`TestLeaderThatMissedAMoveGrantsItsVote`).
-- **32, `rollback-store`; open.** Nine writes got 1180 after 1.9 s. One peer noticed the kill 0.5 s after the other, the store returned
+- **32, `rollback-store`; since fixed, see failover.md.** Nine writes got 1180 after 1.9 s. One peer noticed the kill 0.5 s after the other, the store returned
   with its old disk 1.3 s after the kill and forced more elections, and a merge was aborted just afterwards. The share of each is not
-  known. The guarantees no longer call the failover time a bound.
-- **The other delays; open.** In both runs they follow an outage of 7 to 9 s in which delays are allowed. Requests took up to 7.8 s from
+  known. 
+- **The other delays; since confirmed, see failover.md.** In both runs they follow an outage of 7 to 9 s in which delays are allowed. Requests took up to 7.8 s from
   their scheduled time, but at most 1.1 s once sent, scans excepted. So the generator's backlog drained slowly, probably for lack of CPU.
 
 ## Faults found by reading
@@ -71,3 +71,7 @@ The random faults had reached none of these. Each has a test that failed before 
 | `TestPausedRouterRecovers` inserts its rows with one statement | As strict. Same rows and assertions. |
 | `TestLongCopyNeedsOneSnapshot` copies at half the rate | As strict. It had failed its own condition that the copy be long enough; the limits are unchanged. |
 | A store test replaces the simulated test of a resumed copy | Narrower. It checks that the log is kept, not that the copy resumes. The old test's failure on one seed of 48 was never explained; on `ab16f5c` it passes seeds 1 to 48. |
+
+The three weaker tests have since been replaced. Chaos attributes each request by its own times. `TestStoreFailsAtThePeak` applies the
+gates to all of the sale's requests for partitions that the dead store did not lead; it has 2,000 connections, because with 160 the
+stalled requests held up the others in the generator. The simulated test of a resumed copy is back, and fails without the log retention.
