@@ -85,7 +85,8 @@ fi
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
 
-taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"
+# A collection stalls the generator for up to 40 ms, which would count as latency.
+GOGC=off GOMEMLIMIT=8GiB taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"
 
 [ -z "${STEP_SECOND:-}" ] || awk '$1 > 0 && $2 > highest { highest = $2 }
 	$2 > 1.25 { balanced = "" } $2 <= 1.25 && balanced == "" { balanced = $1 }

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"math"
-	"os"
 	"runtime"
 	"time"
 
@@ -11,14 +9,9 @@ import (
 )
 
 const (
-	loadSamplePeriod = 100 * time.Millisecond
-	// releaseDelay is how long the load must be lower before a processor or memory goes.
-	releaseDelay = time.Second
-
-	minProcessorCount = 2
-	// targetProcessorUtilization is low because a thread that waits for a shared CPU
-	// holds its processor without using CPU time.
-	targetProcessorUtilization = 0.45
+	minRouterProcessorCount = 2
+	// routerReleaseDelay is how long the load must be lower before a processor or memory goes.
+	routerReleaseDelay = time.Second
 
 	// While a router uses minBusyCPUs, its heap may grow by busyHeapGrowthBytes between
 	// collections. The live heap is so small that the default collects every second.
@@ -27,37 +20,19 @@ const (
 )
 
 // adaptRouterRuntime fits the Go runtime to the CPU time in use until ctx ends, except
-// for what GOMAXPROCS and GOGC set. It keeps GOMAXPROCS in proportion to that time, because
-// the scheduler wakes an idle thread for almost every request if it has one, which costs
-// more than the request. See journal/store-cpu.md and journal/router-cpu.md.
+// for what GOMAXPROCS and GOGC set. See journal/router-cpu.md.
 func adaptRouterRuntime(ctx context.Context) {
-	maxCount, isCountFixed := runtime.GOMAXPROCS(0), os.Getenv("GOMAXPROCS") != ""
-	ticker := time.NewTicker(loadSamplePeriod)
-	defer ticker.Stop()
-	lastSample, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
-	var lastNeeded, lastBusy time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
-		usedCPUs := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample))
-		lastSample, lastCPUTime = now, cpuTime
-
-		needed := min(max(int(math.Ceil(usedCPUs/targetProcessorUtilization)), minProcessorCount), maxCount)
-		if !isCountFixed && (needed >= runtime.GOMAXPROCS(0) || now.Sub(lastNeeded) > releaseDelay) {
-			lastNeeded = now
-			runtime.GOMAXPROCS(needed)
-		}
+	sizer := processorSizer{minCount: minRouterProcessorCount, maxCount: runtime.GOMAXPROCS(0), releaseDelay: routerReleaseDelay}
+	var lastBusy time.Time
+	sampleCPUUsage(ctx, func(usedCPUs float64) {
+		sizer.resize(usedCPUs)
 		if usedCPUs >= minBusyCPUs {
-			lastBusy = now
+			lastBusy = time.Now()
 		}
-		if now.Sub(lastBusy) <= releaseDelay {
+		if time.Since(lastBusy) <= routerReleaseDelay {
 			osutil.SetMinHeapGrowth(busyHeapGrowthBytes)
 		} else {
 			osutil.SetMinHeapGrowth(0)
 		}
-	}
+	})
 }

@@ -79,7 +79,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		return err
 	}
 	heapBudget := getHeapBudget(int64(f.memoryBytes))
-	tuneStoreRuntime(heapBudget)
+	cpuCount := tuneStoreRuntime(signalContext, heapBudget)
 	// Listening comes first: registering would make a running store at this address lost.
 	listener, err := n.network.Listen(f.listenAddress)
 	if err != nil {
@@ -104,7 +104,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, Logger: n.logger, Metrics: n.metrics,
+		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: osutil.NewYield(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {

@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 	// With one P, a goroutine that blocks in fsync stops all others until the
 	// runtime's monitor notices.
 	minStoreProcessorCount = 2
+	// A store with more CPUs keeps a processor each for requests, the log and background work.
+	idleStoreProcessorCount = 3
+	storeReleaseDelay       = 3 * time.Second
 )
 
 // getHeapBudget returns the part of a process's memory budget that it may allocate.
@@ -30,15 +35,21 @@ func getHeapBudget(memoryBytes int64) int64 {
 }
 
 // tuneStoreRuntime configures the Go runtime for a store with the given memory
-// budget, except for what GOGC, GOMEMLIMIT and GOMAXPROCS set.
-func tuneStoreRuntime(memoryBytes int64) {
+// budget, except for what GOGC, GOMEMLIMIT and GOMAXPROCS set, and adapts it until ctx
+// ends. It returns the number of CPUs that the store may use.
+func tuneStoreRuntime(ctx context.Context, memoryBytes int64) int {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGarbageCollectionPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(cmp.Or(memoryBytes, defaultStoreMemory) / 100 * storeRuntimeMemoryPercent)
 	}
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minStoreProcessorCount {
+	maxCount := runtime.GOMAXPROCS(0)
+	if maxCount > idleStoreProcessorCount {
+		sizer := &processorSizer{minCount: idleStoreProcessorCount, maxCount: maxCount, releaseDelay: storeReleaseDelay}
+		go sampleCPUUsage(ctx, sizer.resize)
+	} else if os.Getenv("GOMAXPROCS") == "" && maxCount < minStoreProcessorCount {
 		runtime.GOMAXPROCS(minStoreProcessorCount)
 	}
+	return min(runtime.NumCPU(), maxCount)
 }

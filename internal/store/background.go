@@ -12,11 +12,12 @@ import (
 // and every step of a request on that CPU would wait for a time slice. So each runs
 // in bursts, and yields after each. See journal/background-work.md.
 const (
-	// A burst lasts 1/burstDivisor of the preceding wait, within these limits, so that
-	// background work keeps a share of a saturated CPU.
-	minBurst     = 200 * time.Microsecond
-	maxBurst     = time.Millisecond
-	burstDivisor = 3
+	// A wait above saturatedWait shows a saturated CPU. The next burst then lasts
+	// 1/burstDivisor of the excess, so that background work keeps a share.
+	minBurst      = 250 * time.Microsecond
+	maxBurst      = 2 * time.Millisecond
+	saturatedWait = 2 * time.Millisecond
+	burstDivisor  = 3
 	// keysPerClockCheck keeps the clock out of the cost of a key.
 	keysPerClockCheck = 32
 
@@ -40,7 +41,7 @@ func (b *burst) yieldIfDue() {
 	if start := time.Now(); start.After(b.end) {
 		b.yield()
 		now := time.Now()
-		b.end = now.Add(min(max(now.Sub(start)/burstDivisor, minBurst), maxBurst))
+		b.end = now.Add(min(max((now.Sub(start)-saturatedWait)/burstDivisor, minBurst), maxBurst))
 	}
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
+	// CPUCount is how many CPUs the store may use.
+	CPUCount int
 	// Yield returns once the requests that wait for a CPU have had a turn.
 	Yield func()
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
@@ -83,6 +85,7 @@ func (c Config) withDefaults() Config {
 	if c.Yield == nil {
 		c.Yield = runtime.Gosched
 	}
+	c.CPUCount = cmp.Or(c.CPUCount, min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.LogFlushBytes = cmp.Or(c.LogFlushBytes, 128<<20)
@@ -104,5 +107,3 @@ func (c *Config) getCatchUpRetentionBytes(usableBytes uint64) uint64 {
 func (c *Config) clampChunkBytes(chunkBytes int) int {
 	return min(max(chunkBytes, c.SnapshotChunkBytes), maxChunkGrowth*c.SnapshotChunkBytes)
 }
-
-func getCPUCount() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }

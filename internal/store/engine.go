@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -51,7 +50,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               8 * memTableBytes,
 		MaxOpenFiles:                16384,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(s.config.CPUCount/2, 4)) },
 		Logger:                      pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			FlushEnd: func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },

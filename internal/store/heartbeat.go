@@ -127,7 +127,7 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 		statistics.CpuCoresUsed = float64(cpuTime-h.lastCPUTime) / float64(elapsed)
 	}
 	h.lastSent, h.lastCPUTime = now, cpuTime
-	statistics.CpuCount = uint32(getCPUCount())
+	statistics.CpuCount = uint32(h.config.CPUCount)
 	if usage, err := h.config.FS.GetDiskUsage(h.config.Directory); err == nil {
 		statistics.DiskCapacityBytes, statistics.DiskAvailableBytes = usage.TotalBytes, usage.AvailBytes
 	}

@@ -97,7 +97,7 @@ func Open(config Config) (*Store, error) {
 	s.destroyer.initialize()
 	s.sources.sessions = map[uint64]*snapshotSession{}
 	s.pulls.initialize(config)
-	s.copySlots = make(chan struct{}, max(1, getCPUCount()/2))
+	s.copySlots = make(chan struct{}, max(1, config.CPUCount/2))
 	if err := s.openFiles(); err != nil {
 		s.cancel()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/osutil"
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+const (
+	loadSamplePeriod = 100 * time.Millisecond
+	// targetProcessorUtilization is low because a thread that waits for a shared CPU
+	// holds its processor without using CPU time.
+	targetProcessorUtilization = 0.45
+)
+
+// sampleCPUUsage calls visit with the CPUs that this process used in each period, until ctx ends.
+func sampleCPUUsage(ctx context.Context, visit func(usedCPUs float64)) {
+	lastSample, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
+	for wait.Sleep(ctx, loadSamplePeriod) == nil {
+		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
+		visit(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample)))
+		lastSample, lastCPUTime = now, cpuTime
+	}
+}
+
+// processorSizer keeps GOMAXPROCS in proportion to the CPU time in use, unless the
+// environment sets it. The scheduler wakes an idle thread for almost every request if it
+// has one, which costs more than the request. See journal/store-cpu.md and journal/router-cpu.md.
+type processorSizer struct {
+	minCount, maxCount int
+	// releaseDelay is how long the load must be lower before a processor goes.
+	releaseDelay time.Duration
+	lastNeeded   time.Time
+}
+
+func (s *processorSizer) resize(usedCPUs float64) {
+	needed := min(max(int(math.Ceil(usedCPUs/targetProcessorUtilization)), s.minCount), s.maxCount)
+	if os.Getenv("GOMAXPROCS") == "" && (needed >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > s.releaseDelay) {
+		s.lastNeeded = time.Now()
+		runtime.GOMAXPROCS(needed)
+	}
+}
