@@ -22,7 +22,8 @@ const (
 	keysPerClockCheck = 32
 
 	maxPacedMemTables = 2
-	maxPacedSublevels = 8
+	// A bulk load leaves a deep level 0, and writes stop only at 100. See journal/apply.md.
+	maxPacedSublevels = 40
 )
 
 // burst paces one goroutine's background work.
