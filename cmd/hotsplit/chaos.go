@@ -67,7 +67,7 @@ func newChaosLoadCommand() *cobra.Command {
 cluster must be available when the load starts and within two minutes of its end.
 The database ` + mysqlclient.DefaultDatabase + ` is dropped and created again. With --dir or
 --controllers the run ends with "hotsplit check".`,
-		Example: "  hotsplit chaos load --sql r1:4000,r2:4000 --controllers c1:7000 --duration 5m",
+		Example: "  hotsplit chaos load --sql r1:4000,r2:4000 --controllers c1:7000 --cert-dir certs/admin --duration 5m",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runLoad(command) },
 	}
@@ -124,9 +124,17 @@ func (f *chaosFlags) runLoad(command *cobra.Command) error {
 		if err != nil {
 			return err
 		}
-		f.config.CheckCluster = func(ctx context.Context) error {
-			return runCheckCommand(ctx, f.config.Output, "--controllers", strings.Join(addresses, ","))
+		// A missing certificate must be reported now, not after the load.
+		if _, err := f.connection.loadTLS("", addresses...); err != nil {
+			return err
 		}
+		arguments := []string{"--controllers", strings.Join(addresses, ",")}
+		if f.connection.isInsecure {
+			arguments = append(arguments, "--insecure")
+		} else if directory := f.connection.certificateDirectory; directory != "" {
+			arguments = append(arguments, "--cert-dir", directory)
+		}
+		f.config.CheckCluster = func(ctx context.Context) error { return runCheckCommand(ctx, f.config.Output, arguments...) }
 	}
 	report, err := chaos.RunLoad(command.Context(), &f.driver, f.config)
 	return f.reportChaos(command, report, err)
