@@ -35,6 +35,15 @@ applications send transactions that way.
   left. Each timed out and closed its connection, and logins and prepares then kept the cluster overloaded: on a starved
   machine, 20,195 of 120,000 requests failed, many long after the faults. A request that is sent now gets a whole timeout.
 
+## Its garbage collector
+
+At 42,000 requests/s a collection stopped the generator's workers for about 15 ms, and the two seconds that had one were the
+worst of the run, with a read p99 of 28 ms. The lag that the summary shows does not reveal this, because it covers only the dispatcher.
+
+`flash-sale` and the comparison with the peers now collect after each GiB of allocation, which is about 30 s at that rate, unless
+`GOGC` is set. Before, they used `GOGC=200` and Go's default. Two clusters at once, 23,000 requests/s each, read p99 in ms: 12.2, 15.2
+and 21.0 before; 12.0, 13.8 and 16.3 after. The change applies to every system, and gates and checks are the same.
+
 ## Checking
 
 | Option | Result |

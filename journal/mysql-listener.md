@@ -33,7 +33,7 @@ Measured with `hotsplit bench flash-sale` against a router on two cores, in µs 
 | Socket | 1,000 requests/s | 15,000 requests/s |
 |---|---|---|
 | Standard `net.Conn` | 374, 388, 408 | 88, 90, 88 |
-| Raw system calls (`transport.WrapSocket`), chosen | 295, 281, 305 | 85, 87, 82 |
+| Raw system calls, chosen | 295, 281, 305 | 85, 87, 82 |
 | Raw, and no read before the wait | 292, 316, 278 | 83, 85, 87 |
 
 The standard wrappers wake the runtime's monitor thread in a mostly idle process. Avoiding that saves 24% at the low rate and 4% at
@@ -43,6 +43,19 @@ Go tries a `read` before it waits, so a statement usually costs one `read` that 
 The empty read cannot simply be skipped: each `Read` resets the poller's readiness flag, which would lose a pipelined command. The
 third variant ran the whole connection as a coroutine inside one `RawConn.Read` callback, so that the flag is never reset. The
 guess was a gain of 5%. It gained nothing measurable and made closing a socket from its own statement a deadlock, so it was dropped.
+
+## Our own poller
+
+On Linux the sockets now leave Go's poller for an edge-triggered epoll instance of our own, which the runtime watches in turn.
+
+- A short read proves that the socket is drained, so no read is spent on finding nothing. That fails if the end of the stream, an error
+  or urgent data is pending. The event reports those, and such a socket reads until `EAGAIN` again.
+- Between commands a connection gives up its goroutine and its buffers. The next command takes those that were used last.
+- A TLS connection keeps its goroutine, because `crypto/tls` buffers input that the poller cannot see. Other systems keep
+  the standard connection. All run the same protocol code.
+
+The guess was a gain of 15% of the router's CPU time. [It is 2%](router-cpu.md). The poller was kept for its memory: each of 5,000
+idle connections takes 2.4 KiB of anonymous memory instead of 8.6, and has no stack for a collection to scan.
 
 ## Threads
 

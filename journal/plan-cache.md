@@ -62,7 +62,7 @@ The guess was that a live heap of a few megabytes would make the collector run c
 | A 32 MiB ballast | 94, 89, 84 µs a request at 8,000 requests/s; 5 collections a run; 55-59 MB of private memory |
 | Go's default, chosen | 85, 78, 86 µs; 11-12 collections a run; 30-39 MB |
 
-The cached path allocates too little for tuning to pay. A router only returns its free memory once it goes idle. A new idle router
+At this rate tuning does not pay in CPU time; [a busy router](router-cpu.md) now collects less often, for its latency. It returns its free memory once it goes idle. A new idle router
 has 39-40 MB resident, of which 9 MB is private and the rest is the executable, shared by all nodes on a machine. Twelve seconds
 after a load it has 20 MB of private memory and 53 MB resident.
 

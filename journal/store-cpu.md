@@ -16,7 +16,7 @@ each and four routers on eight more. "Noisy" is three 8-core virtual machines on
 | Change | Setting | Before | After |
 |---|---|---|---|
 | Followers skip duplicate checks that the leader made | Noisy, 14,000 requests/s, store µs/request | 235, 238, 203 | 227, 238, 202 |
-| Huge pages for the heap | Quiet, 8 cores, 60,000/s (overload), store µs | 63.4, 60.5, 61.4 | 60.9, 59.9, 59.9 |
+| Huge pages for the heap, [since removed](router-cpu.md) | Quiet, 8 cores, 60,000/s (overload), store µs | 63.4, 60.5, 61.4 | 60.9, 59.9, 59.9 |
 | | the same, write p50 in ms | 162, 283, 66 | 15, 17, 16 |
 | A fixed 4 ms between log writes | Noisy, 5 stores of one CPU, 6,000/s, µs over all servers | 605, 595, 642 | 479, 610, 543 |
 | | the same, read p99 in ms | 10.1, 11.0, 16.6 | 6.8, 9.6, 12.8 |
