@@ -41,3 +41,7 @@ The first two rows include the sleep between calls and the wake-up of idle virtu
 - **"Not sent" is exact.** A request counts as not sent until a write takes its bytes, and a cancelled one is overwritten in
   the queue. The router can then report a retryable error, rather than an unknown outcome, for a store that it could not dial.
 - **One allocation for each read**, not each frame. Handlers keep slices of it, so decoding copies nothing.
+- **Large frames are allocated once.** Snapshot chunks were 60% of a store's garbage during a copy, because each one grew a new
+  receive buffer from 1 KiB and a new send buffer. A connection that has received a large frame now trusts the declared size of the
+  next, up to four times as large, and send buffers up to 4 MiB are pooled. `BenchmarkLargeCall`, a 400 KiB echo, allocates 1.2 MB
+  instead of 2.4, and takes 1.09, 1.04, 1.12 ms instead of 1.65, 1.65, 1.53.

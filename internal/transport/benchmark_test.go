@@ -53,3 +53,15 @@ func BenchmarkSparseCall(b *testing.B) {
 	}
 	b.ReportMetric(float64(osutil.GetProcessCPUTime()-startCPU)/float64(b.N), "cpu-ns/op")
 }
+
+// BenchmarkLargeCall echoes the size of a snapshot chunk.
+func BenchmarkLargeCall(b *testing.B) {
+	_, address := startServer(b, TCP{})
+	pool, payload := newTestPool(b, TCP{}), make([]byte, 400<<10)
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := callEcho(b.Context(), pool, address, payload); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

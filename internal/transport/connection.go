@@ -14,8 +14,10 @@ import (
 const (
 	// connectTimeout covers the dial and the handshake.
 	connectTimeout = 2 * time.Second
-	// maxRetainedWriteBytes is the largest write buffer that is kept for reuse.
+	// maxRetainedWriteBytes is the largest write buffer that is kept for reuse. Those up
+	// to maxPooledWriteBytes are reused until the garbage collector finds them idle.
 	maxRetainedWriteBytes = 128 << 10
+	maxPooledWriteBytes   = 4 << 20
 
 	// After minSingleFrameWrites consecutive writes of one frame each, senders
 	// write inline and save the writer's wake-up. Every batchProbeInterval-th write
@@ -36,6 +38,7 @@ type connection struct {
 	wakeWriter chan struct{}
 	// maxQueueBytes is the queue size from which frames are refused.
 	maxQueueBytes int
+	largeBuffers  sync.Pool // Of empty *[]byte.
 
 	mu    sync.Mutex
 	queue []byte // Encoded frames that no write has taken. Guarded by mu.
@@ -69,7 +72,13 @@ func (c *connection) enqueueLocked(header Header, message Message) (err error) {
 		return errQueueFull
 	}
 	c.queuedFrameCount++
-	c.queue, err = appendFrame(c.queue, header, message)
+	size := message.SizeVT()
+	if len(c.queue)+HeaderBytes+size > max(cap(c.queue), maxRetainedWriteBytes) {
+		if large, isPooled := c.largeBuffers.Get().(*[]byte); isPooled {
+			c.queue = append(*large, c.queue...)
+		}
+	}
+	c.queue, err = appendFrame(c.queue, header, message, size)
 	return err
 }
 
@@ -107,8 +116,12 @@ func (c *connection) takeQueueLocked() []byte {
 }
 
 func (c *connection) recycleLocked(written []byte) {
-	if written != nil && cap(written) <= maxRetainedWriteBytes {
+	switch {
+	case written == nil:
+	case cap(written) <= maxRetainedWriteBytes:
 		c.spare = written[:0]
+	case cap(written) <= maxPooledWriteBytes:
+		c.largeBuffers.Put(new(written[:0]))
 	}
 }
 

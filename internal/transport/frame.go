@@ -88,9 +88,9 @@ func DecodeHeader(frame []byte) Header {
 	}
 }
 
-// appendFrame appends one frame to buffer. After an error it appends nothing.
-func appendFrame(buffer []byte, header Header, message Message) ([]byte, error) {
-	size := message.SizeVT()
+// appendFrame appends the frame of message, whose SizeVT is size, to buffer. After an
+// error it appends nothing.
+func appendFrame(buffer []byte, header Header, message Message, size int) ([]byte, error) {
 	if size > MaxPayloadBytes {
 		return buffer, fmt.Errorf("%w: %d bytes, limit %d", ErrTooLarge, size, MaxPayloadBytes)
 	}

@@ -10,6 +10,11 @@ import (
 	"testing"
 )
 
+func appendPayload(stream []byte, header Header, payload []byte) []byte {
+	stream, _ = appendFrame(stream, header, Bytes(payload), len(payload))
+	return stream
+}
+
 // feedReader passes stream to reader in reads of at most chunkBytes.
 func feedReader(reader *frameReader, stream []byte, chunkBytes int) error {
 	for len(stream) > 0 {
@@ -31,7 +36,7 @@ func TestPayloadsSurviveAnyReadSize(t *testing.T) {
 		for range 20 {
 			payload := make([]byte, random.IntN(1<<random.IntN(19)))
 			_, _ = source.Read(payload)
-			stream, _ = appendFrame(stream, Header{Kind: KindOneWay}, Bytes(payload))
+			stream = appendPayload(stream, Header{Kind: KindOneWay}, payload)
 			expected = append(expected, payload)
 		}
 		reader := &frameReader{handle: func(_ Header, payload []byte) { actual = append(actual, payload) }}
@@ -43,7 +48,7 @@ func TestPayloadsSurviveAnyReadSize(t *testing.T) {
 }
 
 func TestFlippedBitIsNeverDelivered(t *testing.T) {
-	frame, _ := appendFrame(nil, Header{Kind: KindRequest, CallID: 7}, Bytes("payload"))
+	frame := appendPayload(nil, Header{Kind: KindRequest, CallID: 7}, []byte("payload"))
 	for bit := range 8 * len(frame) {
 		damaged := bytes.Clone(frame)
 		damaged[bit/8] ^= 1 << (bit % 8)
@@ -70,12 +75,12 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 }
 
 func FuzzFrameReader(f *testing.F) {
-	frame, _ := appendFrame(nil, Header{Kind: KindRequest, CallID: 1}, Bytes("payload"))
+	frame := appendPayload(nil, Header{Kind: KindRequest, CallID: 1}, []byte("payload"))
 	f.Add(frame, uint16(3))
 	f.Add(append([]byte{0, 0, 0, 0, 0, 0, 0, 4}, make([]byte, 2000)...), uint16(5000)) // Declares 64 MiB.
 	f.Fuzz(func(t *testing.T, stream []byte, chunkBytes uint16) {
 		var encoded []byte
-		reader := &frameReader{handle: func(header Header, payload []byte) { encoded, _ = appendFrame(encoded, header, Bytes(payload)) }}
+		reader := &frameReader{handle: func(header Header, payload []byte) { encoded = appendPayload(encoded, header, payload) }}
 		_ = feedReader(reader, stream, int(chunkBytes)+1)
 		if !bytes.HasPrefix(stream, encoded) {
 			t.Error("delivered frames are not a prefix of the stream")

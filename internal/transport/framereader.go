@@ -10,7 +10,7 @@ import (
 const (
 	minReadBufferBytes = 1 << 10
 	maxReadBufferBytes = 64 << 10
-	// A buffer grows only when received bytes have filled it, so a declared
+	// A buffer grows only in proportion to received bytes, so a declared
 	// payload size cannot by itself cause a large allocation.
 	readBufferGrowthFactor = 4
 )
@@ -24,6 +24,8 @@ type frameReader struct {
 	// buffer holds an incomplete frame. If its capacity is above
 	// maxReadBufferBytes, then it is no larger than that frame.
 	buffer []byte
+	// largeFrameBytes is the size of the last frame above maxReadBufferBytes.
+	largeFrameBytes int
 }
 
 // getFreeSpace returns the non-empty slice that the next read fills.
@@ -44,11 +46,14 @@ func (r *frameReader) consume(byteCount int) error {
 	}
 	frames, remainder := data[:completeBytes], data[completeBytes:]
 	if completeBytes > maxReadBufferBytes {
-		r.buffer = nil // The handler takes the buffer of a large frame without a copy.
+		// The handler takes the buffer of a large frame without a copy.
+		r.buffer, r.largeFrameBytes = nil, completeBytes
 		return r.handleFrames(frames)
 	}
 	frames = bytes.Clone(frames)
 	switch grownBytes := min(cap(data)*readBufferGrowthFactor, max(maxReadBufferBytes, nextFrameBytes)); {
+	case nextFrameBytes > max(cap(data), maxReadBufferBytes) && nextFrameBytes <= r.largeFrameBytes*readBufferGrowthFactor:
+		r.buffer = append(make([]byte, 0, nextFrameBytes), remainder...)
 	case len(data) == cap(data) && grownBytes > cap(data):
 		r.buffer = append(make([]byte, 0, grownBytes), remainder...)
 	case completeBytes > 0:
