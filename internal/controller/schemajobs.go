@@ -20,8 +20,9 @@ const (
 	// A store flushes once for all the replicas that it is creating, so it gets
 	// many at a time.
 	creationsPerStore = 32
-	maxCreationCount  = 10000
-	createTimeout     = 10 * time.Second
+	// maxCreationCount keeps the calls from starving the controller's own Raft group.
+	maxCreationCount = 1500
+	createTimeout    = 10 * time.Second
 	// dropNoticeTimeout bounds the wait for partitions that are about to be
 	// deleted, so that a table that has lost its quorum can still be dropped.
 	dropNoticeTimeout    = 20 * time.Second

@@ -94,6 +94,7 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 			}
 		case <-e.slot.timer.C:
 			if store != nil {
+				store.SetSilent(true)
 				e.reason = fmt.Sprintf("store %s did not answer", store.Address)
 				e.client.retries.WithLabelValues("TIMEOUT").Inc()
 			}
@@ -111,6 +112,13 @@ func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
 	}
 	isEligible := func(store *partitionmap.Store) bool {
 		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store)
+	}
+	// A follower knows the new leader sooner than a silent store times out.
+	if isEligible(leader) && !leader.IsSilent() {
+		return leader
+	}
+	if index := slices.IndexFunc(entry.Stores, func(store *partitionmap.Store) bool { return isEligible(store) && !store.IsSilent() }); index >= 0 {
+		return entry.Stores[index]
 	}
 	if isEligible(leader) {
 		return leader
@@ -159,7 +167,7 @@ func (e *exchange) handleReply(received reply) bool {
 	e.pendingCount--
 	e.pending[slices.Index(e.pending[:], store)] = e.pending[e.pendingCount]
 	err := received.err
-	if err == nil {
+	if store.SetSilent(err != nil); err == nil {
 		err = e.response.UnmarshalVTUnsafe(received.payload)
 	}
 	if err != nil {

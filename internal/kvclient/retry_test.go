@@ -124,6 +124,30 @@ func TestRequestPassesSilentLeader(t *testing.T) {
 	}
 }
 
+func TestSilentStoreIsSkippedForItsOtherPartitions(t *testing.T) {
+	store := newFakeStore(t, 3)
+	for range 30 {
+		store.repartition()
+	}
+	var silentCount atomic.Int64
+	silent, address := startServer(t)
+	silent.Handle(protocol.MethodWrite, func(transport.Call) { silentCount.Add(1) })
+	var routes []*protocol.Route
+	for _, partition := range store.partitions {
+		partition = partition.CloneVT()
+		partition.Replicas = append(partition.Replicas, &protocol.Replica{StoreId: 2, Address: address})
+		routes = append(routes, &protocol.Route{Partition: partition, LeaderStoreId: 2, LeaderTerm: 1})
+	}
+	client := store.newClient(Config{Directory: directoryFunc(func() ([]*protocol.Route, error) { return routes, nil })})
+	for _, route := range routes {
+		must(client.writeIdempotent(new(client.newOperation(t.Context())), &protocol.WriteRequest{Key: route.Partition.Start, SetSchema: plainTable.Table}, nil))
+	}
+	// The working store can be slow enough to count as silent too, but not every time.
+	if count := int(silentCount.Load()); len(routes) < 3 || count >= len(routes) {
+		t.Errorf("%d attempts at the silent store for %d partitions, expected fewer", count, len(routes))
+	}
+}
+
 func TestRefusalsAreReportedAsNotApplied(t *testing.T) {
 	for code, expected := range map[protocol.FailureCode]sqlerror.Code{
 		protocol.FailureCode_OVERLOADED: sqlerror.Retryable, protocol.FailureCode_DISK_FULL: sqlerror.DiskFull,

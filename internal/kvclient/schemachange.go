@@ -18,6 +18,9 @@ import (
 // cannot make them miss a row. They are safe to repeat, and they retry through
 // unavailability until their context ends.
 
+// maxParallelSchemaWrites replaces maxParallelRequests for writes that touch no row.
+const maxParallelSchemaWrites = 256
+
 // Progress receives a key at which a later call can resume, in ascending
 // order. It may be nil, and it must not block for long.
 type Progress func(resumeKey []byte)
@@ -76,7 +79,11 @@ func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelRequests)
+	if template.SetSchema != nil || template.DropTableId != 0 {
+		group.SetLimit(maxParallelSchemaWrites)
+	} else {
+		group.SetLimit(maxParallelRequests)
+	}
 	tracker := &progressTracker{spans: spans, progress: progress}
 	for index := range spans {
 		group.Go(func() error { return c.walkSpan(ctx, tracker, index, table, template.CloneVT()) })

@@ -20,6 +20,23 @@ import (
 type Store struct {
 	ID      uint64
 	Address string
+
+	isSilent atomic.Bool
+}
+
+// IsSilent reports whether the latest request to the store, for any partition, got no answer.
+func (s *Store) IsSilent() bool { return s.isSilent.Load() }
+
+// SetSilent records whether a request got no answer.
+func (s *Store) SetSilent(isSilent bool) {
+	if s.isSilent.Load() != isSilent {
+		s.isSilent.Store(isSilent)
+	}
+}
+
+type storeKey struct {
+	id      uint64
+	address string
 }
 
 // maxStoreSetCount bounds the interned lists of stores, which moves keep adding to.
@@ -91,31 +108,37 @@ func (e *Entry) withSpan(start, end string) *Entry {
 // compares generations span by span; otherwise a late reply could bring back a
 // route to stores that no longer have the partition.
 type Map struct {
-	entries atomic.Pointer[[]*Entry] // Sorted, disjoint and copied on write.
+	entries atomic.Pointer[entryList]
 
-	mu     sync.Mutex       // Serializes writers.
-	stores map[Store]*Store // Guarded by mu.
+	mu     sync.Mutex          // Serializes writers.
+	stores map[storeKey]*Store // Guarded by mu.
 	// storeSets lets entries with the same stores share one slice. Guarded by mu.
 	storeSets map[[3]*Store][]*Store
 }
 
-func (m *Map) loadEntries() []*Entry {
+// entryList is sorted and disjoint. An entry is replaced in place by one with the
+// same span, and entries are appended in place; any other change copies the list.
+type entryList []atomic.Pointer[Entry]
+
+func (m *Map) loadEntries() entryList {
 	if entries := m.entries.Load(); entries != nil {
 		return *entries
 	}
 	return nil
 }
 
-// searchEntries returns the index of the first entry that ends after key.
-func searchEntries(entries []*Entry, key []byte) int {
-	return sort.Search(len(entries), func(index int) bool { return entries[index].End > string(key) })
+// search returns the index of the first entry that ends after key.
+func (l entryList) search(key []byte) int {
+	return sort.Search(len(l), func(index int) bool { return l[index].Load().End > string(key) })
 }
 
 // Find returns the entry that contains key, or nil.
 func (m *Map) Find(key []byte) *Entry {
 	entries := m.loadEntries()
-	if index := searchEntries(entries, key); index < len(entries) && entries[index].Start <= string(key) {
-		return entries[index]
+	if index := entries.search(key); index < len(entries) {
+		if entry := entries[index].Load(); entry.Start <= string(key) {
+			return entry
+		}
 	}
 	return nil
 }
@@ -124,16 +147,17 @@ func (m *Map) Find(key []byte) *Entry {
 // The span is empty if an entry contains key.
 func (m *Map) FindGap(key, start, end []byte) (gapStart, gapEnd string) {
 	entries := m.loadEntries()
-	index := searchEntries(entries, key)
+	index := entries.search(key)
 	gapStart, gapEnd = string(start), string(end)
 	if index > 0 {
-		gapStart = max(gapStart, entries[index-1].End)
+		gapStart = max(gapStart, entries[index-1].Load().End)
 	}
 	if index < len(entries) {
-		if entries[index].Start <= string(key) {
+		nextStart := entries[index].Load().Start
+		if nextStart <= string(key) {
 			return gapStart, gapStart
 		}
-		gapEnd = min(gapEnd, entries[index].Start)
+		gapEnd = min(gapEnd, nextStart)
 	}
 	return gapStart, gapEnd
 }
@@ -144,49 +168,58 @@ func (m *Map) Len() int { return len(m.loadEntries()) }
 // Insert adds routes wherever they are newer than the entries.
 func (m *Map) Insert(routes []*protocol.Route) { m.insert(routes, true) }
 
-// Update is Insert for only the routes that overlap an entry, so that a router
-// does not accumulate partitions that it never uses.
+// Update is Insert for only the routes that overlap an entry, so that a table
+// group which is not loaded yet stays one gap.
 func (m *Map) Update(routes []*protocol.Route) { m.insert(routes, false) }
 
 func (m *Map) insert(routes []*protocol.Route, addsUnknown bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	entries, isCopy := m.loadEntries(), false
+	initialCount := len(entries)
+	var overlapping, replacements []*Entry
 	for _, route := range routes {
 		partition := route.GetPartition()
 		if len(partition.GetReplicas()) == 0 || string(partition.Start) >= string(partition.End) {
 			continue
 		}
-		first := searchEntries(entries, partition.Start)
-		last := first
-		for last < len(entries) && entries[last].Start < string(partition.End) {
-			last++
+		first := len(entries)
+		if first > 0 && entries[first-1].Load().End > string(partition.Start) {
+			first = entries.search(partition.Start)
 		}
-		if first == last && !addsUnknown {
+		overlapping = overlapping[:0]
+		for index := first; index < len(entries) && entries[index].Load().Start < string(partition.End); index++ {
+			overlapping = append(overlapping, entries[index].Load())
+		}
+		if len(overlapping) == 0 && !addsUnknown {
 			continue
 		}
 		var start string
-		if first > 0 && entries[first-1].End == string(partition.Start) {
-			start = entries[first-1].End // Neighbours share their boundary's memory.
+		if first > 0 && entries[first-1].Load().End == string(partition.Start) {
+			start = entries[first-1].Load().End // Neighbours share their boundary's memory.
 		} else {
 			start = string(partition.Start)
 		}
-		replacements := overlayEntry(entries[first:last], m.newEntry(route, start, entries[first:last]), route)
-		if slices.Equal(replacements, entries[first:last]) {
-			continue
+		replacements = appendOverlay(replacements[:0], overlapping, m.newEntry(route, start, overlapping), route)
+		if !slices.EqualFunc(replacements, overlapping, hasSameSpan) {
+			if !isCopy && first < len(entries) {
+				entries, isCopy = append(make(entryList, 0, len(entries)+len(routes)), entries...), true
+			}
+			entries = slices.Replace(entries, first, first+len(overlapping), make(entryList, len(replacements))...)
 		}
-		if !isCopy {
-			entries, isCopy = append(make([]*Entry, 0, len(entries)+len(routes)), entries...), true
+		for index, entry := range replacements {
+			entries[first+index].Store(entry)
 		}
-		entries = slices.Replace(entries, first, last, replacements...)
 	}
-	if isCopy {
-		m.entries.Store(&entries)
+	if isCopy || len(entries) != initialCount {
+		m.entries.Store(new(entries))
 	}
 }
 
-// overlayEntry returns what replaces the entries that overlap added, the entry of route.
-func overlayEntry(overlapping []*Entry, added *Entry, route *protocol.Route) (result []*Entry) {
+func hasSameSpan(left, right *Entry) bool { return left.Start == right.Start && left.End == right.End }
+
+// appendOverlay appends what replaces the entries that overlap added, the entry of route.
+func appendOverlay(result, overlapping []*Entry, added *Entry, route *protocol.Route) []*Entry {
 	position := added.Start // The route's span below this is in result.
 	addRouteUpTo := func(end string) {
 		if position < end {
@@ -234,32 +267,33 @@ func (m *Map) newEntry(route *protocol.Route, start string, overlapping []*Entry
 
 // internStores shares only lists of three stores, which nearly all are.
 func (m *Map) internStores(replicas []*protocol.Replica) []*Store {
-	stores := make([]*Store, len(replicas))
-	for index, replica := range replicas {
-		stores[index] = m.internStore(replica)
+	stores := make([]*Store, 0, 8)
+	for _, replica := range replicas {
+		stores = append(stores, m.internStore(replica))
 	}
 	if len(stores) != 3 {
-		return stores
+		return append([]*Store(nil), stores...)
 	}
-	if shared := m.storeSets[[3]*Store(stores)]; shared != nil {
-		return shared
+	shared := m.storeSets[[3]*Store(stores)]
+	if shared == nil {
+		if m.storeSets == nil || len(m.storeSets) == maxStoreSetCount {
+			m.storeSets = map[[3]*Store][]*Store{}
+		}
+		shared = []*Store{stores[0], stores[1], stores[2]}
+		m.storeSets[[3]*Store(stores)] = shared
 	}
-	if m.storeSets == nil || len(m.storeSets) == maxStoreSetCount {
-		m.storeSets = map[[3]*Store][]*Store{}
-	}
-	m.storeSets[[3]*Store(stores)] = stores
-	return stores
+	return shared
 }
 
 func (m *Map) internStore(replica *protocol.Replica) *Store {
-	store := m.stores[Store{ID: replica.StoreId, Address: replica.Address}]
+	store := m.stores[storeKey{replica.StoreId, replica.Address}]
 	if store == nil {
 		if m.stores == nil {
-			m.stores = map[Store]*Store{}
+			m.stores = map[storeKey]*Store{}
 		}
 		// The address may alias a network buffer.
 		store = &Store{ID: replica.StoreId, Address: strings.Clone(replica.Address)}
-		m.stores[*store] = store
+		m.stores[storeKey{store.ID, store.Address}] = store
 	}
 	return store
 }

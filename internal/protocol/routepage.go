@@ -60,7 +60,7 @@ func (p *RoutePage) DecodeRoutes() ([]*Route, error) {
 		}
 		replicas[index] = p.Stores[storeIndex]
 	}
-	routes := make([]*Route, 0, rowCount)
+	routes, routeMemory, descriptorMemory := make([]*Route, 0, rowCount), make([]Route, rowCount), make([]Descriptor, rowCount)
 	for index, replicaCount := range p.ReplicaCounts {
 		if uint64(replicaCount) > uint64(len(replicas)) || bytes.Compare(p.Boundaries[index], p.Boundaries[index+1]) >= 0 {
 			return nil, fmt.Errorf("decode route page: row %d has an empty span, or %d replicas of %d remaining", index, replicaCount, len(replicas))
@@ -68,10 +68,10 @@ func (p *RoutePage) DecodeRoutes() ([]*Route, error) {
 		if replicaCount == 0 {
 			continue
 		}
-		route := &Route{LeaderTerm: p.LeaderTerms[index], Partition: &Descriptor{
-			PartitionId: p.PartitionIds[index], Generation: p.Generations[index], Start: p.Boundaries[index], End: p.Boundaries[index+1],
-			Replicas: replicas[:replicaCount:replicaCount],
-		}}
+		route, partition := &routeMemory[index], &descriptorMemory[index]
+		route.Partition, route.LeaderTerm = partition, p.LeaderTerms[index]
+		partition.PartitionId, partition.Generation = p.PartitionIds[index], p.Generations[index]
+		partition.Start, partition.End, partition.Replicas = p.Boundaries[index], p.Boundaries[index+1], replicas[:replicaCount:replicaCount]
 		if route.LeaderTerm != 0 {
 			route.LeaderStoreId = replicas[0].StoreId
 		}
