@@ -17,6 +17,7 @@ const (
 	maxScanBytesPerWord = 2 << 10
 	// wordsPerSeek relates the cost of clearing the filter to that of one seek.
 	wordsPerSeek = 4096
+	wordsPerPage = 512
 )
 
 // keyFilter is a Bloom filter over all keys of the partitions that it covers. It
@@ -28,10 +29,10 @@ const (
 // filter is cleared, and then covers none. See journal/apply.md.
 type keyFilter struct {
 	wordCount  int
-	words      []atomic.Uint64 // Allocated for the first scan.
+	words      []atomic.Uint64 // Nil until it is needed.
 	keyCount   atomic.Int64
-	generation uint64 // Incremented when words is cleared.
-	isScanning atomic.Bool
+	generation uint64      // Incremented when words is cleared.
+	isBusy     atomic.Bool // Set during the allocation or a scan.
 }
 
 // KeyScan adds the existing keys of a partition to the filter.
@@ -49,12 +50,31 @@ type KeyScan struct {
 // UseKeyFilter lets the Applier allocate a filter of capacityBytes.
 func (a *Applier) UseKeyFilter(capacityBytes int64) { a.keyFilter.wordCount = int(capacityBytes / 8) }
 
+// StartKeyFilterAllocation returns nil unless state is the first to need the filter. The
+// caller then runs the result on any goroutine; it calls onPage after each memory page.
+// The pages are touched there because a run would otherwise take thousands of page faults.
+func (a *Applier) StartKeyFilterAllocation(state *State) func(onPage func()) {
+	f := &a.keyFilter
+	if f.wordCount == 0 || f.isBusy.Load() || f.words != nil || state.absentSeekCount <= int64(f.wordCount/wordsPerSeek) {
+		return nil
+	}
+	f.isBusy.Store(true)
+	return func(onPage func()) {
+		f.words = make([]atomic.Uint64, f.wordCount)
+		for index := 0; index < len(f.words); index += wordsPerPage {
+			f.words[index].Store(0)
+			onPage()
+		}
+		f.isBusy.Store(false)
+	}
+}
+
 // StartKeyScan returns a scan if one is due for state, whose rows take sizeBytes, and
 // otherwise nil. It must be called between runs. The caller, on any goroutine, then
 // opens an iterator, passes the partition's keys to AddKey, and calls Finish.
 func (a *Applier) StartKeyScan(state *State, sizeBytes int64) *KeyScan {
 	f := &a.keyFilter
-	if f.wordCount == 0 || f.isScanning.Load() {
+	if f.isBusy.Load() || f.words == nil {
 		return nil
 	}
 	if f.isFull() {
@@ -66,10 +86,7 @@ func (a *Applier) StartKeyScan(state *State, sizeBytes int64) *KeyScan {
 		state.absentSeekCount <= sizeBytes/scanBytesPerSeek+int64(f.wordCount/wordsPerSeek) {
 		return nil
 	}
-	if f.words == nil {
-		f.words = make([]atomic.Uint64, f.wordCount)
-	}
-	f.isScanning.Store(true)
+	f.isBusy.Store(true)
 	state.keyScan, state.absentSeekCount = &KeyScan{filter: f, generation: f.generation}, 0
 	return state.keyScan
 }
@@ -88,7 +105,7 @@ func (s *KeyScan) AddKey(key []byte) bool {
 // also incomplete if the filter is full, so the caller may stop when AddKey reports that.
 func (s *KeyScan) Finish(isSuccessful bool) {
 	s.isComplete.Store(isSuccessful && !s.filter.isFull())
-	s.filter.isScanning.Store(false)
+	s.filter.isBusy.Store(false)
 }
 
 // isCurrent reports whether s, which may be nil, began after the filter was last cleared.

@@ -79,6 +79,9 @@ func (f *splitFixture) applyRun(requests []*protocol.WriteRequest) (responses []
 
 // startKeyScan returns a function that runs the scan which is due, or nil.
 func (f *fixture) startKeyScan() func() {
+	if allocate := f.applier.StartKeyFilterAllocation(f.state); allocate != nil {
+		allocate(func() {})
+	}
 	scan := f.applier.StartKeyScan(f.state, 0)
 	if scan == nil {
 		return nil

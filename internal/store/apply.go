@@ -94,6 +94,10 @@ func (r *replica) startKeyScan() {
 	if r.id == protocol.ControllerPartitionID {
 		return // Its few writes are not worth the memory.
 	}
+	if allocate := s.applier.StartKeyFilterAllocation(r.machine); allocate != nil {
+		burst := s.newBurst()
+		s.spawn(func() { allocate(burst.yieldIfDue) })
+	}
 	if scan := s.applier.StartKeyScan(r.machine, r.sizeBytes.Load()); scan != nil {
 		span := getRowSpan(r.getPartition())
 		s.spawn(func() {
