@@ -40,3 +40,18 @@ The first version called a router idle if it allocated under 100 KB/s, which a r
 have run no statement.
 
 The whole map takes about 120 bytes a route, 7 MB in all, because neighbours share their boundary and their list of stores.
+
+## What 300 real stores showed
+
+The first run with 60,000 real partitions (300 stores on 30 machines, 240 routers) failed no request except the writes in flight at
+the restart. It found four other defects.
+
+| Finding | Cause | Change |
+|---|---|---|
+| The final scan through a router without map updates did not end | It waited 200 ms for each of 2,000 partitions whose cached leader was on the lost machine | A store that did not answer is asked last, for all its partitions |
+| Routers without clients stayed at 66 MB during a repair | Each route change copied the 480 KB list, so they never counted as idle | A route with the same span is replaced in place, and idle means no statement |
+| `CREATE TABLE` took 52 s, and the controller's service restarted twice | Probably the 29,000 calls in flight on two cores | At most 1,500 partitions are created at a time |
+| A second table took 14 s | Its schema went to 32 partitions at a time | 256 at a time |
+
+Forty routers on four cores took 3 to 5 s to start, all of it CPU time. Decoding into two arrays and appending in place cut the
+map's share from 91 to 58 ms in a microbenchmark.
