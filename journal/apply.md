@@ -16,7 +16,9 @@ A run is the committed entries of one partition that the applier takes at once.
 2. **Evaluate** in log order, with the lock. Whatever the prefetch missed is sought here, so no result depends on it.
 3. **Commit** the last write of each key, in key order. Point reads of other keys, and of cached rows, proceed meanwhile.
 
-The row cache takes 8% of the memory budget and the key filter 4%, both from the block cache. Nothing changed on disk or on the wire.
+The key filter is one Bloom filter over all keys of the partitions that lead many inserts. A partition is scanned into it once its seeks for
+absent keys have cost about as much as the scan. The row cache takes 8% of the memory budget and the key filter 4%, both from the block cache.
+Nothing changed on disk or on the wire.
 
 ## Each change alone
 

@@ -17,10 +17,10 @@ A partition of 10 to 11 GiB moves over a 500 Mbit/s link under constant writes.
 
 A fixed chunk of several MiB was not tried: it would miss the 15 s chunk timeout on a slow link, and requests queue behind it.
 
-## At 20,000 writes/s the limit is the applier
+## At 20,000 writes/s the limit was the applier
 
 Three more moves ran at 20,000 writes/s with three voters. Each finished with one snapshot, but only single-row inserts kept
-every request under 2 s. Nothing was changed.
+every request under 2 s.
 
 - **Updates and orders saturate the leader's applier during the copy,** when the catch-up throttle is not active. In 4 s profiles it
   used 3.8 s and 4.0 s of CPU, while 40 to 55% of the machine was idle. Two thirds of that went to Pebble seeks for the row that a
@@ -30,7 +30,20 @@ every request under 2 s. Nothing was changed.
 - **One cutover delayed requests by up to 1.9 s.** Under inserts, the new leader refused 150,000 attempts as overloaded in its first
   seconds, and p99 was above 250 ms for three seconds. The cause is not known. Four later leadership transfers under that load,
   two of them to the same store, left every request under 80 ms, so the transfer alone does not explain it. That store's table files
-  were growing as in a compaction. A member counts as caught up after one 100 ms interval; requiring several is the next thing to try.
+  were growing as in a compaction. A member counted as caught up after one 100 ms interval.
+
+The applier now [prefetches in parallel and avoids most seeks](apply.md). For the cutover, our explanation is that a follower skips the
+duplicate checks, so the new leader began with cold filters and a deep level 0. A new member now makes those checks once it has caught up,
+and must stay caught up for up to 5 s. The move under single-row inserts was not repeated, so that explanation is untested. Orders and updates:
+
+| Attempt | Result | Cause | Change |
+|---|---|---|---|
+| 6 | Writes queued for 3 s before any move, with the applier 70% busy. | Probably the one generator's connections: an order takes several round trips, and its machine's tunnel was 83% busy. | Two generators, each on its router's machine. |
+| 7 | A 6 s cut cancelled the move at about 45%. | A move requested by statement is urgent, and the controller gave an urgent move 2.5 s of silence. | The tolerated silence grows with the bytes copied. So does the 30 min limit on a catch-up, which 200 GB would exceed. |
+| 8 | 11.5 GB moved. No failure; longest request 1.9 s, and 55 ms at the cutover. The final scans were not completed. | The leader's applier was 80% busy. The partition was too large to be scanned into the key filter. | The filter takes partitions five times as large, and sooner. |
+| 9 | 10.3 GB moved through an 18 s cut. No failure; 1.2 s twice, each time as a leader began to use its key filter. | The first keys touched 21,000 new pages with the replica locked. That takes 0.1 s on the development machine. | The pages are touched in the background. A 90 s run, beside full scans, then had 0.3 s at that point and up to 0.7 s elsewhere. |
+
+Attempt 9 cut the network but reset no connection; the earlier attempts covered resets.
 
 ## A hot seller's pieces fed their own load
 
