@@ -75,6 +75,9 @@ The runs overlap. In the first three seconds, where the debt is largest, the med
 
 Pebble wrote table files 4 KiB at a time, and those system calls were 14% of store CPU here. They are now written 64 KiB at a time.
 
+With all changes, two runs gave a read p99 of 11.4 and 20.5 ms over the ten seconds that follow the warm-up, and 224 MiB resident of 256.
+The 10 ms target is still missed while the debt of a bulk load is paid on a busy machine.
+
 ## Not done, and wrong guesses
 
 - **Value separation** cut compactions from 15% to 5% of store CPU with 2 KiB rows, but did not lower read p99 below what pacing
