@@ -53,8 +53,10 @@ What broke replay or the harness:
 14. Seed 11122 at ab27127. One voter of three was being demoted when a second lost its disk. The joint configuration's
     new half then had one voter of two, and the partition stayed unavailable although two replicas were running. The remedy for 8
     now applies inside a joint configuration too, and that seed passes with it.
+15. Seed 200010 at 563bcd8. One controller was demoted, a second lost its disk and was forgotten, and the survivor then promoted the
+    first. The joint configuration's old half still needed the forgotten voter, for which only a new half of two was answered.
 
-The last run acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
+The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
 
 None of these gave a client a wrong answer in a run, although 10 could have. I had expected the ownership checks to fail first;

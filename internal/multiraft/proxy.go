@@ -20,15 +20,15 @@ func (g *Group) isProxied(partition *protocol.Descriptor, member *protocol.Repli
 	if !g.node.forgotten[member.StoreId] || member == self || member.Role == protocol.ReplicaRole_ROLE_LEARNER {
 		return false
 	}
-	// Every quorum of a joint configuration, and of its successor, is one of the new
-	// half. The old half decides only for a member that is not in the new one.
-	isVoter := (*protocol.Replica).IsNewVoter
-	if !member.IsNewVoter() {
-		isVoter = (*protocol.Replica).IsOldVoter
+	isPair := func(isVoter func(*protocol.Replica) bool) bool {
+		return isVoter(member) && isVoter(self) && !slices.ContainsFunc(partition.Replicas, func(other *protocol.Replica) bool {
+			return other != member && other != self && isVoter(other)
+		})
 	}
-	return isVoter(self) && !slices.ContainsFunc(partition.Replicas, func(other *protocol.Replica) bool {
-		return other != member && other != self && isVoter(other)
-	})
+	// A quorum of a joint configuration is one of each half, so either may be the pair.
+	// Its successor may have no pair. But member is gone and completes no quorum there,
+	// so each of those shares a real replica with one that counted member.
+	return isPair((*protocol.Replica).IsNewVoter) || isPair((*protocol.Replica).IsOldVoter)
 }
 
 // answerAsProxy steps the response that an up-to-date voter would give to request.

@@ -185,3 +185,17 @@ func TestOldDiskCatchesUpWithAnIdleLeaderThatItDoesNotKnow(t *testing.T) {
 		})
 	})
 }
+
+// The old half of the joint configuration has two voters, one of them forgotten, and
+// the new half has three.
+func TestSurvivorOfTwoVotersPromotesALearnerBesideTheForgottenOne(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.move(s.parentID, 1, 2)
+		second := s.getStore(2)
+		second.kill()
+		second.replaceDisk(simdisk.New())
+		s.getStore(1).current.store.ForgetStores([]uint64{2})
+		s.move(s.parentID, 1, 2, 3)
+		s.writeWatchedRow()
+	})
+}
