@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -177,7 +178,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 }
 
 func (t *Transaction) commitWorkload(ctx context.Context) error {
-	if err := t.size.check(); err != nil {
+	if err := cmp.Or(t.size.check(), t.checkWriteVersions()); err != nil {
 		return err
 	}
 	work := t.buildWorkload()

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/mutation"
@@ -155,6 +156,19 @@ func (t *Transaction) CheckInserts(ctx context.Context) error {
 			unchecked[index].Annotation.isUnchecked = false
 		}
 		unchecked = unchecked[len(keys):]
+	}
+	return nil
+}
+
+// checkWriteVersions returns ErrStaleSchema if a row was written with two versions of its
+// table. The stores see only the last write, so they could not refuse the older version,
+// whose AUTO_INCREMENT value may come from a revoked block.
+func (t *Transaction) checkWriteVersions() error {
+	for index := range t.writes.Writes {
+		write := &t.writes.Writes[index]
+		if table := write.Annotation.schema.Table; write.Previous >= 0 && t.writes.Writes[write.Previous].Annotation.schema.Table.Version != table.Version {
+			return fmt.Errorf("table '%s': %w", table.Name, ErrStaleSchema)
+		}
 	}
 	return nil
 }

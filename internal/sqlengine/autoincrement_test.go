@@ -124,3 +124,21 @@ func testConcurrentExplicitValues(t *testing.T, f *fixture, c *client) {
 	}).Wait()
 	require.Greater(t, c.getTable("t").Table.Version, uint64(1), "no block was revoked")
 }
+
+// testRevokedValueUpdatedInTransaction has a router generate a value from a revoked
+// block, learn of the revocation, and write the row again before it commits.
+func testRevokedValueUpdatedInTransaction(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, n INT, PRIMARY KEY (seller, id))")
+	isolated := f.connectToEngine(t, f.startEngine(t), "root")
+	isolated.mustRun("USE " + c.GetDatabase())
+	isolated.expect("INSERT INTO t (seller) VALUES (0)", "affected 1, id 1")
+	isolated.engine.watcher.Close()
+
+	c.mustRun("INSERT INTO t VALUES (100, 2, 0)")
+	isolated.mustRun("BEGIN")
+	isolated.expect("INSERT INTO t (seller) VALUES (1)", "affected 1, id 2")
+	isolated.engine.watcher = c.engine.watcher
+	isolated.mustRun("UPDATE t SET n = 1 WHERE seller = 1 AND id = 2")
+	isolated.expect("COMMIT", "error 1213")
+	c.expect("SELECT seller FROM t WHERE id = 2", "100")
+}

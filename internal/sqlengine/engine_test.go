@@ -22,6 +22,7 @@ func TestEngine(t *testing.T) {
 		{"AutoIncrement", testAutoIncrementAcrossEngines},
 		{"ExplicitValueInOtherBlock", testExplicitValueInOtherBlock},
 		{"RevokedBlock", testRevokedBlock},
+		{"RevokedValueUpdatedInTransaction", testRevokedValueUpdatedInTransaction},
 		{"ConcurrentExplicitValues", testConcurrentExplicitValues},
 		{"ExplicitValuesKeepBlocks", testExplicitValuesKeepBlocks},
 		{"ConcurrentTransfers", testConcurrentTransfers},
