@@ -38,9 +38,6 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 			op = c.newOperation(ctx)
 		}
 		reads, isList := set.listValidatedReads()
-		if isList && len(reads) <= 1 {
-			return true, nil
-		}
 		changed, unchanged, err := c.findChangedReads(ctx, reads)
 		if err != nil || len(changed) == 0 {
 			return true, err

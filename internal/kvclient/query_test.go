@@ -32,6 +32,8 @@ func TestQueryValidation(t *testing.T) {
 	all, byAmount, filtered, newest := table.newScan(table.Primary), table.newScan(table.Indexes[0], 1, 51), table.newScan(table.Primary), table.newScan(table.Primary)
 	filtered.Filter = table.newFilter(columnAmount, 190)
 	newest.Order, newest.Limit = Descending, 3
+	maximum := newest
+	maximum.Limit = 1
 	phantom := order{1, 1001, 0, 0, 51}
 
 	for _, partitionCount := range []int{2, 600} {
@@ -48,6 +50,8 @@ func TestQueryValidation(t *testing.T) {
 		}{
 			{"no change", all, nil, 1, false},
 			{"change that is undone", newest, []Mutation{update(199, 1), update(199, -1)}, 2, false},
+			// A transaction may have deleted this row and a higher one, in a partition that was read later.
+			{"only row of a list", maximum, []Mutation{replace(199, 1)}, 2, false},
 			{"row that a list lacks", newest, []Mutation{replace(49, 1)}, 1, false},
 			{"row of an index entry", byAmount, []Mutation{replace(51, 1)}, 2, true},
 			{"row of another index entry", byAmount, []Mutation{replace(101, 1)}, 1, false},
