@@ -25,7 +25,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 			for count < len(entries) && entries[count].Control == nil {
 				count++
 			}
-			err = r.applyWrites(entries[:count])
+			count, err = r.applyWrites(entries[:count])
 		}
 		if err != nil {
 			if errors.Is(err, errSnapshotRequired) {
@@ -45,12 +45,13 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 	}
 }
 
-// applyWrites applies entries in one batch and then answers their proposals.
-func (r *replica) applyWrites(entries []multiraft.Entry) error {
+// applyWrites applies the first entries in one batch, answers their proposals, and
+// returns their count.
+func (r *replica) applyWrites(entries []multiraft.Entry) (int, error) {
 	s := r.store
-	requests, err := r.prefetchWrites(entries)
+	entries, requests, err := r.prefetchWrites(entries)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer s.requests.reset()
 	responses := s.responses[:0]
@@ -72,7 +73,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	r.pinForBackup()
 	next := responses
@@ -85,7 +86,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) error {
 	clear(responses)
 	s.responses = responses
 	r.startKeyScan()
-	return nil
+	return len(entries), nil
 }
 
 // startKeyScan adds the partition's keys to the applier's filter, if that is due.
@@ -107,21 +108,26 @@ func (r *replica) startKeyScan() {
 	}
 }
 
-// prefetchWrites returns the requests of entries, after it has read the rows that they name.
-func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]*protocol.WriteRequest, error) {
+// prefetchWrites returns the entries of the next batch and their requests, after it has
+// read the rows that they name. A backup's barrier ends a batch, so that a follower pins
+// the rows before it applies the release.
+func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]multiraft.Entry, []*protocol.WriteRequest, error) {
 	s := r.store
-	for entryIndex := range entries {
+	for entryIndex := 0; entryIndex < len(entries); entryIndex++ {
 		entry := &entries[entryIndex]
 		s.applier.SkipsDuplicateChecks = entry.HasNoDuplicate
 		for index := range entry.Writes {
 			request, err := s.requests.add(entry, index)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
+			}
+			if request.Barrier != nil {
+				entries = entries[:entryIndex+1]
 			}
 			s.applier.QueuePrefetch(r.machine, request)
 		}
 	}
-	return s.requests.all, s.applier.Prefetch(r.machine, r.getPartition())
+	return entries, s.requests.all, s.applier.Prefetch(r.machine, r.getPartition())
 }
 
 func (r *replica) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {

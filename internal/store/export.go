@@ -45,8 +45,7 @@ func (p *pin) release() {
 }
 
 // pinForBackup pins the replica's rows if a barrier holds its writes. It runs on
-// the applier after a commit. A follower that applies the hold and the release
-// in one run has no pin.
+// the applier after a commit.
 func (r *replica) pinForBackup() {
 	backupID := r.machine.GetHeldBackupID()
 	if backupID == 0 {
