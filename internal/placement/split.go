@@ -19,8 +19,11 @@ const (
 	// pieceFraction is the target for a piece of a hot value. Pieces of this size
 	// can be placed so that no store is far from the mean.
 	pieceFraction = 0.125
-	// maxPieceFraction is where a piece of a hot value is cut again.
-	maxPieceFraction = 0.4
+	// maxPieceFraction is where a piece of a hot value is cut again, and maxHotPieceFraction
+	// if a hot split made it. Those reach the limit together, and cutting and moving them all
+	// at the peak of a sale costs more than it gains. See journal/hot-split.md.
+	maxPieceFraction    = 0.4
+	maxHotPieceFraction = 0.8
 	// A partition of ordinary values is split above maxRangeFraction, or above
 	// blockingFraction if its store is overloaded and no move helps.
 	maxRangeFraction = 1.0
@@ -111,7 +114,11 @@ func (r *round) needsCut(v *value, index int) bool {
 	if history.isHotPiece || v.isBulk {
 		cost = min(cost, history.averageLoad.getCertainLeaderCost())
 	}
-	return r.now-history.creationTime >= 2*settlingTime && cost > max(minHotCost, maxPieceFraction*r.meanUsage[currentLoadDimension])
+	maxFraction := maxPieceFraction
+	if history.isHotPiece {
+		maxFraction = maxHotPieceFraction
+	}
+	return r.now-history.creationTime >= 2*settlingTime && cost > max(minHotCost, maxFraction*r.meanUsage[currentLoadDimension])
 }
 
 func (r *round) canSplit(p *partition, class operatorClass) bool {

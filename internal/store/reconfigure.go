@@ -23,6 +23,11 @@ const (
 	// and at most maxSettleDuration: a long catch-up leaves compactions and a cold cache.
 	settleDivisor     = 4
 	maxSettleDuration = 5 * time.Second
+	// On saturated stores even a progress report takes longer than caughtUpLag, and only
+	// the move relieves them. So an urgent move does not settle, and accepts a lag of
+	// 1/urgentLagDivisor of the time that it has waited, at most maxUrgentLag.
+	urgentLagDivisor = 4
+	maxUrgentLag     = 800 * time.Millisecond
 	// throttlePeriod is the interval at which a member's lag must shrink.
 	throttlePeriod = 3 * time.Second
 	// A lag that would be gone in finalPeriodCount periods is near its end.
@@ -32,6 +37,7 @@ const (
 
 // catchUp follows a member that is to become a voter or the leader.
 type catchUp struct {
+	startTime   time.Time
 	targetIndex uint64 // The commit index at targetTime.
 	targetTime  time.Time
 	// lagBytes is the log that it had not applied at lagTime. Entries are no measure
@@ -235,7 +241,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		if s.catchUp == nil {
 			s.catchUp = map[uint64]*catchUp{}
 		}
-		state = &catchUp{targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now}
+		state = &catchUp{startTime: now, targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now}
 		s.catchUp[member.ReplicaId] = state
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
@@ -245,7 +251,11 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		}
 		state.lagBytes, state.lagTime = lagBytes, now
 	}
-	if elapsed := now.Sub(state.targetTime); elapsed > caughtUpLag {
+	allowedLag := caughtUpLag
+	if s.target.Urgent {
+		allowedLag = min(max(now.Sub(state.startTime)/urgentLagDivisor, caughtUpLag), maxUrgentLag)
+	}
+	if elapsed := now.Sub(state.targetTime); elapsed > allowedLag {
 		if member.AppliedIndex < state.targetIndex {
 			state.settleDuration = min(state.settleDuration+elapsed/settleDivisor, maxSettleDuration)
 		} else {
@@ -255,7 +265,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	// The throttle lasts until the member has settled. One that applies slower than
 	// the clients write would otherwise fall behind again first, for ever.
-	if member.AppliedIndex < state.targetIndex || state.settleDuration >= caughtUpLag {
+	if member.AppliedIndex < state.targetIndex || (state.settleDuration >= caughtUpLag && !s.target.Urgent) {
 		return false
 	}
 	s.throttledUntil.Store(0)
