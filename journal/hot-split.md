@@ -41,6 +41,29 @@ last hash has 256 values. New pieces have too few samples to place by, so they i
 | Bytes are load. | The benchmark's final scan made one piece after another hot, and partition ids passed 250. | Request size is capped at 8 KiB, bulk traffic must stay for 10 s, and a small piece is cut again only on its average. |
 | A surging piece can be placed afresh whenever its store is 1.2 times the mean. | A second wave relocated all three replicas of about a dozen 50 MiB pieces; write p99 stayed near 100 ms for 4 s. | Later moves try leadership first, then one replica, and a large copy needs a larger overload. |
 
+## Saturated stores
+
+On 24 one-core machines a 30 s ramp sustained 30,000 requests/s, where uniform load sustained 74,000. The first cut came in time,
+at a share of 2 to 3%. Two things went wrong after it. [real-machines.md](real-machines.md#a-sale-on-24-stores) has every run.
+
+1. **The cutover never came.** At 56,000 requests/s the first four pieces were copied within 2 s, but their moves took 51 s and ended
+   only after the load. Four leadership transfers failed after 15 s without progress. A member had to apply the commit index within
+   100 ms, which is about the latency of a request on those stores, and each miss added to its settling time. An urgent move now
+   does not settle, and accepts a lag of a quarter of the time that it has waited, from 100 to 800 ms.
+2. **All pieces were cut again at once.** At a share of about 26% the 8 pieces passed 0.4 M together, in a cluster whose busiest store
+   had 1.1 to 1.2 times the mean. Each list then read about 20 pieces, dozens of urgent moves began, and at 40,000 requests/s and
+   more, requests failed within 4 s. A piece of a hot split is now cut again at 0.8 M.
+
+| Change | Requests/s | Result |
+|---|---|---|
+| None | 32,000; 40,000 | Longest request 2.1 and 2.3 s; 11% failed |
+| Lag alone | 44,000; 56,000 | 5% failed; 25% failed, from second 30 instead of 20 |
+| Lag alone, without lists | 56,000 | 34% failed. Three moves still took 37 to 41 s |
+| 0.8 M alone | 40,000 | Sustained, in one run |
+| Both | 40,000; 44,000; 50,000 | Sustained in 3 of 3 runs; in 2 of 3; in 0 of 2 |
+
+So the measured gain is that of the second change. No run shows that the first raises the sustained rate, and it does not end every stall.
+
 ## The cost model
 
 With one partition on three stores, the leader used 1.6 times the CPU of a follower, at 2,000 and at 10,000 offered

@@ -60,6 +60,54 @@ The first cut is still sized by the store count alone. On 300 stores the preload
 256 ways, and its lists overloaded one slow machine for 45 s. Counting a scan once, not once for each piece, and weighing
 that cost when the number of pieces is chosen, are the next things to try.
 
+## A sale on 24 stores
+
+The method is in docs/scale.md. The first measurement, with a 20 s ramp and coarse steps, sustained 72,000 requests/s of uniform
+load, 24,000 in a sale and 14,400 without splitting. These are all 30 runs of the second, on three sets of machines, A to C. The
+base is commit a601692. "Lag" and "0.8 M" are the two changes in [hot-split.md](hot-split.md#saturated-stores), applied to it as
+patches. The patch raised the limit for all pieces; the committed change keeps 0.4 M for those of a size split, which these runs
+do not have. Figures are from the worst 10 s window, and no run had a wrong answer.
+
+| Load | Requests/s | Machines | Failed | Write p99 ms | Read p99 ms | Longest s |
+|---|---|---|---|---|---|---|
+| Uniform | 2,000 | B | 0 | 14 | 12 | 0.06 |
+| Uniform | 68,000 | B | 0 | 754 | 176 | 1.64 |
+| Uniform | 74,000 | A | 0 | 770 | 180 | 1.10 |
+| Uniform | 74,000 | C | 0 | 770 | 190 | 1.20 |
+| Uniform | 80,000 | A | 6.13% | 4,391 | 901 | 5.05 |
+| No splitting | 2,000 | A | 0 | 31 | 26 | 0.05 |
+| No splitting | 20,000 | A | 0 | 150 | 80 | 0.25 |
+| No splitting | 20,000 | C | 0 | 242 | 176 | 0.28 |
+| No splitting | 22,000 | A | 0 | 215 | 127 | 0.27 |
+| No splitting | 22,000 | B | 0 | 311 | 176 | 0.57 |
+| No splitting | 24,000 | B | 58.3% | 4,260 | 4,915 | 4.98 |
+| No splitting | 28,000 | A | 42.3% | 3,965 | 4,915 | 4.98 |
+| Sale, base | 2,000 | C | 0 | 128 | 115 | 0.48 |
+| Sale, base | 30,000 | B | 0 | 565 | 496 | 1.39 |
+| Sale, base | 32,000 | A | 0 | 279 | 217 | 2.10 |
+| Sale, base | 32,000 | C | 0 | 219 | 207 | 2.33 |
+| Sale, base | 40,000 | C | 11% | 3,932 | 4,456 | 6.03 |
+| Sale, base | 56,000 | B | 86.3% | 4,915 | 4,915 | 6.03 |
+| Sale, lag | 44,000 | C | 4.95% | 3,277 | 3,572 | 6.03 |
+| Sale, lag | 56,000 | B | 25.1% | 4,915 | 4,391 | 6.03 |
+| Sale, lag, no lists | 56,000 | A | 34% | 4,915 | 4,030 | 5.05 |
+| Sale, 0.8 M | 40,000 | C | 0 | 270 | 225 | 1.62 |
+| Sale, both | 40,000 | A | 0 | 340 | 258 | 1.98 |
+| Sale, both | 40,000 | B | 0 | 508 | 418 | 1.38 |
+| Sale, both | 40,000 | C | 0 | 410 | 360 | 1.28 |
+| Sale, both | 44,000 | A | 0 | 340 | 287 | 1.90 |
+| Sale, both | 44,000 | B | 0 | 393 | 373 | 1.21 |
+| Sale, both | 44,000 | C | 1 request | 381 | 340 | 3.01 |
+| Sale, both | 50,000 | B | 5.85% | 2,523 | 3,932 | 5.31 |
+| Sale, both | 50,000 | C | 5.29% | 2,261 | 3,932 | 5.90 |
+
+- **The machines have no idle time long before their limit.** The busiest are at 90 to 100% from 20,000 requests/s on, of which
+  the store has 30 to 45% and the host takes about 20%. A 3 MB copy then takes 0.5 to 5 s, against 0.1 to 0.3 s after the load.
+- **At 50,000 requests/s the cause is open.** Both runs were balanced to about 1.2 times the mean until second 36, and then the
+  stores of one or two pieces saturated. The planner isolated single orders there, probably the benchmark's contended rows, and
+  those splits took up to 1.4 s. A run without contended rows would show whether they are the cause.
+- **The final scan splits seller 88,** 32 ways, in the uniform runs from 68,000 requests/s up. That is after the measured load.
+
 ## Wrong guesses
 
 - **Throughput is limited by the store's CPU time.** On a saturated one-core machine the store had 25 to 35% of the core. The
