@@ -285,11 +285,11 @@ func runRouter(i *instance) error {
 		watcherConfig.OnRoutes = r.client.UpdateRoutes
 	}
 	var err error
-	if r.watcher, err = control.StartWatcher(context.Background(), watcherConfig); err != nil {
+	if r.watcher, err = control.StartWatcher(i.stopped, watcherConfig); err != nil {
 		return err
 	}
 	if !isStale {
-		if err := r.client.LoadRoutes(context.Background()); err != nil {
+		if err := r.client.LoadRoutes(i.stopped); err != nil {
 			return err
 		}
 	}

@@ -57,13 +57,14 @@ func (c *cluster) forgetEarlierController(n *node) error {
 	return nil
 }
 
-// forgetLostStores is "hotsplit store forget" for each lost store that has replicas.
+// forgetLostStores is "hotsplit store forget" for each lost store that has replicas, but
+// only while a partition is unavailable. A repair that is merely missing must fail the run.
 func (c *cluster) forgetLostStores() error {
 	ctx, cancel := newCallContext()
 	defer cancel()
 	status, err := c.control.GetStatus(ctx)
 	for _, s := range status.GetStores() {
-		if s.State == protocol.StoreState_STORE_LOST && s.ReplicaCount > 0 {
+		if s.State == protocol.StoreState_STORE_LOST && s.ReplicaCount > 0 && status.UnavailableCount > 0 {
 			logf("forget store %d", s.StoreId)
 			c.counts["forgotten-stores"] = 1
 			err = errors.Join(err, c.control.ChangeStore(ctx, strconv.FormatUint(s.StoreId, 10), protocol.StoreAction_STORE_ACTION_FORGET))
