@@ -34,6 +34,9 @@ What broke replay or the harness:
 | 3,000 | 12 | 2 again, 9, 10, and limits of the harness |
 | 10,000 | 10 | 9 again, 11 to 13 |
 | The same 10,000, after those fixes | 1 | 14 |
+| 2,000 at 900e40a | 0 | |
+| 1,501 at 563bcd8 | 1 | 15 |
+| 2,010 at 0dad6f0 | 0 | |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -57,6 +60,7 @@ What broke replay or the harness:
     first. The joint configuration's old half still needed the forgotten voter, for which only a new half of two was answered.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
+No later commit has had 10,000 seeds, so the last three rows are all the evidence for the changes since.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
 
 None of these gave a client a wrong answer in a run, although 10 could have. I had expected the ownership checks to fail first;
