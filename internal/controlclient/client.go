@@ -34,7 +34,7 @@ const (
 	longPollTimeout  = 7 * time.Second
 
 	minBackoff = 20 * time.Millisecond
-	maxBackoff = 500 * time.Millisecond
+	maxBackoff = 800 * time.Millisecond
 )
 
 // Client is safe for concurrent use. It owns no goroutine or connection.
@@ -139,7 +139,8 @@ func callLeader[Response any, P responsePointer[Response]](ctx context.Context, 
 			response := new(Response)
 			return response, P(response).UnmarshalVT(reply.Payload)
 		}
-		if attempt%addressCount == 0 {
+		// A controller that names itself is starting or busy, and no other can help.
+		if attempt%addressCount == 0 || err == nil && reply.LeaderAddress == address {
 			sleepWithJitter(ctx, backoff)
 			backoff = min(2*backoff, maxBackoff)
 		}

@@ -3,6 +3,8 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -12,8 +14,15 @@ import (
 // A handler's sqlerror is a final refusal. Any other error, such as these,
 // makes the client repeat the request.
 var (
-	errNotLeader = errors.New("not the leader")
-	errForming   = errors.New("waiting for the initial controllers to join")
+	errNotLeader  = errors.New("not the leader")
+	errForming    = errors.New("waiting for the initial controllers to join")
+	errOverloaded = errors.New("too many large requests are in progress")
+)
+
+// Each method handles at most maxLargeRequests above largeRequestBytes at a time.
+const (
+	largeRequestBytes = 32 << 10
+	maxLargeRequests  = 16
 )
 
 func (c *Controller) registerHandlers() {
@@ -50,10 +59,23 @@ func handleOnLeader[Request any, P interface {
 	*Request
 	transport.Decoder
 }, Response marshaler](c *Controller, method protocol.Method, handler func(*service, context.Context, P) (Response, error)) {
-	transport.HandleUnary(c.config.Server, method, func(ctx context.Context, request P) (*protocol.ControllerReply, error) {
+	var largeCount atomic.Int64
+	transport.HandleUnary(c.config.Server, method, func(ctx context.Context, encoded *encodedMessage) (*protocol.ControllerReply, error) {
+		// Refusals precede decoding: after a failover every store repeats a full report,
+		// and decoding those kept the new leader from loading its state.
 		s, err := c.getService(method)
 		if err != nil {
 			return c.newReply(nil, err), nil
+		}
+		if len(*encoded) > largeRequestBytes {
+			defer largeCount.Add(-1)
+			if largeCount.Add(1) > maxLargeRequests {
+				return c.newReply(nil, errOverloaded), nil
+			}
+		}
+		request := P(new(Request))
+		if err := request.UnmarshalVTUnsafe(*encoded); err != nil {
+			return nil, fmt.Errorf("decode request of method %d: %w", method, err)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -98,7 +120,7 @@ func (c *Controller) newReply(response marshaler, err error) *protocol.Controlle
 		reply.ErrorCode, reply.ErrorMessage = uint32(refusal.Code), refusal.Message
 	} else if err != nil {
 		reply.RetryReason = err.Error()
-		if route, isLeader := c.getLeadership(); route != nil && (!isLeader || errors.Is(err, errNotLeader)) {
+		if route, isLeader := c.getLeadership(); route != nil && (!isLeader || errors.Is(err, errNotLeader) || errors.Is(err, errOverloaded)) {
 			reply.ControllerAddresses = listAddresses(route.Partition)
 			reply.LeaderAddress = route.Partition.FindReplicaOnStore(route.LeaderStoreId).GetAddress()
 		}

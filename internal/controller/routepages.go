@@ -16,8 +16,14 @@ const (
 
 type routePageKey struct{ start, end string }
 
-// encodedMessage is a response that is already encoded.
+// encodedMessage is a message in its encoded form.
 type encodedMessage []byte
+
+// UnmarshalVTUnsafe implements transport.Decoder.
+func (m *encodedMessage) UnmarshalVTUnsafe(payload []byte) error {
+	*m = payload
+	return nil
+}
 
 // MarshalVT implements marshaler.
 func (m encodedMessage) MarshalVT() ([]byte, error) { return m, nil }

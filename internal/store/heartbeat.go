@@ -36,6 +36,9 @@ type heartbeater struct {
 	lastCPUTime    time.Duration
 	nextFullReport time.Time
 	requestCount   uint64
+	// hasFailed postpones the full report until a controller answers again, so that
+	// the retries of all stores do not overwhelm a new leader.
+	hasFailed bool
 }
 
 func (s *Store) runHeartbeats() {
@@ -60,7 +63,7 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 	statistics := &protocol.StoreStatistics{}
 	request := &protocol.StoreHeartbeatRequest{
 		Identity: h.config.Identity, BootId: h.node.GetBootID(), Zone: h.config.Zone, Machine: h.config.Machine,
-		Statistics: statistics, Full: !now.Before(h.nextFullReport),
+		Statistics: statistics, Full: !h.hasFailed && !now.Before(h.nextFullReport),
 	}
 	for _, r := range h.replicas.list() {
 		statistics.ReplicaCount++
@@ -99,7 +102,7 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	ctx, cancel := context.WithTimeout(h.ctx, heartbeatTimeout)
 	defer cancel()
 	response, err := h.config.Controller.SendHeartbeat(ctx, request)
-	if err != nil || response.FullReportRequired {
+	if h.hasFailed = err != nil; err != nil || response.FullReportRequired {
 		h.nextFullReport = time.Time{}
 	} else if request.Full {
 		h.nextFullReport = time.Now().Add(fullReportInterval/2 + rand.N(fullReportInterval))
