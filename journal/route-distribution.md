@@ -55,3 +55,22 @@ the restart. It found four other defects.
 
 Forty routers on four cores took 3 to 5 s to start, all of it CPU time. Decoding into two arrays and appending in place cut the
 map's share from 91 to 58 ms in a microbenchmark.
+
+## A failover under 1,500 clients
+
+With 1,200 routers, the controller's leader was killed ten seconds before all routers restarted. Running routers noticed nothing, but
+the restarted ones could not start for 137 s: no controller led for 67 s, and then three led for under 10 s each. The leader's two cores
+were saturated, mostly in the network. A store whose heartbeat fails made its next one a full report of 600 descriptors and repeated it
+several times a second, and the controller decoded each before it refused it. That cause comes from the code, not from a profile. The model
+in `test/scale` had missed it, on loopback and with more cores.
+
+The controller now refuses before it decodes and handles 16 large requests at a time. A client backs off from a leader that names itself,
+and a store sends its full report only after an answer. The four changes were not measured apart.
+
+| 1,200 routers on two-core machines, one run each | Until a lasting leader | Longest request after the restart |
+|---|---|---|
+| Before (300 stores) | 24 s | Over 20 s, the timeout |
+| After (295 stores) | 1.7 s | 15 s, while 40 routers started on two cores |
+
+Two findings remain unexplained. After a machine was lost in the second run, some requests waited up to 13 s. On 96 saturated one-core
+stores, a preload through 384 routers made almost no progress for a minute, and leadership transfers took 14 s.
