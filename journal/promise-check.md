@@ -1,7 +1,7 @@
 # The promise check
 
-A model that wrote none of the system read replication, the store, the state machine and the client, then ran `hotsplit chaos` and
-checked the histories. It then wrote the fixes below, so it is not independent of those.
+A model that wrote none of the system read the changes since `a6a5007`, recorded what clients sent and received under faults, and checked
+those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`.
 
 ## Promises and their checks
 
@@ -9,69 +9,97 @@ checked the histories. It then wrote the fixes below, so it is not independent o
 |---|---|---|
 | An acknowledged write is saved | Each acknowledged order, update, booking and table is in the final scan | Held |
 | Reads of one row are linearizable | No read is below what was acknowledged or read before it; Porcupine on 16 rows | Held |
-| Each row is in one partition | Scans return each row once; `hotsplit check` | Held |
+| Each row is in one partition | Scans return each row once; a second insert of a key is refused; `hotsplit check` | Held |
 | Related rows stay together | Each order has exactly its items; both tables have the same partitions | Held |
-| A cutover or one failure delays a request by at most 2 s | `--max-delay`, during the faults that leave a quorum and a router | **Missed** in round 1, held in round 2 |
-| An old or empty disk catches up first | The first two rows, under `rollback-*`, `empty-*` and `clone-store` | Held |
+| A cutover or one failure delays a request by at most 2 s | `--max-delay`, in the runs marked "delay" | Held |
+| An old or empty disk catches up first | The first two rows, under `rollback-*`, `empty-*`, `clone-store` and the long outages | Held |
 | A refused write is not applied; none is applied twice | Versions lie between the acknowledged and the possible updates | Held |
 | Transactions are strictly serializable | No cycle of dependencies and real-time order; constant total | Held |
-| The cluster recovers unattended | All replicas are back within two minutes | **Failed** in round 1; fixed |
+| A small autocommit query is a snapshot | A constant total by scan, index, key list, union and join | Held |
+| A list of the newest rows lacks only rows that entered meanwhile | Rows are inserted, updated and deleted in pairs; lists of 1 to 40 rows | **Failed** in round 1; fixed |
+| A generated `AUTO_INCREMENT` value is new | Explicit values just ahead of another router's; no value is generated twice or after its explicit insert | **Failed** in a written test; fixed |
+| A backup is one instant | Restored copies have the total, whole pairs, every earlier write and a prefix of one client's inserts into two tables | Held |
+| A rolling upgrade from `a6a5007` fails no request | The same checks while controllers, stores and routers are replaced in turn | Held; a router's clients reconnect |
+| The cluster recovers unattended | All replicas and controller votes are back after each fault | Held, except once after two overlapping faults |
 
-Each saved history also went through a second checker, written for this check and not kept, which shares no code with
-`internal/history`. It agreed on all six, and found three defects planted in a trial history.
+Three programs were written for this check and not kept:
 
-Not covered by these runs: power loss and clock skew (only the simulation has them), snapshot queries, backups and the latency gates.
+- A second checker of each saved chaos history, which shares no code with `internal/history`. It agreed on every run, and found four defects
+  planted in a trial history.
+- Extra clients with their own checks, for duplicate inserts, queries, lists, explicit `AUTO_INCREMENT` values and backups. They back up every
+  6 s, and afterwards restore the five backups that took longest.
+- A script for outages that outlast the dead timeout, under `chaos load --string-keys --text --multi-statement`. Controllers are demoted, a
+  remaining one restarts with its own or an old disk, and they return. A store starts empty, and then returns to its own disk or a peer restarts.
+
+Not covered: power loss and clock skew (only the simulation has them), lease reads, TLS, full disks, the latency gates, faults during the
+upgrade, and explicit `AUTO_INCREMENT` values while a router of `a6a5007` still runs.
 
 ## Runs
 
-Five minutes each, in parallel on 16 CPUs that were 80 to 95% busy. The rate is 1,000 requests/s unless given.
+Each ran for 2.5 to 5 minutes on 10 or 12 CPUs of a shared machine. "Extra" marks the extra clients.
 
-| Round, commit | Seed | Flags | Faults | Acknowledged sale writes | Outcome |
-|---|---|---|---|---|---|
-| 1, `61aec52` | 32 | `--stores 3 --zones 1` | 40 | 149,531 | No wrong answer; 8 delay violations |
-| | 910117 | Defaults | 31 | Not checked | **One partition never recovered**; the run saved no history |
-| | 910229 | `--zones 1 --replication-factor 5 --controllers 5 --rate 500` | 45 | 74,423 | Passed |
-| | 910331 | `--stores 4 --zones 1 --routers 3 --max-partition-size 4MiB` | 45 | 149,044 | No wrong answer; 18 delay violations |
-| 2, `ab16f5c` | 32 | As above | 43 | 149,659 | Passed |
-| | 910117 | Defaults | 46 | 148,112 | Passed |
-| | 910443 | `--stores 5 --zones 1 --controllers 5 --rate 500` | 50 | 74,839 | Passed |
+| Round, commit | Seed | Setup | Requests/s | Faults | Acknowledged sale writes | Outcome |
+|---|---|---|---|---|---|---|
+| 1, `a601692` | 731001 | 4 stores, 2 MiB partitions | 400 | 39 | 47,685 | Passed |
+| | 731002 | 5 stores, 2 MiB partitions; extra | 300 | 32 | 29,705 | **One wrong list** |
+| | 731003 | Upgrade; delay, extra | 400 | 9 restarts | 30,107 | **Two wrong lists** |
+| 2, `563bcd8` with both fixes | 731004 | 3 stores, 3 routers, 2 MiB partitions; extra | 300 | 42 | 40,277 | Passed; one backup of 29 failed |
+| | 731005 | Defaults; delay | 1,000 | 48 | 149,395 | Passed |
+| 3, `1a90329` | 731006 | Long outages, 3 controllers; extra | 300 | 15 | 36,329 | Passed |
+| | 731007 | Built with `-race`, five kinds of fault; extra | 60 | 17 | 4,438 | Passed; no race |
+| Final, `0dad6f0` | 731008 | Defaults; delay | 1,000 | 51 | 149,129 | Passed |
+| | 731009 | Upgrade; delay, extra | 400 | 9 restarts | 29,937 | One wrong list while both routers were still `a6a5007`; none afterwards |
+| | 731010 | 5 replicas, 5 controllers, 2 MiB partitions; extra | 300 | 43 | 40,415 | Passed |
+| | 731011 | Long outages, 5 controllers; extra | 300 | 12 | Not checked | **One partition needed `forget`**; the script gave up after 60 s and saved no history |
+| | 731012 | The same, with `forget` allowed | 300 | 9 | 22,524 | Passed without it |
 
-Round 2 followed the fix for 910117. Nothing was fixed for the delays, and a seed does not fix the timing, so its passes do not
-clear them. Seed 910331 was not run again.
+The backup failed with an error during `empty-in-cut`, because the reachable replicas had no pin. Since `0ef473a` a follower pins the rows even
+if it applies the hold and the release together; whether that was the cause is not known.
 
-- **910117.** A leader was cut off while its partition moved to other stores. It still counted its old members as live, because their
-  stores were, and refused every pre-vote. The new leader's disk was then emptied, and nothing else could tell it of the higher term.
-  A pre-vote from a higher term is now answered (`TestLeaderThatMissedAMoveGrantsItsVote`).
-- **32, `rollback-store`; since fixed, see failover.md.** Nine writes got 1180 after 1.9 s. One peer noticed the kill 0.5 s after the other, the store returned
-  with its old disk 1.3 s after the kill and forced more elections, and a merge was aborted just afterwards. The share of each is not
-  known. 
-- **The other delays; since confirmed, see failover.md.** In both runs they follow an outage of 7 to 9 s in which delays are allowed. Requests took up to 7.8 s from
-  their scheduled time, but at most 1.1 s once sent, scans excepted. So the generator's backlog drained slowly, probably for lack of CPU.
+**731011, not fixed.** A store lost its disk as a merge began. Its other voters were demoted within 1.2 s, but not that of the merge's left
+partition, and a second store restarted after 4.3 s. That is the documented limit of promise 6. Restarted later, the cluster recovered with
+`store forget`, and `hotsplit check` found nothing. The probable cause is that `replica.merge` stays busy in `waitForMembers` for the 5 s of
+`prepareTimeout` although a member is dead, and so refuses the demotion. The pass of 731012 does not clear it.
 
-## Faults found by reading
+## Wrong answers
 
-The random faults had reached none of these. Each has a test that failed before its fix.
+| Fault | Found by | Test |
+|---|---|---|
+| `MAX` and `ORDER BY ... DESC LIMIT 1` were not validated. If one transaction deleted the two highest rows between the reads of their partitions, the lower one was returned, although it never was the highest. `a6a5007` has this too. | The extra clients, 3 times in about 8,000 such queries | `TestQueryValidation`, "only row of a list" |
+| A router with an old catalog generated a value from a revoked block, received the new catalog, and updated the row in the same transaction. The commit carried only the new table version, so two rows got the value. | Reading | `testRevokedValueUpdatedInTransaction` |
 
-| Fault | Test |
-|---|---|
-| A child's log was dropped after ten minutes of an outage, which lost acknowledged writes | `TestChildLogOutlastsLongOutage` |
-| A missed merge and split at one key kept a store from ever receiving the child | `TestMissedMergeAndSplitAtTheSameKey` |
-| A snapshot made a store that had not restarted wait for a dead peer | `TestSnapshotRestoresQuorumWhileAPeerIsDown` |
-| DDL committed the open transaction and then answered 1213 | `TestErrorAfterImplicitCommitIsNotRetryable` |
-| Malformed descriptors, snapshot headers and Raft messages crashed a store | The fuzz tests of `internal/store` |
+The first was missed by reading: one row seems consistent by itself, but the absence of the rows above it is a read too. Chaos still has no
+workload that deletes rows under a list, or that inserts explicit `AUTO_INCREMENT` values.
 
-## Tests that were changed after a failure
+Reading found nothing in the row cache, key filter, prefetch, change log or newest-rows cache; in reads beside a commit or a membership change;
+in late followers, ingests without a flush, delayed releases or copies from learners; in the recycled buffers, the poller or relayed routes;
+or in the demotion of voters and the answers for a forgotten one.
+
+## Tests that were changed
 
 | Change | Verdict |
 |---|---|
-| A sent request gets a whole socket timeout | As strict. Latency still counts from the scheduled time, and fewer outcomes are unknown. |
-| The driver's "busy buffer" counts as not sent | Stricter. The driver returns it when it takes a buffer to write, and a refused write must be absent. |
-| A request in flight when a fault starts is attributed to it | Right in intent, slightly weaker. Attribution is by whole seconds, so up to 3 s before a fault that allows delays go unchecked. In round 2, seed 32, that excused one failed request listed under `cut-store`. |
-| `TestStoreFailsAtThePeak` probes only partitions that the dead store did not lead | As strict as the promises, weaker than before. The 2 s limit and zero failures still cover the whole sale. The percentile gates do not hold for all ordinary sellers in that window: their read p99 was 573 ms. |
-| `TestPausedRouterRecovers` inserts its rows with one statement | As strict. Same rows and assertions. |
-| `TestLongCopyNeedsOneSnapshot` copies at half the rate | As strict. It had failed its own condition that the copy be long enough; the limits are unchanged. |
-| A store test replaces the simulated test of a resumed copy | Narrower. It checks that the log is kept, not that the copy resumes. The old test's failure on one seed of 48 was never explained; on `ab16f5c` it passes seeds 1 to 48. |
+| `TestEmptyControllerRejoins` runs `forget` | Stricter on safety: it first requires that nothing is served. It no longer requires unattended recovery from a lost disk plus a restart, a promise that was withdrawn because it lost writes. |
+| `TestRandomFaults` runs `forget` after 30 s | At first weaker than that withdrawal requires. Any restart in a run allowed it, which was 54 of 68 runs with a lost store disk, so it could hide a missing repair. It now needs an unavailable partition: 10 of 200 runs. The checks of the data are unchanged, and `TestWritesResumeAfterAnyStoreFailure` has empty disks and no operator. |
+| A simulated router stops while it waits for the controllers | As strict. Seed 731032 at `f48fefa` failed because the harness ignored the stop. |
+| Chaos attributes delays request by request | Stricter. Whole seconds had left up to 3 s before a fault unchecked. |
+| `TestStoreFailsAtThePeak` gates all requests for other partitions | Stricter than 20 probed sellers. Its 2,000 connections keep stalled requests from holding up the others in the generator. |
+| `TestIdleGroupsFailOver`, `TestRoutersRestartDuringControllerOutage`, `TestDeletionSparesReturningReplica` | Stricter: more groups, more routers, added limits and a failpoint. The earlier deletion test remains under another name. |
+| `TestSlowLearnerThrottlesWritesUntilItCatchesUp` measures the clients' rate 1 s later | As strict. The limits are unchanged. |
+| `TestCrawlingMoveIsDroppedWithinBoundedResources` has one controller | As strict for the stores. The limits are unchanged, and the heap that it bounds has two controllers fewer. |
+| The `AUTO_INCREMENT` tests use the value after it is generated | As strict. The earlier order now revokes the block, and no longer conflicts. |
 
-The three weaker tests have since been replaced. Chaos attributes each request by its own times. `TestStoreFailsAtThePeak` applies the
-gates to all of the sale's requests for partitions that the dead store did not lead; it has 2,000 connections, because with 160 the
-stalled requests held up the others in the generator. The simulated test of a resumed copy is back, and fails without the log retention.
+## From the previous check
+
+| Fault | Found by | Test |
+|---|---|---|
+| A leader that was cut off while its partition moved still counted its old members as live, and refused every pre-vote. The partition never recovered. | Chaos, seed 910117 at `61aec52` | `TestLeaderThatMissedAMoveGrantsItsVote` |
+| Writes got 1180 when a store returned with an old disk during a merge; see failover.md | Chaos, seed 32 at `61aec52` | `TestWritesResumeAfterAnyStoreFailure` |
+| A child's log was dropped after ten minutes of an outage, which lost acknowledged writes | Reading | `TestChildLogOutlastsLongOutage` |
+| A missed merge and split at one key kept a store from ever receiving the child | Reading | `TestMissedMergeAndSplitAtTheSameKey` |
+| A snapshot made a store that had not restarted wait for a dead peer | Reading | `TestSnapshotRestoresQuorumWhileAPeerIsDown` |
+| DDL committed the open transaction and then answered 1213 | Reading | `TestErrorAfterImplicitCommitIsNotRetryable` |
+| Malformed descriptors, snapshot headers and Raft messages crashed a store | Reading | The fuzz tests of `internal/store` |
+
+That check missed the 2 s limit in one round and met it in the next with nothing fixed. A seed does not fix the timing, so a later pass does not
+clear a delay. Most of those delays were the generator's backlog after an outage, on CPUs that were 80 to 95% busy.
