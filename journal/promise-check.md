@@ -1,7 +1,8 @@
 # The promise check
 
 A model that wrote none of the system read the changes since `a6a5007`, recorded what clients sent and received under faults, and checked
-those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`.
+those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`, and two shorter runs
+followed the one later product change, `41ad481`.
 
 ## Promises and their checks
 
@@ -36,7 +37,7 @@ upgrade, and explicit `AUTO_INCREMENT` values while a router of `a6a5007` still 
 
 ## Runs
 
-Each ran for 2.5 to 5 minutes on 10 or 12 CPUs of a shared machine. "Extra" marks the extra clients.
+Each ran for 2 to 5 minutes on 10 or 12 CPUs of a shared machine. "Extra" marks the extra clients.
 
 | Round, commit | Seed | Setup | Requests/s | Faults | Acknowledged sale writes | Outcome |
 |---|---|---|---|---|---|---|
@@ -52,8 +53,10 @@ Each ran for 2.5 to 5 minutes on 10 or 12 CPUs of a shared machine. "Extra" mark
 | | 731010 | 5 replicas, 5 controllers, 2 MiB partitions; extra | 300 | 43 | 40,415 | Passed |
 | | 731011 | Long outages, 5 controllers; extra | 300 | 12 | Not checked | **One partition needed `forget`**; the script gave up after 60 s and saved no history |
 | | 731012 | The same, with `forget` allowed | 300 | 9 | 22,524 | Passed without it |
+| Late fix, `41ad481` | 731013 | Defaults; delay | 1,000 | 23 | 70,205 | Passed |
+| | 731014 | 4 stores, mostly controller faults; extra | 300 | 22 | 19,428 | Passed; one backup failed on a broken connection |
 
-The backup failed with an error during `empty-in-cut`, because the reachable replicas had no pin. Since `0ef473a` a follower pins the rows even
+The backup of round 2 failed with an error during `empty-in-cut`, because the reachable replicas had no pin. Since `0ef473a` a follower pins the rows even
 if it applies the hold and the release together; whether that was the cause is not known.
 
 **731011, not fixed.** A store lost its disk as a merge began. Its other voters were demoted within 1.2 s, but not that of the merge's left
