@@ -49,6 +49,8 @@ on each store. Snapshot reads and writes now share half of a store's CPUs, in 1 
 We chose the lower latency, although the gates are still missed during the copy and the spread now takes longer than 10 s on stores
 this small. A first attempt at this measurement showed nothing, because the preload itself had split the seller.
 
+[Background work](background-work.md) has since replaced the 1 ms bursts, and [huge pages were removed](router-cpu.md).
+
 ## Wrong guesses
 
 - **Duplicate checks were the main cost.** They were 18% of a saturated store's profile, but at moderate load the saving is inside
