@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey       = 10
 	diskFullRetryInterval = 500 * time.Millisecond
+	// maxIteratorAge is when a scan reopens its iterator, which keeps flushed memtables in memory.
+	maxIteratorAge = 50 * time.Millisecond
 )
 
 // getMemTableBytes differs from store to store, so that the replicas of a partition
@@ -158,17 +161,29 @@ func (s *Store) runFlusher() {
 	}
 }
 
-// scanSpan calls visit for each key of reader in span until it returns false.
+// scanSpan calls visit for each key of reader in span until it returns false. Unless
+// reader is a snapshot, later keys may be read from a later state.
 func (s *Store) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if err != nil {
-		return err
-	}
 	burst := s.newBurst()
-	for valid := iterator.First(); valid && visit(iterator.Key(), iterator.Value()); valid = iterator.Next() {
-		if burst.countKey(); burst.keyCount%1024 == 0 && ctx.Err() != nil {
-			return errors.Join(ctx.Err(), iterator.Close())
+	for start, isComplete := span.Start, false; !isComplete; {
+		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: span.End})
+		if err != nil {
+			return err
+		}
+		isComplete = true
+		openTime := time.Now()
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			if burst.countKey(); burst.keyCount%keysPerClockCheck == 0 && (ctx.Err() != nil || time.Since(openTime) > maxIteratorAge) {
+				start, isComplete, err = bytes.Clone(iterator.Key()), false, ctx.Err()
+				break
+			}
+			if !visit(iterator.Key(), iterator.Value()) {
+				break
+			}
+		}
+		if err = errors.Join(err, iterator.Close()); err != nil {
+			return err
 		}
 	}
-	return iterator.Close()
+	return nil
 }
