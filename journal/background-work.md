@@ -32,6 +32,9 @@ The large seller balanced after 12.2 s before the last change and the removal of
 When the host took 50 to 260 s of the vCPUs' time during a run, sales at 48,000 to 64,000/s had a read p99 of 13 to 365 ms, and
 uniform load at 70,000/s had 23 ms. None held.
 
+Paced scans last long, and an open iterator keeps flushed memtables. In the bulk load of `data-10x` a store with a budget of 256 MiB
+reached 350 MiB, and over 310 in a second run, whose heap had 169 MB of memtables. Reopening the iterator every 50 ms gave 263 MiB (one run).
+
 ## What did not help
 
 | Attempt | Result |

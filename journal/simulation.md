@@ -104,3 +104,10 @@ ingest. It passes without the flush, and guards that behavior of Pebble.
 Recovery hides durability bugs: one replica that keeps a write repairs the others. The random runs missed both planted ones,
 and they showed only when all replicas lost every unsynced byte together. Removing only the store's ownership check at apply
 was not caught either, because the state machine checks each key again; the table's bug removes both.
+
+## Seeds 1 to 10,000 at `0dad6f0`
+
+9,999 passed. In seed 7940 an index build had not finished two minutes after the last fault, with all nodes up; the cause is not known.
+
+On the same commit, `hotsplit chaos load` ran for 100 s on six stores on separate machines, with five power losses (two of all stores), a
+zone cut and a one-way cut. Its 390,170 operations had no violation, 302 writes had an unknown outcome, and `hotsplit check` found no problem.
