@@ -107,7 +107,9 @@ was not caught either, because the state machine checks each key again; the tabl
 
 ## Seeds 1 to 10,000 at `0dad6f0`
 
-9,999 passed. In seed 7940 an index build had not finished two minutes after the last fault, with all nodes up; the cause is not known.
+9,999 passed. Seed 7940 is open: two minutes after the last fault, with all nodes up, partition 3 had no leader. Its last leader,
+store 3, no longer had a replica, and the two other voters stayed in term 2. The controller did not count it as under-replicated.
+The seed replays only on that commit.
 
 On the same commit, `hotsplit chaos load` ran for 100 s on six stores on separate machines, with five power losses (two of all stores), a
 zone cut and a one-way cut. Its 390,170 operations had no violation, 302 writes had an unknown outcome, and `hotsplit check` found no problem.
