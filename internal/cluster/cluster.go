@@ -78,10 +78,8 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.saveLayout(); err != nil {
 		return err
 	}
-	for _, node := range c.ListNodes() {
-		if err := node.Start(); err != nil {
-			return err
-		}
+	if err := c.StartNodes(c.ListNodes()...); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()

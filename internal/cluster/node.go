@@ -32,7 +32,19 @@ type process struct {
 }
 
 // Start runs the node's command without waiting for it to serve.
-func (n *Node) Start() error {
+func (n *Node) Start() error { return n.cluster.StartNodes(n) }
+
+// StartNodes runs the commands of nodes without waiting for them to serve.
+func (c *Cluster) StartNodes(nodes ...*Node) error {
+	for _, node := range nodes {
+		if err := node.startProcess(); err != nil {
+			return errors.Join(err, c.writeManifest())
+		}
+	}
+	return c.writeManifest()
+}
+
+func (n *Node) startProcess() error {
 	if n.IsRunning() {
 		return fmt.Errorf("start %s: already running as pid %d", n.Name, n.GetPID())
 	}
@@ -56,7 +68,7 @@ func (n *Node) Start() error {
 			n.cluster.reportExit(n, started.exitErr)
 		}
 	}()
-	return n.cluster.writeManifest()
+	return nil
 }
 
 func (c *Cluster) reportExit(node *Node, err error) {

@@ -144,10 +144,8 @@ func Start(t testing.TB, options cluster.Options) *Cluster {
 func (c *Cluster) Restart(nodes ...*cluster.Node) {
 	c.t.Helper()
 	cluster.KillNodes(nodes...)
-	for _, node := range nodes {
-		if err := node.Start(); err != nil {
-			c.t.Fatal(err)
-		}
+	if err := c.StartNodes(nodes...); err != nil {
+		c.t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(c.t.Context(), readyTimeout)
 	defer cancel()
