@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
@@ -105,6 +106,7 @@ type Client struct {
 
 	retries         *prometheus.CounterVec
 	twoPhaseCommits prometheus.Counter
+	timeoutWarnings rate.Sometimes
 
 	background       context.Context // Ends at Close.
 	cancelBackground context.CancelFunc
@@ -140,6 +142,7 @@ func New(config Config) *Client {
 		twoPhaseCommits: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "hotsplit_kv_two_phase_commits_total", Help: "Committed transactions that spanned partitions.",
 		}),
+		timeoutWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	c.missCalls, c.refreshCalls = make(chan struct{}, maxLookupCalls), make(chan struct{}, maxLookupCalls)
 	c.background, c.cancelBackground = context.WithCancel(context.Background())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
@@ -60,11 +61,27 @@ func (e *exchange) run(op *operation) error {
 	e.reason = "no store answered"
 	err := e.sendUntilAnswered(op)
 	e.slot.timer.Stop()
+	if e.entry != nil && sqlerror.HasCode(err, sqlerror.Retryable) {
+		e.logTimeout()
+	}
 	if e.pendingCount > 0 {
 		e.isAmbiguous = true
 		e.slot.discardReplies()
 	}
 	return err
+}
+
+// logTimeout names the partition and its stores, since clients retry error 1213 without recording it.
+func (e *exchange) logTimeout() {
+	logger, entry, reason := e.client.config.Logger, e.entry, e.reason
+	e.client.timeoutWarnings.Do(func() {
+		storeIDs := make([]uint64, len(entry.Stores))
+		for index, store := range entry.Stores {
+			storeIDs[index] = store.ID
+		}
+		leader, term := entry.GetLeader()
+		logger.Warn("request timed out", "partition", entry.PartitionID, "stores", protocol.FormatIDs(storeIDs), "leader", leader.ID, "term", term, "reason", reason)
+	})
 }
 
 func (e *exchange) sendUntilAnswered(op *operation) error {
