@@ -21,7 +21,8 @@ import (
 // Without other partitions, that entry is all there is.
 func (c *Client) commit(ctx context.Context, buffers *commitBuffers, work *workload, schemas schemaSet, size transactionSize) (Result, error) {
 	op := c.newOperation(ctx)
-	op.deadline = op.deadline.Add(size.getExtraTimeout())
+	extraTimeout := size.getExtraTimeout()
+	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
 	var blockedKey []byte
 	for {
 		attempt := commitAttempt{client: c, buffers: buffers, schemas: schemas, work: *work, blockedKey: blockedKey}

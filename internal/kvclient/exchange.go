@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	// attemptTimeout is how long a request waits for one store before it also
-	// asks the others. Its reply is still accepted afterwards.
+	// attemptTimeout is how long a request waits for a store that sends nothing
+	// before it also asks the others. Its reply is still accepted afterwards.
 	attemptTimeout = 200 * time.Millisecond
+	// busyStoreTimeout replaces attemptTimeout while the store answers other requests.
+	// Such a store refuses its requests itself if it loses its quorum, and asking the
+	// followers would multiply the load that made it slow. See journal/overload.md.
+	busyStoreTimeout = 1200 * time.Millisecond
 	// refreshDelay is how long replicas may answer "not leader", as they do
 	// during an election, before the directory is asked too.
 	refreshDelay = 1200 * time.Millisecond
@@ -47,6 +51,7 @@ type exchange struct {
 	leaderTerm   uint64
 	firstStore   *partitionmap.Store
 	pending      [maxPendingAttempts]*partitionmap.Store
+	pendingCalls [maxPendingAttempts]transport.AsyncCall
 	pendingCount int
 	tried        []*partitionmap.Store // Have failed in this round.
 	hasReplica   bool                  // A store answered as a replica in this round.
@@ -65,7 +70,9 @@ func (e *exchange) run(op *operation) error {
 		e.logTimeout()
 	}
 	if e.pendingCount > 0 {
-		e.isAmbiguous = true
+		for index := range e.pendingCount {
+			e.isAmbiguous = e.pendingCalls[index].Cancel() || e.isAmbiguous
+		}
 		e.slot.discardReplies()
 	}
 	return err
@@ -86,6 +93,7 @@ func (e *exchange) logTimeout() {
 
 func (e *exchange) sendUntilAnswered(op *operation) error {
 	initialRemaining := time.Until(op.deadline)
+	var busyStore *partitionmap.Store // Has the latest attempt, and gets another attemptTimeout.
 	for remaining := initialRemaining; ; remaining = time.Until(op.deadline) {
 		if remaining <= 0 || op.ctx.Err() != nil {
 			return op.checkDeadline(e.reason)
@@ -94,23 +102,32 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 		if err != nil {
 			return err
 		}
-		store, delay := e.chooseStore(entry), attemptTimeout
+		store, delay := busyStore, attemptTimeout
 		if store != nil {
+			busyStore = nil
+		} else if store = e.chooseStore(entry); store != nil {
 			e.sendAttempt(store)
 		} else {
 			if e.endRound(initialRemaining - remaining) {
 				return ErrStaleSchema
+			}
+			if e.pendingCount > 0 {
+				op.backoff = maxBackoff // Replacing a silent leader takes far longer than the first backoffs.
 			}
 			delay = op.increaseBackoff()
 		}
 		e.slot.timer.Reset(min(delay, remaining))
 		select {
 		case received := <-e.slot.replies:
-			if e.handleReply(received) {
+			if e.handleReply(op, received) {
 				return nil
 			}
 		case <-e.slot.timer.C:
-			if store != nil {
+			switch {
+			case store == nil:
+			case initialRemaining-remaining+delay < busyStoreTimeout && e.pendingCalls[e.pendingCount-1].CheckPeerActivity():
+				busyStore = store
+			default:
 				store.SetSilent(true)
 				e.reason = fmt.Sprintf("store %s did not answer", store.Address)
 				e.client.retries.WithLabelValues("TIMEOUT").Inc()
@@ -154,8 +171,8 @@ func (e *exchange) sendAttempt(store *partitionmap.Store) {
 		callback = e.slot.newCallback(store)
 	}
 	e.pending[e.pendingCount] = store
+	e.pendingCalls[e.pendingCount] = e.client.config.Pool.CallAsync(store.Address, e.method, e.request, callback)
 	e.pendingCount++
-	e.client.config.Pool.CallAsync(store.Address, e.method, e.request, callback)
 }
 
 // endRound asks the directory, without waiting, if the stores gave no guidance.
@@ -176,13 +193,14 @@ func (e *exchange) endRound(elapsed time.Duration) (isDropped bool) {
 }
 
 // handleReply reports whether the reply is final.
-func (e *exchange) handleReply(received reply) bool {
+func (e *exchange) handleReply(op *operation, received reply) bool {
 	store := received.store
 	if store == nil {
 		store = e.firstStore
 	}
 	e.pendingCount--
-	e.pending[slices.Index(e.pending[:], store)] = e.pending[e.pendingCount]
+	index := slices.Index(e.pending[:], store)
+	e.pending[index], e.pendingCalls[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount]
 	err := received.err
 	if store.SetSilent(err != nil); err == nil {
 		err = e.response.UnmarshalVTUnsafe(received.payload)
@@ -198,7 +216,9 @@ func (e *exchange) handleReply(received reply) bool {
 		e.entry.ConfirmLeader(store)
 		return true
 	}
-	e.client.routes.Insert(failure.Routes)
+	if len(failure.Routes) > 0 {
+		e.client.routes.Insert(failure.Routes)
+	}
 	e.client.retries.WithLabelValues(failure.Code.String()).Inc()
 	switch failure.Code {
 	case protocol.FailureCode_NOT_OWNER:
@@ -208,7 +228,8 @@ func (e *exchange) handleReply(received reply) bool {
 	case protocol.FailureCode_OUTCOME_UNKNOWN:
 		e.hasReplica, e.isAmbiguous = true, true
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
-		if failure.Code == protocol.FailureCode_DISK_FULL && !e.isAmbiguous && e.pendingCount == 0 {
+		isLasting := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.isSheddable
+		if isLasting && !e.isAmbiguous && e.pendingCount == 0 {
 			return true
 		}
 		// The followers cannot help, so the round ends here.

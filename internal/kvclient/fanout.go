@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
 // maxRequestsAtOnce limits the unanswered requests of tryReads.
 const maxRequestsAtOnce = 64
 
-// tryReads makes one attempt at each request, at its presumed leader. It needs no
-// goroutines, and the requests for one store share a write. A response is nil
+// tryReads makes one attempt at each request, at its presumed leader unless that is silent.
+// It needs no goroutines, and the requests for one store share a write. A response is nil
 // unless it succeeded; the caller passes such a request to read, which retries.
 func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest) []*protocol.ReadResponse {
 	type indexedReply struct {
@@ -33,6 +34,10 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 				return responses
 			}
 			leader, _ := entry.GetLeader()
+			if leader.IsSilent() {
+				replies <- indexedReply{index, reply{err: transport.ErrNotSent}}
+				continue
+			}
 			c.config.Pool.CallAsync(leader.Address, protocol.MethodRead, requests[index], func(payload []byte, err error) {
 				replies <- indexedReply{index, reply{payload: payload, err: err}}
 			})

@@ -24,10 +24,19 @@ type operation struct {
 	deadline    time.Time
 	backoff     time.Duration
 	lockedSince time.Time // When the operation first met a lock.
+	// isSheddable ends the operation with error 1213 when a store reports sustained
+	// overload. It is unset where a failure would discard much finished work.
+	isSheddable bool
 }
 
 func (c *Client) newOperation(ctx context.Context) operation {
 	return operation{ctx: ctx, deadline: time.Now().Add(c.config.Timeout)}
+}
+
+func (c *Client) newSheddableOperation(ctx context.Context) operation {
+	op := c.newOperation(ctx)
+	op.isSheddable = true
+	return op
 }
 
 // increaseBackoff returns the next delay, with jitter.
@@ -63,6 +72,8 @@ func convertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 		return ErrStaleSchema
 	case protocol.FailureCode_CONFLICT:
 		return errConflict
+	case protocol.FailureCode_OVERLOADED:
+		return errOverloaded
 	case protocol.FailureCode_DISK_FULL:
 		return sqlerror.New(sqlerror.DiskFull, "%s", failure.Message)
 	case protocol.FailureCode_INVALID_REQUEST:
@@ -73,6 +84,8 @@ func convertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 
 // errConflict is immutable, like all errors.
 var errConflict error = sqlerror.New(sqlerror.Retryable, "rows that the transaction read have changed; not applied, try restarting transaction")
+
+var errOverloaded error = sqlerror.New(sqlerror.Retryable, "the partition is overloaded; not applied, retry after a delay")
 
 // IsConflict reports whether err says that rows changed after a transaction read them.
 func IsConflict(err error) bool { return errors.Is(err, errConflict) }

@@ -15,12 +15,11 @@ const maxKeysPerRead = 512
 
 // read returns the successful response to request.
 func (c *Client) read(ctx context.Context, schema *rowcodec.Schema, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
-	return c.readInto(ctx, schema, request, &protocol.ReadResponse{})
+	return c.readInto(c.newOperation(ctx), schema, request, &protocol.ReadResponse{})
 }
 
-// readInto is read with the caller's memory for the response.
-func (c *Client) readInto(ctx context.Context, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) (*protocol.ReadResponse, error) {
-	op := c.newOperation(ctx)
+// readInto is read with the caller's operation and memory for the response.
+func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) (*protocol.ReadResponse, error) {
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
 	for {
@@ -50,7 +49,7 @@ func (c *Client) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) (
 	buffers := c.readBuffers.acquire()
 	defer c.releaseReadBuffers(buffers)
 	buffers.request = protocol.ReadRequest{Key: key, TableId: schema.Table.Id, TableVersion: schema.Table.Version}
-	response, err := c.readInto(ctx, schema, &buffers.request, &buffers.response)
+	response, err := c.readInto(c.newSheddableOperation(ctx), schema, &buffers.request, &buffers.response)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +93,7 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 		for _, index := range group[1:] {
 			request.MoreKeys = append(request.MoreKeys, keys[index])
 		}
-		response, err := c.read(ctx, schema, request)
+		response, err := c.readInto(c.newSheddableOperation(ctx), schema, request, &protocol.ReadResponse{})
 		if err != nil {
 			return err
 		}

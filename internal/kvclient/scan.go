@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
@@ -21,6 +22,9 @@ const (
 	Ascending  = protocol.ScanOrder_ORDER_ASCENDING
 	Descending = protocol.ScanOrder_ORDER_DESCENDING
 )
+
+// maxSheddableScanAge is the age from which a scan waits for an overloaded partition.
+const maxSheddableScanAge = 200 * time.Millisecond
 
 // Scan selects rows of a table through its primary key or a secondary index.
 //
@@ -55,6 +59,7 @@ type rowSource interface {
 type scanContext struct {
 	ctx         context.Context
 	client      *Client
+	startTime   time.Time
 	transaction *Transaction // Nil in autocommit.
 	schema      *rowcodec.Schema
 	order       protocol.ScanOrder
@@ -98,7 +103,7 @@ func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, s
 	if transaction != nil {
 		selection = selection.CloneVT() // The commit needs it after the caller has reused its buffers.
 	}
-	return scanContext{ctx: ctx, client: c, transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection},
+	return scanContext{ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection},
 		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
 }
 
@@ -203,7 +208,9 @@ func (s *scanContext) newPageRequest(scan *protocol.ScanRequest) *protocol.ReadR
 // readPage reads one page. It returns the response, appends its rows to rows and adds it to pages.
 func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
 	request := s.newPageRequest(scan)
-	response, err := s.client.read(s.ctx, s.schema, request)
+	op := s.client.newOperation(s.ctx)
+	op.isSheddable = time.Since(s.startTime) < maxSheddableScanAge
+	response, err := s.client.readInto(op, s.schema, request, &protocol.ReadResponse{})
 	if err == nil {
 		rows, err = s.decodePage(rows, pages, request, response)
 	}

@@ -476,7 +476,9 @@ type Failure struct {
 	Code    FailureCode            `protobuf:"varint,1,opt,name=code,proto3,enum=hotsplit.FailureCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The store's newest routes for the request's key and its neighbours.
-	Routes        []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// With OVERLOADED: the overload has outlasted a burst, so a retry only adds to it.
+	IsSustained   bool `protobuf:"varint,4,opt,name=is_sustained,json=isSustained,proto3" json:"is_sustained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,13 @@ func (x *Failure) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *Failure) GetIsSustained() bool {
+	if x != nil {
+		return x.IsSustained
+	}
+	return false
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
@@ -561,11 +570,12 @@ const file_partition_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x1f\n" +
 	"\vleader_term\x18\x03 \x01(\x04R\n" +
-	"leaderTerm\"w\n" +
+	"leaderTerm\"\x9a\x01\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.hotsplit.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
-	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes*[\n" +
+	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12!\n" +
+	"\fis_sustained\x18\x04 \x01(\bR\visSustained*[\n" +
 	"\vReplicaRole\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +

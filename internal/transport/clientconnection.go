@@ -33,19 +33,20 @@ var (
 type clientConnection struct {
 	connection
 	address string
-	// hasReceived is set by each read and cleared by each probe.
-	hasReceived atomic.Bool
+	// readCount counts the reads that returned bytes.
+	readCount atomic.Uint64
 	// backoff is how long a failure to connect delays the next attempt.
 	backoff time.Duration
 
 	// Guarded by mu.
-	calls        map[uint64]pendingCall
-	lastCallID   uint64
-	isConnected  bool
-	hasSent      bool // A message was queued since the last probe.
-	silentProbes int
-	idleProbes   int
-	redialTime   time.Time // Set after a failure to connect.
+	calls           map[uint64]pendingCall
+	lastCallID      uint64
+	isConnected     bool
+	hasSent         bool   // A message was queued since the last probe.
+	probedReadCount uint64 // readCount at the last probe.
+	silentProbes    int
+	idleProbes      int
+	redialTime      time.Time // Set after a failure to connect.
 }
 
 type pendingCall struct {
@@ -67,7 +68,7 @@ func (c *clientConnection) dialAndRun(network Network) {
 			c.isConnected = true
 			c.mu.Unlock()
 		}
-		c.run(socket, &frameReader{handle: c.handleFrame}, onConnect, func() { c.hasReceived.Store(true) })
+		c.run(socket, &frameReader{handle: c.handleFrame}, onConnect, func() { c.readCount.Add(1) })
 	}
 	c.failCalls()
 }
@@ -159,8 +160,8 @@ func (c *clientConnection) probe() {
 	if c.idleProbes++; isActive {
 		c.idleProbes = 0
 	}
-	if c.hasReceived.Swap(false) || !c.isConnected {
-		c.silentProbes = 0
+	if readCount := c.readCount.Load(); readCount != c.probedReadCount || !c.isConnected {
+		c.probedReadCount, c.silentProbes = readCount, 0
 	} else if isActive || c.silentProbes > 0 {
 		c.silentProbes++
 	}

@@ -69,14 +69,44 @@ func (p *Pool) Call(ctx context.Context, address string, method protocol.Method,
 	return nil
 }
 
-// CallAsync encodes and sends request without blocking. done runs exactly once
-// on a transport goroutine, never on the caller's, and must not block; it may
-// keep payload. There is no timeout: the call ends when the handler replies or
-// the connection closes. Errors are those of Call.
-func (p *Pool) CallAsync(address string, method protocol.Method, request Message, done func(payload []byte, err error)) {
-	if _, _, err := p.startRequest(address, method, request, done); err != nil {
+// CallAsync encodes and sends request without blocking. Unless the call is canceled,
+// done runs exactly once on a transport goroutine, never on the caller's, and must
+// not block; it may keep payload. There is no timeout: the call ends when the handler
+// replies or the connection closes. Errors are those of Call.
+func (p *Pool) CallAsync(address string, method protocol.Method, request Message, done func(payload []byte, err error)) AsyncCall {
+	connection, callID, err := p.startRequest(address, method, request, done)
+	if err != nil {
 		go done(nil, newCallError(address, err, false))
+		return AsyncCall{}
 	}
+	return AsyncCall{connection: connection, id: callID, readCount: connection.readCount.Load()}
+}
+
+// AsyncCall is a call that CallAsync started. The caller may discard it.
+type AsyncCall struct {
+	connection *clientConnection // Nil if the request was not queued.
+	id         uint64
+	readCount  uint64
+}
+
+// CheckPeerActivity reports whether the peer has sent anything, for any call,
+// since this call started or since the previous check.
+func (c *AsyncCall) CheckPeerActivity() bool {
+	if c.connection == nil {
+		return false
+	}
+	previousCount := c.readCount
+	c.readCount = c.connection.readCount.Load()
+	return c.readCount != previousCount
+}
+
+// Cancel withdraws the request if it is still queued, and reports whether a handler
+// may have seen it or may still see it. The call's done function may run or not.
+func (c *AsyncCall) Cancel() (wasSent bool) {
+	if c.connection != nil {
+		_, wasSent = c.connection.cancelCall(c.id)
+	}
+	return wasSent
 }
 
 // Send encodes and queues a one-way message without blocking. It returns false
