@@ -48,6 +48,7 @@ type Store struct {
 
 // Partition is the latest report of one partition.
 type Partition struct {
+	// Route is immutable: a change makes a new one.
 	Route     *protocol.Route
 	SizeBytes uint64
 	// Load is nil if the partition is idle or has not reported since it was

@@ -26,6 +26,7 @@ const (
 // partitionHistory is what the planner remembers about one partition. Times are
 // offsets from the planner's first round.
 type partitionHistory struct {
+	cachedRoute
 	roundNumber uint64
 	// end detects a split or merge, which restarts the history.
 	end        []byte

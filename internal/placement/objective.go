@@ -149,7 +149,9 @@ func (o *objective) getNetGain(dimension int, gain, moved float64) float64 {
 func (o *objective) getTransferGain(source, target *store, moved *usage) float64 {
 	gain := 0.0
 	for dimension, amount := range moved {
-		gain += o.getNetGain(dimension, o.getStoreGain(source, dimension, -amount)+o.getStoreGain(target, dimension, amount), amount)
+		if amount != 0 && o.weights[dimension] != 0 {
+			gain += o.getNetGain(dimension, o.getStoreGain(source, dimension, -amount)+o.getStoreGain(target, dimension, amount), amount)
+		}
 	}
 	return gain
 }

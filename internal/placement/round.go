@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
@@ -94,30 +93,34 @@ func (p *Planner) startRound(cluster *Cluster) *round {
 }
 
 func (r *round) addPartitions() {
-	r.partitions, r.voterBuffer = r.partitionBuffer[:0], r.voterBuffer[:0]
+	r.partitions = slices.Grow(r.partitionBuffer[:0], len(r.cluster.Partitions))
+	r.voterBuffer = slices.Grow(r.voterBuffer[:0], 3*len(r.cluster.Partitions))
+	if len(r.partitionHistories) == 0 {
+		r.partitionHistories = make(map[uint64]*partitionHistory, len(r.cluster.Partitions))
+	}
+	var previous *partitionHistory
 	for index := range r.cluster.Partitions {
 		report := &r.cluster.Partitions[index]
-		descriptor := report.Route.Partition
-		group, isManaged := r.cluster.Groups[hashvector.GetGroupID(descriptor.Start)]
-		if !isManaged {
+		history, group := r.findHistory(r.cluster.Partitions[index:], previous)
+		if history == nil {
 			continue
 		}
+		previous = history
 		r.partitions = append(r.partitions, partition{
-			Partition: report, descriptor: descriptor, group: group,
-			history:  r.loadHistory(r.cluster.Partitions[index:], r.now),
-			isStable: len(descriptor.Replicas) == group.ReplicaCount,
+			Partition: report, descriptor: history.descriptor, group: group, history: history,
+			isStable: len(history.replicas) == group.ReplicaCount,
 		})
 		p := &r.partitions[len(r.partitions)-1]
 		p.measuredLoad, p.plannedLoad = p.history.recordLoad(report.Load, r.now, r.interval)
 		p.isSalePiece = p.history.needsSpreading || r.now < p.history.holdEndTime
 		r.totalLoad += p.measuredLoad.getTotal()
 		firstVoterIndex := len(r.voterBuffer)
-		for _, replica := range descriptor.Replicas {
-			s := r.getStore(replica.StoreId)
-			p.isStable = p.isStable && replica.Role == protocol.ReplicaRole_ROLE_VOTER && s.isActive()
-			if replica.IsNewVoter() {
+		for _, replica := range history.replicas {
+			s := r.getStore(replica.storeID)
+			p.isStable = p.isStable && replica.isStableVoter && s.isActive()
+			if replica.isNewVoter {
 				r.voterBuffer = append(r.voterBuffer, s)
-				if s.ID == report.Route.LeaderStoreId {
+				if s.ID == history.leaderStoreID {
 					p.leader = s
 				}
 			}
@@ -141,7 +144,7 @@ func (r *round) addRunningOperators() {
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		p.operator = operators[p.descriptor.PartitionId]
+		p.operator = operators[p.history.partitionID]
 		switch {
 		case p.operator == nil && p.history.hasPendingResult:
 			p.history.recordOperatorEnd(p.Route, r.now)
