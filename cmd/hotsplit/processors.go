@@ -13,6 +13,9 @@ import (
 
 const (
 	loadSamplePeriod = 100 * time.Millisecond
+	// A process that used less than minActiveCPUs samples less often, to save wake-ups.
+	idleSamplePeriod = 500 * time.Millisecond
+	minActiveCPUs    = 0.05
 	// targetProcessorUtilization is low because a thread that waits for a shared CPU
 	// holds its processor without using CPU time.
 	targetProcessorUtilization = 0.45
@@ -21,9 +24,13 @@ const (
 // sampleCPUUsage calls visit with the CPUs that this process used in each period, until ctx ends.
 func sampleCPUUsage(ctx context.Context, visit func(usedCPUs float64)) {
 	lastSample, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
-	for wait.Sleep(ctx, loadSamplePeriod) == nil {
+	for period := loadSamplePeriod; wait.Sleep(ctx, period) == nil; {
 		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
-		visit(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample)))
+		usedCPUs := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample))
+		visit(usedCPUs)
+		if period = loadSamplePeriod; usedCPUs < minActiveCPUs {
+			period = idleSamplePeriod
+		}
 		lastSample, lastCPUTime = now, cpuTime
 	}
 }

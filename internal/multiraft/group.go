@@ -258,6 +258,7 @@ func (g *Group) activate() {
 	if !g.active {
 		g.active = true
 		g.node.activeGroups = append(g.node.activeGroups, g)
+		g.node.ticks.requestTick()
 	}
 }
 

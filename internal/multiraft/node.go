@@ -24,8 +24,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
-const tickInterval = 50 * time.Millisecond
-
 // Host is the store that owns a Node.
 type Host interface {
 	// GetTombstone returns the descriptor that caused the removal of the store's
@@ -67,6 +65,7 @@ type Node struct {
 	pool   *transport.Pool
 	reads  readConfirmer
 	pacer  pacer
+	ticks  tickTimer
 
 	logWakeup    chan struct{}
 	urgentWakeup chan struct{}
@@ -101,6 +100,7 @@ func NewNode(config Config) *Node {
 	n := &Node{
 		config:       config,
 		pacer:        pacer{getUtilization: config.GetCPUUtilization},
+		ticks:        tickTimer{timer: time.NewTimer(tickInterval), startTime: time.Now()},
 		bootID:       rand.Uint64() | 1,
 		pool:         transport.NewPool(config.Network),
 		logWakeup:    make(chan struct{}, 1),
@@ -113,7 +113,7 @@ func NewNode(config Config) *Node {
 		logQueue:     &logQueue{},
 		lastTick:     time.Now(),
 	}
-	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
+	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
 	return n
 }
 
@@ -212,22 +212,7 @@ func (n *Node) flush() {
 	n.dirtyPeers = resetSlice(n.dirtyPeers)
 }
 
-func (n *Node) runTicker() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-n.stop:
-			return
-		case <-ticker.C:
-			n.tick()
-			n.reads.tick()
-			n.pacer.tick(time.Now())
-		}
-	}
-}
-
-func (n *Node) tick() {
+func (n *Node) tickGroups() {
 	n.mu.Lock()
 	defer n.unlock()
 	if n.halted {

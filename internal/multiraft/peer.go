@@ -33,7 +33,6 @@ type peer struct {
 	bootID       uint64
 	lastHeard    time.Time
 	lastHealthy  time.Time
-	lastSent     time.Time
 	lastRequired time.Time // When it last asked for heartbeats, or was in use.
 	unreachable  bool      // The last send failed.
 	// live requires traffic in both directions, so that a one-way cut looks the
@@ -144,7 +143,21 @@ func (n *Node) sendBatch(p *peer) {
 		}
 	}
 	batch.Messages = messages[:0]
-	p.dirty, p.lastSent = false, n.lastTick
+	p.dirty = false
+	if p.unreachable && p.live {
+		n.ticks.requestTick()
+	}
+}
+
+func (n *Node) sendHeartbeats() {
+	n.mu.Lock()
+	defer n.unlock()
+	if n.halted {
+		return
+	}
+	for _, storeID := range slices.Sorted(maps.Keys(n.peers)) {
+		n.markPeerDirty(n.peers[storeID])
+	}
 }
 
 // hearPeer records the arrival of batch from p.
@@ -194,8 +207,8 @@ func (n *Node) tickPeers(now time.Time) {
 			p.live = false
 			n.notifyGroups(p, false)
 		}
-		if now.Sub(p.lastSent) >= heartbeatInterval-tickInterval/2 {
-			n.markPeerDirty(p)
+		if p.live && now.Sub(p.lastHealthy) > timeout-heartbeatInterval {
+			n.ticks.requestTick()
 		}
 	}
 }

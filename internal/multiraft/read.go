@@ -49,6 +49,7 @@ type ReadOwner interface {
 type readConfirmer struct {
 	identity       *protocol.StoreIdentity
 	pacer          *pacer
+	ticks          *tickTimer
 	pool           *transport.Pool
 	requestsLeases bool
 
@@ -138,6 +139,7 @@ func (c *readConfirmer) ask(read *Read, memberIndex int, now time.Time) {
 	p.confirms.next = append(p.confirms.next, readTicket{read: read, memberIndex: memberIndex})
 	if p.confirms.inflight == nil {
 		c.busyPeers = append(c.busyPeers, p)
+		c.ticks.requestTick()
 		c.send(p, now)
 	}
 }
@@ -249,6 +251,7 @@ func (c *readConfirmer) tick() {
 	var overdue []string
 	c.mu.Lock()
 	for _, p := range c.busyPeers {
+		c.ticks.requestTick()
 		p.confirms.isHedged = false // Covers the reads queued since the last hedge.
 		if now.Sub(p.confirms.sentAt) > confirmTimeout {
 			overdue = append(overdue, p.address)

@@ -46,12 +46,14 @@ func (s *Store) runHeartbeats() {
 		return
 	}
 	h := heartbeater{Store: s, lastSent: time.Now(), lastCPUTime: s.config.GetCPUTime()}
+	ticker := time.NewTicker(busyHeartbeatInterval)
+	defer ticker.Stop()
 	for {
 		request := h.buildRequest()
 		if request.Full || len(request.Partitions)+len(request.Followers) > 0 || time.Since(h.lastSent) > idleHeartbeatInterval-busyHeartbeatInterval/2 {
 			h.send(request)
 		}
-		if wait.Sleep(s.ctx, busyHeartbeatInterval) != nil {
+		if wait.ForTick(s.ctx, ticker) != nil {
 			return
 		}
 	}

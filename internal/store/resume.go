@@ -18,9 +18,13 @@ const (
 var errMergeInterrupted = errors.New("the attempt that began it has ended")
 
 func (s *Store) runResumer() {
-	for interval := idleResumeInterval; wait.Sleep(s.ctx, interval) == nil; {
-		if interval = idleResumeInterval; s.resumeOperations() {
-			interval = mergeResumeInterval
+	ticker := time.NewTicker(idleResumeInterval)
+	defer ticker.Stop()
+	for wait.ForTick(s.ctx, ticker) == nil {
+		for s.resumeOperations() {
+			if wait.Sleep(s.ctx, mergeResumeInterval) != nil {
+				return
+			}
 		}
 	}
 }

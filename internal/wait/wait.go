@@ -15,6 +15,16 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
+// ForTick waits until ticker fires or ctx ends, and returns ctx.Err(). Unlike sleeps,
+// tickers do not drift apart, so those that start together share a wake-up of the process.
+func ForTick(ctx context.Context, ticker *time.Ticker) error {
+	select {
+	case <-ctx.Done():
+	case <-ticker.C:
+	}
+	return ctx.Err()
+}
+
 // Retry calls attempt, with interval between calls, until it returns nil. If
 // timeout passes or ctx ends first, Retry returns the last error of attempt.
 func Retry(ctx context.Context, timeout, interval time.Duration, attempt func() error) error {

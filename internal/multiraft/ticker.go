@@ -1,0 +1,59 @@
+package multiraft
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const tickInterval = 50 * time.Millisecond
+
+// tickTimer fires at the next multiple of tickInterval from startTime, if a tick was
+// requested since the last one. A wake-up costs far more than a tick without work, so
+// an idle store ticks only with its heartbeats. See journal/idle-cost.md.
+type tickTimer struct {
+	timer       *time.Timer
+	startTime   time.Time
+	isRequested atomic.Bool
+}
+
+// requestTick may be called from any goroutine.
+func (t *tickTimer) requestTick() {
+	if !t.isRequested.Load() && !t.isRequested.Swap(true) {
+		t.timer.Reset(tickInterval - time.Since(t.startTime)%tickInterval)
+	}
+}
+
+// getHeartbeatDelay returns the time to the next multiple of heartbeatInterval on the
+// wall clock. If clocks agree, a store then reads all its peers' heartbeats in one wake-up.
+func (n *Node) getHeartbeatDelay() time.Duration {
+	now := n.config.Now()
+	// A timer that fires just before a multiple counts for that multiple.
+	return heartbeatInterval - now.Sub(now.Add(tickInterval).Truncate(heartbeatInterval))
+}
+
+func (n *Node) runTicker() {
+	heartbeatTimer := time.NewTimer(0)
+	defer heartbeatTimer.Stop()
+	for {
+		select {
+		case <-n.stop:
+			return
+		case <-n.ticks.timer.C:
+			n.tick()
+		case <-heartbeatTimer.C:
+			if !n.ticks.isRequested.Load() {
+				n.tick()
+			}
+			n.sendHeartbeats()
+			heartbeatTimer.Reset(n.getHeartbeatDelay())
+		}
+	}
+}
+
+// tick advances all timeouts. Each part that still waits for one requests another tick.
+func (n *Node) tick() {
+	n.ticks.isRequested.Store(false)
+	n.tickGroups()
+	n.reads.tick()
+	n.pacer.tick(time.Now())
+}
