@@ -1,6 +1,4 @@
-// Package scale_test loads three real controller processes with modelled stores
-// and real catalog watchers, each on its own TCP connection. It checks that
-// every change reaches every watcher, and logs delays and CPU use:
+// Package scale_test measures a large cluster on one machine. See docs/scale.md.
 //
 //	go test ./test/scale -v -stores 300 -routers 1200 -partitions 60000 -phase 10s
 package scale_test
@@ -28,8 +26,8 @@ import (
 )
 
 var (
-	storeCount     = flag.Int("stores", 12, "modelled stores")
-	routerCount    = flag.Int("routers", 50, "catalog watchers")
+	storeCount     = flag.Int("stores", 12, "number of stores")
+	routerCount    = flag.Int("routers", 50, "number of routers")
 	partitionCount = flag.Int("partitions", 2400, "initial partitions")
 	phaseDuration  = flag.Duration("phase", time.Second, "duration of each measurement")
 	httpAddress    = flag.String("http", "", "--http-listen of the first controller, for profiling")
@@ -55,6 +53,9 @@ type experiment struct {
 	delays     []time.Duration
 }
 
+// TestControllerAtScale loads three real controller processes with modelled stores
+// and real catalog watchers, each on its own TCP connection. It checks that
+// every change reaches every watcher, and logs delays and CPU use.
 func TestControllerAtScale(t *testing.T) {
 	e := &experiment{t: t, stores: newStoreModel(), splitTimes: map[uint64]time.Time{}}
 	e.stores.onSplit = func(partitionID uint64) {
@@ -241,11 +242,7 @@ func (e *experiment) splitRepeatedly() {
 		if expected := len(e.splitTimes) * *routerCount; len(e.delays) != expected {
 			return fmt.Errorf("%d of %d routes were delivered", len(e.delays), expected)
 		}
-		slices.Sort(e.delays)
-		getDelay := func(percent int) time.Duration {
-			return e.delays[(len(e.delays)-1)*percent/100].Round(time.Millisecond)
-		}
-		e.t.Logf("%d route deliveries: p50 %v, p99 %v, max %v", len(e.delays), getDelay(50), getDelay(99), getDelay(100))
+		e.t.Logf("%d route deliveries: %s", len(e.delays), formatPercentiles(e.delays))
 		return nil
 	})
 }

@@ -1,0 +1,72 @@
+package scale_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/cluster"
+)
+
+const (
+	firstSplitSeller = 100
+	splitInterval    = 700 * time.Millisecond
+)
+
+var routeChangePattern = regexp.MustCompile(`time=(\S+) level=DEBUG msg="routes changed" partitions=(\S+)`)
+
+// splitSellers splits one seller after another for duration. It returns the time at which
+// each statement was sent, by the id of one of its new partitions.
+func (d *deployment) splitSellers(t *testing.T, duration time.Duration) map[string]time.Time {
+	var splits errgroup.Group
+	var mu sync.Mutex
+	splitTimes := map[string]time.Time{}
+	for index := range int(duration / splitInterval) {
+		splits.Go(func() error {
+			connection := newDriver(d.steadyRouters).NewConnection(index)
+			defer connection.Close()
+			seller, splitTime := firstSplitSeller+index, time.Now()
+			if err := connection.ExecuteText(fmt.Sprintf("ALTER TABLE orders SPLIT INTO PARTITIONS 4 BY HOT VALUE (%d)", seller)); err != nil {
+				return err
+			}
+			pieces, err := connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", seller))
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			splitTimes[strings.TrimPrefix(pieces[0]["partition"], "p")] = splitTime
+			return nil
+		})
+		time.Sleep(splitInterval)
+	}
+	require.NoError(t, splits.Wait())
+	return splitTimes
+}
+
+// listArrivalDelays returns the delay of each split that the controller sent to each of routers.
+func listArrivalDelays(t *testing.T, routers []*cluster.Node, splitTimes map[string]time.Time) (delays []time.Duration) {
+	for _, router := range routers {
+		log, err := os.ReadFile(router.LogPath)
+		require.NoError(t, err)
+		hasArrived := map[string]bool{}
+		for _, match := range routeChangePattern.FindAllStringSubmatch(string(log), -1) {
+			arrivalTime, err := time.Parse(time.RFC3339, match[1])
+			require.NoError(t, err)
+			for partitionID := range strings.SplitSeq(match[2], ",") {
+				if splitTime, isPiece := splitTimes[partitionID]; isPiece && !hasArrived[partitionID] {
+					hasArrived[partitionID] = true
+					delays = append(delays, arrivalTime.Sub(splitTime))
+				}
+			}
+		}
+	}
+	return delays
+}
