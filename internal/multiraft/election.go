@@ -171,16 +171,14 @@ func (g *Group) pingLeader() {
 	}
 }
 
-// learnCommit advances the commit index to an entry that another replica has applied.
-// Without it a replica that has the longest log, but does not know that a membership
-// change in it is committed, could neither win an election nor let another win.
-func (g *Group) learnCommit(applied entryID) {
+// learnCommit advances the commit index to an entry that another store knows to be committed.
+func (g *Group) learnCommit(committed entryID) {
 	g.processReady()
-	if len(g.pendingPartitions) == 0 || applied.index <= g.hardState.Commit || g.writeCount > 0 || g.state == raft.StateLeader {
+	if committed.index <= g.hardState.Commit || g.writeCount > 0 || g.state == raft.StateLeader {
 		return
 	}
-	if term, err := g.storage.Term(applied.index); err == nil && term == applied.term {
-		g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.leaderID), Term: new(g.hardState.Term), Commit: &applied.index})
+	if term, err := g.storage.Term(committed.index); err == nil && term == committed.term {
+		g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.leaderID), Term: new(g.hardState.Term), Commit: &committed.index})
 	}
 }
 

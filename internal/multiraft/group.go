@@ -219,6 +219,12 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 func (g *Group) Remove() {
 	g.node.mu.Lock()
 	defer g.node.unlock()
+	// A replica that stops at an entry needs a snapshot that includes it, and may be the only
+	// one to know that it is committed. reportMissing reads the commit index from the log.
+	if !g.removed && g.hardState.Commit > g.applied {
+		g.node.logQueue.batch.Append(g.id, g.hardState, nil)
+		g.node.requestLogWrite()
+	}
 	g.remove()
 }
 

@@ -56,7 +56,7 @@ func (n *Node) receiveMessage(p *peer, wire *protocol.RaftMessage) {
 	if g == nil || g.replicaID != wire.To {
 		n.reportMissing(p, wire.PartitionId, wire.To, wire.From)
 		if raftpb.MessageType(wire.Type) == raftpb.MsgVote && g == nil && len(n.earlyMessages) < maxEarlyMessages {
-			n.earlyMessages = append(n.earlyMessages, earlyMessage{p, wire, n.lastTick})
+			n.earlyMessages = append(n.earlyMessages, earlyMessage{p, wire, time.Now()})
 		}
 		return
 	}
@@ -86,6 +86,11 @@ func (n *Node) reportMissing(p *peer, partitionID, replicaID, senderID uint64) {
 		notice.Partition = g.partition
 	} else {
 		notice.Partition = n.config.Host.GetTombstone(partitionID)
+		// The snapshot that continues an orphan log may need an entry that p has not applied.
+		if stored, exists := n.config.Log.GetState(partitionID); exists {
+			notice.Index = min(max(stored.HardState.Commit, stored.BaseIndex), stored.LastIndex)
+			notice.LogTerm, _ = n.config.Log.GetTerm(partitionID, notice.Index) // Zero if the log changed meanwhile.
+		}
 	}
 	n.sendNotice(p, notice)
 }
@@ -113,7 +118,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	if g.recovery.waiting {
 		return false
 	}
-	if wire.AppliedTerm != 0 {
+	// A replica that has the longest log, but does not know that a membership change in it
+	// is committed, could neither win an election nor let another win.
+	if wire.AppliedTerm != 0 && len(g.pendingPartitions) > 0 {
 		g.learnCommit(entryID{wire.AppliedTerm, wire.Applied})
 	}
 	switch raftpb.MessageType(wire.Type) {
@@ -228,6 +235,10 @@ func (g *Group) isObsolete(newer *protocol.Descriptor) bool {
 }
 
 func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
+	// This may apply the entry that makes the sender a member.
+	if notice.Kind == protocol.NoticeKind_NOTICE_MISSING && notice.LogTerm != 0 && !g.recovery.waiting {
+		g.learnCommit(entryID{notice.LogTerm, notice.Index})
+	}
 	sender := g.findMember(notice.From)
 	if sender == nil || sender.peer != p {
 		return
@@ -261,6 +272,13 @@ func (n *Node) receivePull(p *peer, g *Group, notice *protocol.RaftNotice) {
 	}
 	if notice.Partition == nil {
 		return
+	}
+	// Invariant: a snapshot discards no entry that may be committed after it. One that
+	// precedes the log's first entry, or is for an earlier replica, would reset the log.
+	if stored, _ := n.config.Log.GetState(notice.PartitionId); stored.ReplicaID > notice.To {
+		return
+	} else if stored.ReplicaID == notice.To {
+		notice.Index = max(notice.Index, stored.BaseIndex)
 	}
 	n.callbacks = append(n.callbacks, func() {
 		progress := &protocol.RaftNotice{PartitionId: notice.PartitionId, Kind: protocol.NoticeKind_NOTICE_PROGRESS, To: notice.From, From: notice.To}

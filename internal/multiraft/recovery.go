@@ -137,7 +137,10 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		report.LogTerm, report.Index = g.lastQueued.term, g.lastQueued.index
 		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
 	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
-		// The state machine is being replaced or destroyed, or its split is not replayed yet.
+		// The log is an orphan: its state machine is being replaced or destroyed, was lost, or
+		// awaits the replay of a split. If it is the longest log, no leader can be elected
+		// until it has a state machine again, so the prober must offer a snapshot.
+		n.reportMissing(p, probe.PartitionId, probe.To, probe.From)
 		report.Partition = n.config.Host.GetTombstone(probe.PartitionId)
 		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
 		report.LogTerm, report.Index = stored.LastTerm, stored.LastIndex

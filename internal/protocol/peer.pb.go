@@ -29,7 +29,8 @@ const (
 	NoticeKind_NOTICE_PING NoticeKind = 1
 	// The sender does not lead in term.
 	NoticeKind_NOTICE_NOT_LEADER NoticeKind = 2
-	// The sender's store does not run the addressed replica.
+	// The sender's store does not run the addressed replica. If it has a log of the
+	// partition, log_term and index name the last entry known to be committed.
 	NoticeKind_NOTICE_MISSING NoticeKind = 3
 	// partition is a newer descriptor that may exclude the receiver.
 	NoticeKind_NOTICE_DESCRIPTOR NoticeKind = 4

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 )
@@ -42,7 +41,7 @@ func TestChildLogOutlastsLongOutage(t *testing.T) {
 		combineFunctions(s.getStore(1).cutPowerKeeping(0), s.getStore(2).cutPowerKeeping(0))()
 		time.Sleep(11 * time.Minute)
 		restoreThird()
-		waitFor("read the watched row", func() bool { return <-s.startDirectRead(1) || <-s.startDirectRead(2) || <-s.startDirectRead(3) })
+		s.waitForDirectRead(1, 2, 3)
 	})
 }
 
@@ -144,7 +143,7 @@ func TestEmptyNodeAtAPeersAddressEndsNoWait(t *testing.T) {
 		second.kill()
 		second.replaceDisk(ownDisk)
 		second.start()
-		waitFor("read the watched row", func() bool { return <-s.startDirectRead(1) || <-s.startDirectRead(2) || <-s.startDirectRead(3) })
+		s.waitForDirectRead(1, 2, 3)
 	})
 }
 
@@ -158,8 +157,7 @@ func TestSnapshotRestoresQuorumWhileAPeerIsDown(t *testing.T) {
 		restore := s.getStore(2).cutPower()
 		heal()
 		s.writeWatchedRow()
-		checksum := &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartChecksum{StartChecksum: &protocol.StartChecksum{ChecksumId: 1}}}
-		waitUntil("commit an entry of the parent", stepTimeout, func() error { return s.tryAdminister(s.parentID, checksum) })
+		waitUntil("commit an entry of the parent", stepTimeout, func() error { return s.tryAdminister(s.parentID, newChecksumRequest()) })
 		restore()
 	})
 }

@@ -57,6 +57,20 @@ func (c *cluster) delayFrames(delay time.Duration, isSelected func(simnet.Frame)
 	}
 }
 
+// dropMessages replaces the interceptor with one that removes the selected Raft messages
+// from their batches. isSelected may also change a message.
+func (c *cluster) dropMessages(isSelected func(simnet.Frame, *protocol.RaftMessage) bool) {
+	c.intercept = func(frame simnet.Frame) bool {
+		if frame.Method != protocol.MethodRaft || frame.From == "operator" {
+			return false
+		}
+		batch := decodePayload[protocol.RaftBatch](frame)
+		batch.Messages = slices.DeleteFunc(batch.Messages, func(m *protocol.RaftMessage) bool { return isSelected(frame, m) })
+		c.pool.Send(getAddress(frame.To), protocol.MethodRaft, batch)
+		return true
+	}
+}
+
 func isRaftTo(storeName string) func(simnet.Frame) bool {
 	return func(frame simnet.Frame) bool { return frame.Method == protocol.MethodRaft && frame.To == storeName }
 }

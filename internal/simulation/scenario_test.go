@@ -171,6 +171,11 @@ func (s *scenario) newMerge(right *protocol.Route) *protocol.AdminRequest {
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_Merge{Merge: &protocol.Merge{Right: right.GetPartition()}}}
 }
 
+// newChecksumRequest adds one entry to a partition's log.
+func newChecksumRequest() *protocol.AdminRequest {
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartChecksum{StartChecksum: &protocol.StartChecksum{ChecksumId: 1}}}
+}
+
 // merge makes the parent absorb its right neighbour, which must be on the same stores.
 func (s *scenario) merge(rightID uint64) {
 	logf("merge p%d into p%d", rightID, s.parentID)
@@ -217,6 +222,12 @@ func (s *scenario) startDirectRead(storeID uint64) (isServed <-chan bool) {
 		}
 	})
 	return result
+}
+
+func (s *scenario) waitForDirectRead(storeIDs ...uint64) {
+	waitFor("read the watched row", func() bool {
+		return slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return <-s.startDirectRead(storeID) })
+	})
 }
 
 // readDirectly starts a direct read of each store every 5 ms for duration.
