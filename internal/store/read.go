@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A point read that takes coldReadDuration probably waited for the disk. For
-	// coldReadPeriod after it, reads get their own goroutines so that they overlap.
+	// A point read that takes coldReadDuration in Pebble probably waited for the disk. For
+	// coldReadPeriod after it, reads that miss the row cache get their own goroutines so that they overlap.
 	coldReadDuration = 150 * time.Microsecond
 	coldReadPeriod   = 20 * time.Millisecond
 )
@@ -83,9 +83,8 @@ func (q *read) Confirm(readIndex uint64) {
 	if q.replica.appliedIndex.Load() < readIndex && q.waitForApply() {
 		return
 	}
-	start := time.Since(s.start)
 	// The caller has other partitions' reads to confirm, so it must not block.
-	if int64(start) < s.coldReadUntil.Load() || q.replica.isLocked() {
+	if q.replica.isLocked() {
 		q.executeAsync()
 		return
 	}
@@ -99,12 +98,23 @@ func (q *read) Confirm(readIndex uint64) {
 		q.executeAsync()
 		return
 	}
-	// Planning answers from memory if it can; a scan that it could not answer takes long.
-	if iterator != nil && !statemachine.IsPointRead(&q.request) {
+	if iterator == nil {
+		q.complete(plan, nil, response, err)
+	} else {
+		q.readStorage(plan, iterator)
+	}
+}
+
+// readStorage completes a read that planning could not answer from memory. One that
+// may take long gets its own goroutine. The caller has entered the store.
+func (q *read) readStorage(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+	s := q.store
+	start := time.Since(s.start)
+	if int64(start) < s.coldReadUntil.Load() || !statemachine.IsPointRead(&q.request) {
 		s.tasks.Go(func() { q.complete(plan, iterator, nil, nil) })
 		return
 	}
-	q.complete(plan, iterator, response, err)
+	q.complete(plan, iterator, nil, nil)
 	if end := time.Since(s.start); end-start > coldReadDuration {
 		s.coldReadUntil.Store(int64(end + coldReadPeriod))
 	}
