@@ -18,6 +18,7 @@ import (
 type execution struct {
 	*Cache
 	session         *sqlengine.Session
+	pending         *pendingStatement
 	countsFoundRows bool
 	writer          *mysqlserver.ResultWriter
 	schema          *rowcodec.Schema
@@ -52,6 +53,10 @@ func (c *Cache) acquireExecution() *execution {
 		return e
 	}
 	return &execution{Cache: c}
+}
+
+func (e *execution) bind(s *Session, plan *plan, writer *mysqlserver.ResultWriter) {
+	e.session, e.pending, e.countsFoundRows, e.writer, e.schema = s.session, &s.pending, s.countsFoundRows, writer, plan.schema
 }
 
 func (e *execution) release() {
@@ -122,14 +127,6 @@ func (e *execution) keepEncoded(buffer []byte, err error) ([]byte, error) {
 		return nil, ErrUnsupported
 	}
 	return e.keepAppended(buffer), nil
-}
-
-// getReader returns the transaction that validates a query, or else the client.
-func (e *execution) getReader(isForUpdate bool) kvclient.Executor {
-	if transaction := e.session.GetReadTransaction(isForUpdate); transaction != nil {
-		return transaction
-	}
-	return e.kv
 }
 
 // applyMutations applies e.mutations atomically.

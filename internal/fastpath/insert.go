@@ -141,6 +141,10 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 		mutation.Key = e.keepAppended(e.schema.AppendKey(e.buffer, row))
 		e.mutations = append(e.mutations, mutation)
 	}
+	if generatedID == 0 && e.startMutations() {
+		e.pending.lastInsertID = result.LastInsertID
+		return result, mysqlserver.ErrPending
+	}
 	counts, err := e.applyMutations(ctx)
 	if generatedID != 0 && (err != nil || e.session.InTransaction()) && slices.Contains(e.schema.Primary.Columns, i.autoIncrementColumn) {
 		keys := make([]query.GeneratedKey, len(e.mutations))
@@ -156,12 +160,24 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 	if err != nil {
 		return result, err
 	}
-	result.AffectedRowCount = e.getAffectedRowCount(counts)
+	return i.recordResult(e, counts, generatedID, result.LastInsertID), nil
+}
+
+func (i *insertOperation) resume(ctx context.Context, e *execution) (mysqlserver.Result, error) {
+	counts, err := e.pending.call.FinishMutate(ctx)
+	if err != nil {
+		return mysqlserver.Result{}, err
+	}
+	return i.recordResult(e, counts, 0, e.pending.lastInsertID), nil
+}
+
+func (i *insertOperation) recordResult(e *execution, counts kvclient.Result, generatedID, reportedID uint64) mysqlserver.Result {
+	result := mysqlserver.Result{AffectedRowCount: e.getAffectedRowCount(counts), LastInsertID: reportedID}
 	e.session.RecordFastStatement(int64(result.AffectedRowCount), 0, generatedID)
 	if len(i.rows) > 1 || i.kind == kvclient.InsertIgnore {
 		result.Info, result.WarningCount = e.session.SummarizeFastInsert(i.kind, e.schema.Table, len(i.rows), counts)
 	}
-	return result, nil
+	return result
 }
 
 // reserveIDs generates the AUTO_INCREMENT values of all rows, or keeps routers

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sqlengine"
 )
 
 // parser turns a statement into a plan. Its grammar is an allowlist: every token
@@ -64,11 +63,11 @@ func (p *parser) parseStatement() operation {
 	case p.acceptKeywords("delete", "from"):
 		return p.parseDelete()
 	case p.acceptKeywords("begin"), p.acceptKeywords("start", "transaction"):
-		return transactionControl((*sqlengine.Session).Begin)
+		return beginTransaction
 	case p.acceptKeywords("commit"):
-		return transactionControl((*sqlengine.Session).Commit)
+		return commitTransaction
 	case p.acceptKeywords("rollback"):
-		return transactionControl(rollBackTransaction)
+		return rollBackTransaction
 	default:
 		return nil
 	}

@@ -41,6 +41,8 @@ const (
 // it returns ErrUnsupported, it has changed no row.
 type operation interface {
 	run(ctx context.Context, e *execution) (mysqlserver.Result, error)
+	// resume finishes, with another execution, a run that returned mysqlserver.ErrPending.
+	resume(ctx context.Context, e *execution) (mysqlserver.Result, error)
 }
 
 // derivedValue is a constant, or the current time with as many fractional
@@ -66,17 +68,32 @@ func (p *plan) addDerivedValue(value derivedValue) (valueIndex int) {
 }
 
 // transactionControl is BEGIN, COMMIT or ROLLBACK.
-type transactionControl func(*sqlengine.Session, context.Context) error
+type transactionControl int
+
+const (
+	beginTransaction transactionControl = iota
+	commitTransaction
+	rollBackTransaction
+)
 
 func (t transactionControl) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
-	err := t(e.session, ctx)
+	if t == commitTransaction && e.session.InTransaction() && e.writer.AllowsPending() && e.pending.call.StartCommit(e.session.GetTransaction()) {
+		return mysqlserver.Result{}, mysqlserver.ErrPending
+	}
+	return t.resume(ctx, e)
+}
+
+func (t transactionControl) resume(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
+	switch t {
+	case beginTransaction:
+		err = e.session.Begin(ctx)
+	case commitTransaction:
+		err = e.session.Commit(ctx)
+	case rollBackTransaction:
+		e.session.Rollback()
+	}
 	if err == nil {
 		e.session.RecordFastStatement(0, 0, 0)
 	}
-	return mysqlserver.Result{}, err
-}
-
-func rollBackTransaction(session *sqlengine.Session, _ context.Context) error {
-	session.Rollback()
-	return nil
+	return result, err
 }

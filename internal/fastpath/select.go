@@ -117,9 +117,22 @@ func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
 	s.columns = mysqlserver.NewColumnSet(p.plan.columns)
 }
 
-func (s *selectOperation) run(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
+func (s *selectOperation) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
 	e.returnedRowCount, e.isSnapshot = 0, true
-	if err := s.writeRows(ctx, e); err != nil {
+	return e.finishSelect(s.writeRows(ctx, e))
+}
+
+func (s *selectOperation) resume(ctx context.Context, e *execution) (mysqlserver.Result, error) {
+	e.returnedRowCount, e.isSnapshot = 0, true
+	row, err := e.pending.call.FinishGet(ctx)
+	if err == nil {
+		err = s.writePointResult(e, row, e.pending.filter)
+	}
+	return e.finishSelect(err)
+}
+
+func (e *execution) finishSelect(err error) (result mysqlserver.Result, _ error) {
+	if err != nil {
 		return result, err
 	}
 	if e.session.RecordFastStatement(-1, e.returnedRowCount, 0); !e.isSnapshot {
@@ -166,10 +179,22 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []by
 	if err != nil {
 		return err
 	}
-	row, err := e.getReader(s.isForUpdate).Get(ctx, e.schema, key)
+	var reader kvclient.Executor = e.kv
+	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
+		reader = transaction
+	} else if e.writer.AllowsPending() && e.pending.call.StartGet(e.schema, key) {
+		e.pending.filter = filter
+		return mysqlserver.ErrPending
+	}
+	row, err := reader.Get(ctx, e.schema, key)
 	if err != nil {
 		return err
 	}
+	return s.writePointResult(e, row, filter)
+}
+
+// writePointResult writes a result set with row, unless that is nil or fails filter.
+func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (err error) {
 	isMatch := row != nil
 	if isMatch && filter != nil {
 		if isMatch, err = e.evaluator.Match(e.schema, filter, row); err != nil {

@@ -23,12 +23,15 @@ type Session struct {
 	// Otherwise a plan cached for one user would outlive a revocation.
 	grants        map[uint32]sqlengine.Privilege // By table id.
 	grantsVersion uint64
+
+	pending pendingStatement
 }
 
-// NewSession returns the fast path of session. countsFoundRows is the client's
-// CLIENT_FOUND_ROWS flag.
-func (c *Cache) NewSession(session *sqlengine.Session, countsFoundRows bool) *Session {
-	return &Session{cache: c, session: session, countsFoundRows: countsFoundRows, grants: map[uint32]sqlengine.Privilege{}}
+// NewSession returns the fast path of session.
+func (c *Cache) NewSession(session *sqlengine.Session, client mysqlserver.Client) *Session {
+	s := &Session{cache: c, session: session, countsFoundRows: client.CountsFoundRows, grants: map[uint32]sqlengine.Privilege{}}
+	s.pending.call.Initialize(c.kv, client.Wake)
+	return s
 }
 
 // Query runs a text statement or returns ErrUnsupported.
@@ -116,16 +119,25 @@ func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer 
 	if plan.operation == nil || len(e.values) != plan.parameterCount || !s.isAuthorized(plan) || e.appendDerivedValues(plan) != nil {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	e.session, e.countsFoundRows, e.writer, e.schema = s.session, s.countsFoundRows, writer, plan.schema
+	e.bind(s, plan, writer)
 	result, err := plan.operation.run(ctx, e)
+	if errors.Is(err, mysqlserver.ErrPending) {
+		s.pending.plan, s.pending.buffer, e.buffer = plan, e.buffer, s.pending.buffer
+		return result, err
+	}
+	return result, s.convertError(err, plan, writer)
+}
+
+// convertError records an operation's error, if any, unless the engine must repeat the statement.
+func (s *Session) convertError(err error, plan *plan, writer *mysqlserver.ResultWriter) error {
 	switch {
 	case err == nil || errors.Is(err, ErrUnsupported):
-		return result, err
+		return err
 	case errors.Is(err, kvclient.ErrStaleSchema) && plan.schema != nil:
 		if writer.Discard() {
-			return result, ErrUnsupported // The engine refreshes the catalog.
+			return ErrUnsupported // The engine refreshes the catalog.
 		}
 		err = sqlerror.New(sqlerror.Retryable, "table %s was altered during the scan; retry", plan.schema.Table.Name)
 	}
-	return result, s.session.FailStatement(err)
+	return s.session.FailStatement(err)
 }

@@ -61,7 +61,19 @@ func (u *updateOperation) run(ctx context.Context, e *execution) (result mysqlse
 		}
 	}
 	e.mutations = append(e.mutations, mutation)
+	if e.startMutations() {
+		return result, mysqlserver.ErrPending
+	}
 	counts, err := e.applyMutations(ctx)
+	return u.finish(e, counts, err)
+}
+
+func (u *updateOperation) resume(ctx context.Context, e *execution) (mysqlserver.Result, error) {
+	counts, err := e.pending.call.FinishMutate(ctx)
+	return u.finish(e, counts, err)
+}
+
+func (u *updateOperation) finish(e *execution, counts kvclient.Result, err error) (result mysqlserver.Result, _ error) {
 	if err != nil {
 		return result, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
 // Buffers that have outgrown these limits are left to the garbage collector.
@@ -31,6 +32,12 @@ type readBuffers struct {
 	response protocol.ReadResponse
 }
 
+func (c *Client) acquireReadBuffers(schema *rowcodec.Schema, key []byte) *readBuffers {
+	b := c.readBuffers.acquire()
+	b.request.Key, b.request.TableId, b.request.TableVersion = key, schema.Table.Id, schema.Table.Version
+	return b
+}
+
 func (c *Client) releaseReadBuffers(b *readBuffers) {
 	*b = readBuffers{}
 	c.readBuffers.Put(b)
@@ -42,6 +49,9 @@ func (c *Client) releaseReadBuffers(b *readBuffers) {
 // before they are queued, and background tasks take copies of keys. Otherwise one session
 // could send the rows of another.
 type commitBuffers struct {
+	work      workload
+	schemas   schemaSet
+	size      transactionSize
 	writes    mutation.Buffer[writeAnnotation]
 	evaluator mutation.Evaluator
 	// mutations is zero beyond its length, and pointers refers to its elements.
@@ -61,12 +71,13 @@ func (b *commitBuffers) newWorkload(mutationCount int) workload {
 	return workload{mutations: b.pointers[:0]}
 }
 
-func (c *Client) releaseCommitBuffers(b *commitBuffers, size transactionSize) {
-	if max(cap(b.writes.Writes), cap(b.mutations)) > maxPooledWriteCount || size.byteCount > maxPooledBytes {
+func (c *Client) releaseCommitBuffers(b *commitBuffers) {
+	if max(cap(b.writes.Writes), cap(b.mutations)) > maxPooledWriteCount || b.size.byteCount > maxPooledBytes {
 		return
 	}
 	b.writes.Truncate(0)
 	clear(b.mutations)
+	b.work, b.schemas, b.size = workload{}, slices.Delete(b.schemas, 0, len(b.schemas)), transactionSize{}
 	b.mutations, b.request, b.response = b.mutations[:0], protocol.WriteRequest{}, protocol.WriteResponse{}
 	c.commitBuffers.Put(b)
 }

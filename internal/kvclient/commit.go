@@ -3,7 +3,6 @@ package kvclient
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -13,19 +12,19 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
-// commit verifies and applies work atomically.
+// commit verifies and applies buffers.work atomically, and releases buffers.
 //
 // The partition of the first key is the primary. All other partitions prepare
 // first: they lock their reads and writes. The primary then evaluates its part
 // and records the commit in one log entry, which is the serialization point.
 // Without other partitions, that entry is all there is.
-func (c *Client) commit(ctx context.Context, buffers *commitBuffers, work *workload, schemas schemaSet, size transactionSize) (Result, error) {
-	op := c.newOperation(ctx)
-	extraTimeout := size.getExtraTimeout()
+func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
+	defer c.releaseCommitBuffers(buffers)
+	extraTimeout := buffers.size.getExtraTimeout()
 	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
 	var blockedKey []byte
 	for {
-		attempt := commitAttempt{client: c, buffers: buffers, schemas: schemas, work: *work, blockedKey: blockedKey}
+		attempt := commitAttempt{client: c, buffers: buffers, schemas: buffers.schemas, work: buffers.work, blockedKey: blockedKey}
 		err := attempt.run(&op)
 		attempt.finish(err)
 		if err == nil {
@@ -73,26 +72,15 @@ type commitAttempt struct {
 	hasPendingPrepare bool                     // A prepare may still be applied.
 }
 
-func (a *commitAttempt) run(op *operation) error {
+func (a *commitAttempt) run(op *operation) (err error) {
 	primary := &a.work
 	for {
-		entry, err := a.client.findRoute(op, primary.getFirstKey())
-		if err != nil {
-			return err
-		}
-		if !primary.isInside(entry) {
-			if a.transaction == nil {
-				a.begin(entry)
-			}
-			if primary, err = a.prepareSecondaries(op, primary); err != nil {
+		if op.started == nil {
+			if primary, err = a.buildPrimaryRequest(op, primary); err != nil {
 				return err
 			}
 		}
-		var step *protocol.TransactionStep
-		if len(a.preparedSpans) > 0 {
-			step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
-		}
-		response, err := a.client.writeOnce(op, primary.fillRequest(&a.buffers.request, step), &a.buffers.response, a.schemas)
+		response, err := a.client.writeOnce(op, &a.buffers.request, &a.buffers.response, a.schemas)
 		switch {
 		case err != nil:
 			return err
@@ -106,6 +94,29 @@ func (a *commitAttempt) run(op *operation) error {
 			return err
 		}
 	}
+}
+
+// buildPrimaryRequest prepares the parts of work outside the primary. It returns
+// the remaining part, for which it fills a.buffers.request.
+func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*workload, error) {
+	entry, err := a.client.findRoute(op, work.getFirstKey())
+	if err != nil {
+		return nil, err
+	}
+	if !work.isInside(entry) {
+		if a.transaction == nil {
+			a.begin(entry)
+		}
+		if work, err = a.prepareSecondaries(op, work); err != nil {
+			return nil, err
+		}
+	}
+	var step *protocol.TransactionStep
+	if len(a.preparedSpans) > 0 {
+		step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+	}
+	work.fillRequest(&a.buffers.request, step)
+	return work, nil
 }
 
 // begin turns the attempt into a two-phase commit. It copies the range checks,

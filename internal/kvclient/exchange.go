@@ -94,6 +94,16 @@ func (e *exchange) logTimeout() {
 func (e *exchange) sendUntilAnswered(op *operation) error {
 	initialRemaining := time.Until(op.deadline)
 	var busyStore *partitionmap.Store // Has the latest attempt, and gets another attemptTimeout.
+	if started := op.started; started != nil {
+		op.started, initialRemaining = nil, op.deadline.Sub(started.startTime)
+		received, hasArrived := e.adoptAttempt(started)
+		if hasArrived && e.handleReply(op, received) {
+			return nil
+		}
+		if !hasArrived && e.handleTimeout(e.firstStore, attemptTimeout) {
+			busyStore = e.firstStore
+		}
+	}
 	for remaining := initialRemaining; ; remaining = time.Until(op.deadline) {
 		if remaining <= 0 || op.ctx.Err() != nil {
 			return op.checkDeadline(e.reason)
@@ -123,14 +133,8 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 				return nil
 			}
 		case <-e.slot.timer.C:
-			switch {
-			case store == nil:
-			case initialRemaining-remaining+delay < busyStoreTimeout && e.pendingCalls[e.pendingCount-1].CheckPeerActivity():
+			if store != nil && e.handleTimeout(store, initialRemaining-remaining+delay) {
 				busyStore = store
-			default:
-				store.SetSilent(true)
-				e.reason = fmt.Sprintf("store %s did not answer", store.Address)
-				e.client.retries.WithLabelValues("TIMEOUT").Inc()
 			}
 		case <-op.ctx.Done():
 		}
@@ -238,6 +242,17 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		return true
 	}
 	e.recordFailure(store, failure.Message)
+	return false
+}
+
+// handleTimeout reports whether store, which has the latest attempt, is only busy.
+func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duration) (isBusy bool) {
+	if elapsed < busyStoreTimeout && e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
+		return true
+	}
+	store.SetSilent(true)
+	e.reason = fmt.Sprintf("store %s did not answer", store.Address)
+	e.client.retries.WithLabelValues("TIMEOUT").Inc()
 	return false
 }
 

@@ -27,6 +27,10 @@ type operation struct {
 	// isSheddable ends the operation with error 1213 when a store reports sustained
 	// overload. It is unset where a failure would discard much finished work.
 	isSheddable bool
+	// Invariant: while started is set, nothing is sent and no error is returned before an
+	// exchange of the same request has adopted its attempt. Otherwise a write could
+	// apply twice, or be reported as not applied.
+	started *PendingCall
 }
 
 func (c *Client) newOperation(ctx context.Context) operation {

@@ -20,6 +20,9 @@ func (c *Client) read(ctx context.Context, schema *rowcodec.Schema, request *pro
 
 // readInto is read with the caller's operation and memory for the response.
 func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) (*protocol.ReadResponse, error) {
+	if op.started != nil && op.started.takeSuccess(response) {
+		return response, nil
+	}
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
 	for {
@@ -46,10 +49,14 @@ func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protoc
 
 // Get implements Executor. The read is linearizable.
 func (c *Client) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
-	buffers := c.readBuffers.acquire()
+	return c.getRow(c.newOperation(ctx), schema, key)
+}
+
+func (c *Client) getRow(op operation, schema *rowcodec.Schema, key []byte) ([]byte, error) {
+	buffers := c.acquireReadBuffers(schema, key)
 	defer c.releaseReadBuffers(buffers)
-	buffers.request = protocol.ReadRequest{Key: key, TableId: schema.Table.Id, TableVersion: schema.Table.Version}
-	response, err := c.readInto(c.newSheddableOperation(ctx), schema, &buffers.request, &buffers.response)
+	op.isSheddable = true
+	response, err := c.readInto(op, schema, &buffers.request, &buffers.response)
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,8 @@ const maxCachedBytes = MaxTransactionBytes
 type Transaction struct {
 	*commitBuffers // Nil after Commit.
 	client         *Client
-	schemas        schemaSet
-	size           transactionSize
+	isPlanned      bool // work is built.
+	startedCommit  *PendingCall
 
 	rowChecks   []*protocol.RowCheck
 	reads       map[string]rowRead
@@ -171,20 +171,27 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if t.commitBuffers == nil {
 		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
 	}
-	err := t.commitWorkload(ctx)
-	t.client.releaseCommitBuffers(t.commitBuffers, t.size)
-	t.commitBuffers = nil
+	isNeeded, err := t.planCommit()
+	buffers := t.commitBuffers
+	switch t.commitBuffers = nil; {
+	case t.startedCommit != nil:
+		_, err = t.startedCommit.FinishMutate(ctx)
+	case isNeeded:
+		_, err = t.client.commit(t.client.newOperation(ctx), buffers)
+	default:
+		t.client.releaseCommitBuffers(buffers)
+	}
 	return err
 }
 
-func (t *Transaction) commitWorkload(ctx context.Context) error {
-	if err := cmp.Or(t.size.check(), t.checkWriteVersions()); err != nil {
-		return err
+// planCommit builds t.work, once, and reports whether it must be sent to the stores.
+func (t *Transaction) planCommit() (isNeeded bool, err error) {
+	if !t.isPlanned {
+		if err := cmp.Or(t.size.check(), t.checkWriteVersions()); err != nil {
+			return false, err
+		}
+		t.work, t.isPlanned = t.buildWorkload(), true
 	}
-	work := t.buildWorkload()
-	if len(work.mutations) == 0 && len(work.rangeChecks) == 0 && len(work.rowChecks) <= 1 {
-		return nil // A single linearizable read is its own serialization point.
-	}
-	_, err := t.client.commit(ctx, t.commitBuffers, &work, t.schemas, t.size)
-	return err
+	// A single linearizable read is its own serialization point.
+	return len(t.work.mutations) > 0 || len(t.work.rangeChecks) > 0 || len(t.work.rowChecks) > 1, nil
 }

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 
+	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -15,19 +16,24 @@ import (
 // can never be applied. Otherwise a retry could apply the request twice, or a
 // client could be told that an applied write was not.
 func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, response *protocol.WriteResponse, schemas schemaSet) (*protocol.WriteResponse, error) {
-	s := c.acquireSlot()
+	var s *slot
+	if op.started != nil {
+		s = op.started.slot
+	} else {
+		s = c.acquireSlot()
+	}
 	defer c.releaseSlot(s)
 	for {
-		entry, err := c.findRoute(op, request.Key)
-		if err != nil {
-			return nil, err
+		if op.started == nil {
+			entry, err := c.findRoute(op, request.Key)
+			if err != nil {
+				return nil, err
+			}
+			c.assignRequestID(request, s, entry)
 		}
-		s.sequence++
-		request.Session, request.Slot, request.Sequence = c.session, s.id, s.sequence
-		request.IssuedAt = entry.AdjustTimestamp(c.config.Now().UnixNano())
 		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodWrite, key: request.Key, request: request, response: response}
-		err = e.run(op)
+		err := e.run(op)
 		code := response.Failure.GetCode()
 		isRecorded := response.Failure == nil || code >= protocol.FailureCode_SQL_ERROR && code != protocol.FailureCode_EXPIRED
 		if e.isAmbiguous && (err != nil || !isRecorded) {
@@ -51,6 +57,12 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, respon
 			return response, nil
 		}
 	}
+}
+
+func (c *Client) assignRequestID(request *protocol.WriteRequest, s *slot, entry *partitionmap.Entry) {
+	s.sequence++
+	request.Session, request.Slot, request.Sequence = c.session, s.id, s.sequence
+	request.IssuedAt = entry.AdjustTimestamp(c.config.Now().UnixNano())
 }
 
 // writeIdempotent returns the successful response to a request that is safe to repeat.
@@ -82,23 +94,28 @@ func (c *Client) writeIdempotent(op *operation, request *protocol.WriteRequest, 
 // Mutate implements Executor. The stores evaluate the mutations, so they never
 // conflict with a concurrent write. Mutate retains nothing.
 func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, error) {
-	if len(mutations) == 0 {
-		return Result{}, nil
-	}
-	var size transactionSize
-	var schemas schemaSet
-	buffers := c.commitBuffers.acquire()
-	work := buffers.newWorkload(len(mutations))
-	for index := range mutations {
-		m := &mutations[index]
-		size.addKey(len(m.Key) + len(m.Row) + len(m.Filter) + len(m.Assignments))
-		schemas = schemas.add(m.Schema)
-		work.addMutation(m)
-	}
-	if err := size.check(); err != nil {
+	buffers, err := c.planMutations(mutations)
+	if buffers == nil {
 		return Result{}, err
 	}
-	result, err := c.commit(ctx, buffers, &work, schemas, size)
-	c.releaseCommitBuffers(buffers, size)
-	return result, err
+	return c.commit(c.newOperation(ctx), buffers)
+}
+
+// planMutations returns the input of commit, or nil if there are no mutations.
+func (c *Client) planMutations(mutations []Mutation) (*commitBuffers, error) {
+	if len(mutations) == 0 {
+		return nil, nil
+	}
+	buffers := c.commitBuffers.acquire()
+	buffers.work = buffers.newWorkload(len(mutations))
+	for index := range mutations {
+		m := &mutations[index]
+		buffers.size.addKey(len(m.Key) + len(m.Row) + len(m.Filter) + len(m.Assignments))
+		buffers.schemas = buffers.schemas.add(m.Schema)
+		buffers.work.addMutation(m)
+	}
+	if err := buffers.size.check(); err != nil {
+		return nil, err
+	}
+	return buffers, nil
 }

@@ -32,10 +32,11 @@ const (
 	commandResetConnection = 0x1f
 )
 
-// errSuspended reports that the poller will resume the connection at its next command.
+// errSuspended reports that the poller will resume the connection at its next command,
+// or when its pending statement can continue.
 var errSuspended = errors.New("connection is suspended")
 
-// connection is one client. Only close and interruptRead may be called from
+// connection is one client. Only close, interruptRead and wake may be called from
 // other goroutines.
 type connection struct {
 	packetStream
@@ -53,6 +54,7 @@ type connection struct {
 	session      Session
 	writer       ResultWriter
 	statements   statementTable
+	pending      pendingCommand
 	// localFile is the LOAD DATA LOCAL transfer of the running statement, if any.
 	localFile *localFile
 }
@@ -60,7 +62,7 @@ type connection struct {
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{packetStream: packetStream{socket: socket}, server: server, tcpSocket: socket}
 	if server.poller != nil {
-		if polled, err := server.poller.Adopt(socket, c.run); err == nil {
+		if polled, err := server.poller.Adopt(socket, c); err == nil {
 			c.socket, c.tcpSocket, c.polled = polled, polled, polled
 		}
 	}
@@ -87,8 +89,8 @@ func (c *connection) closeSession() {
 	}
 }
 
-// run serves the connection until it is suspended or ends.
-func (c *connection) run() {
+// Run serves the connection until it is suspended or ends.
+func (c *connection) Run() {
 	if isSuspended := c.serve(); !isSuspended {
 		c.closeSession()
 		c.server.removeConnection(c)
@@ -124,6 +126,9 @@ func (c *connection) serve() (isSuspended bool) {
 
 // serveCommand waits for one command and answers it. An error ends the connection.
 func (c *connection) serveCommand() error {
+	if c.pending.isActive {
+		return c.sendResponse(c.resumeCommand())
+	}
 	if c.server.isDraining.Load() && c.session.GetStatus()&StatusInTransaction == 0 {
 		// A client whose next command is already in flight reads this packet as
 		// the response, and so learns that the command was not run.
@@ -151,10 +156,19 @@ func (c *connection) serveCommand() error {
 	if payload[0] == commandQuit {
 		return io.EOF
 	}
-	if err := c.runCommand(payload[0], payload[1:]); err != nil {
-		c.writeError(err)
+	c.pending.isAllowed = c.polled != nil && len(payload) <= maxPendingCommandBytes
+	if err = c.runCommand(payload[0], payload[1:]); errors.Is(err, ErrPending) {
+		return c.suspendCommand(payload)
 	}
-	err = c.flush()
+	return c.sendResponse(err)
+}
+
+// sendResponse ends a command. An error ends the connection.
+func (c *connection) sendResponse(commandErr error) error {
+	if commandErr != nil {
+		c.writeError(commandErr)
+	}
+	err := c.flush()
 	c.releaseLargeBuffers()
 	return err
 }
@@ -213,7 +227,7 @@ func (c *connection) runQuery(query []byte) error {
 			if c.capabilities&clientMultiStatements == 0 {
 				return errMultipleStatements
 			}
-			moreResults = statusMoreResults
+			moreResults, c.pending.isAllowed = statusMoreResults, false
 		}
 		c.writer.reset(false)
 		result, err := c.session.Query(c.ctx, statement, &c.writer)

@@ -32,6 +32,9 @@ type Client struct {
 	OpenLocalFile func(name string) (io.ReadCloser, error)
 	// Disconnect closes the connection. Any goroutine may call it.
 	Disconnect func()
+	// Wake ends the wait of a statement that returns ErrPending. Any goroutine may
+	// call it, and it does not block.
+	Wake func()
 }
 
 // Session runs the SQL of one connection. Its methods are never called
@@ -41,6 +44,8 @@ type Session interface {
 	// Query runs one statement. If it returns rows, it writes them to writer.
 	Query(ctx context.Context, statement []byte, writer *ResultWriter) (Result, error)
 	Prepare(ctx context.Context, statement string) (Statement, error)
+	// Resume finishes the statement that returned ErrPending.
+	Resume(ctx context.Context, writer *ResultWriter) (Result, error)
 	GetStatus() Status
 	// Reset restores the state of a new session, except for the current database.
 	Reset(ctx context.Context) error

@@ -44,6 +44,7 @@ type testSession struct {
 	client        Client
 	database      string
 	inTransaction bool
+	pendingText   string
 }
 
 func (s *testSession) UseDatabase(_ context.Context, name string) error {
@@ -91,6 +92,8 @@ func (s *testSession) Query(ctx context.Context, statement []byte, writer *Resul
 	switch command {
 	case "echo":
 		return writeText(writer, argument)
+	case "pending", "pending-woken", "pending-block", "restart":
+		return s.startPending(command+" "+argument, writer)
 	case "whoami":
 		return writeText(writer, fmt.Sprint(s.client.User, " ", s.database, " ", s.client.CountsFoundRows))
 	case "begin", "commit":
@@ -150,6 +153,34 @@ func (s *testSession) Query(ctx context.Context, statement []byte, writer *Resul
 	return Result{}, sqlerror.New(sqlerror.Syntax, "unknown command")
 }
 
+func (s *testSession) startPending(text string, writer *ResultWriter) (Result, error) {
+	command, argument, _ := strings.Cut(text, " ")
+	if !writer.AllowsPending() {
+		return writeText(writer, "blocked "+argument)
+	}
+	switch s.pendingText = text; command {
+	case "pending-woken":
+		s.client.Wake()
+	case "pending-block":
+		go func() {
+			s.handler.blocked <- struct{}{}
+			<-s.handler.unblock
+			s.client.Wake()
+		}()
+	default:
+		go s.client.Wake()
+	}
+	return Result{}, ErrPending
+}
+
+func (s *testSession) Resume(_ context.Context, writer *ResultWriter) (Result, error) {
+	command, argument, _ := strings.Cut(s.pendingText, " ")
+	if command == "restart" {
+		return Result{}, ErrRestart
+	}
+	return writeText(writer, "resumed "+argument)
+}
+
 func (s *testSession) Prepare(_ context.Context, text string) (Statement, error) {
 	return &testStatement{session: s, text: text}, nil
 }
@@ -171,6 +202,9 @@ func (s *testStatement) Execute(ctx context.Context, parameters []rowcodec.Value
 	var texts []string
 	for _, parameter := range parameters {
 		texts = append(texts, parameter.String())
+	}
+	if command, _, _ := strings.Cut(s.text, " "); command == "pending" || command == "restart" {
+		return s.session.startPending(command+" "+strings.Join(texts, "|"), writer)
 	}
 	return writeText(writer, strings.Join(texts, "|"))
 }

@@ -187,6 +187,7 @@ func (c *connection) logIn(request loginRequest) (err error) {
 		CollationID:     request.collationID,
 		CountsFoundRows: c.capabilities&clientFoundRows != 0,
 		OpenLocalFile:   c.openLocalFile,
+		Wake:            c.wake,
 		Disconnect:      c.close,
 	})
 	if err != nil || request.database == "" {

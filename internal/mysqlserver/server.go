@@ -3,7 +3,8 @@
 //
 // One goroutine reads a command, runs it and sends the response with one write.
 // Results larger than the output buffer are streamed. On Linux, a connection
-// without TLS holds neither a goroutine nor buffers between commands. See
+// without TLS holds neither a goroutine nor buffers between commands, or while
+// its statement is pending (ErrPending). See
 // journal/mysql-listener.md for why the listener of go-mysql-server is not used.
 //
 // Byte slices that the server passes to a Session or Statement alias the
@@ -108,7 +109,7 @@ func (s *Server) acceptConnections() {
 			c.close()
 			continue
 		}
-		go c.run()
+		go c.Run()
 	}
 }
 

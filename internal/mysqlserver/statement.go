@@ -103,6 +103,7 @@ func (c *connection) executeStatement(payload []byte) error {
 	if !isValid {
 		return newMalformedPacketError("COM_STMT_EXECUTE")
 	}
+	c.pending.isAllowed = c.pending.isAllowed && prepared.binder.longData == nil // A restart would lack it.
 	c.writer.reset(true)
 	result, err := prepared.statement.Execute(c.ctx, parameters, &c.writer)
 	return c.finishStatement(result, err, 0)

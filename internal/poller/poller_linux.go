@@ -80,7 +80,7 @@ func (p *Poller) reportEvents(events []unix.EpollEvent) bool {
 
 // Adopt replaces a TCP connection by a Socket; resume continues after its Suspend.
 // After an error, connection is unchanged.
-func (p *Poller) Adopt(connection net.Conn, resume func()) (*Socket, error) {
+func (p *Poller) Adopt(connection net.Conn, resume Task) (*Socket, error) {
 	tcp, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return nil, errors.ErrUnsupported

@@ -14,7 +14,7 @@ type Poller struct{ workers workerPool }
 func New() (*Poller, error) { return nil, errors.ErrUnsupported }
 
 // Adopt returns errors.ErrUnsupported.
-func (*Poller) Adopt(net.Conn, func()) (*Socket, error) { return nil, errors.ErrUnsupported }
+func (*Poller) Adopt(net.Conn, Task) (*Socket, error) { return nil, errors.ErrUnsupported }
 
 // Close does nothing.
 func (p *Poller) Close() { p.workers.close() }

@@ -45,7 +45,7 @@ type Socket struct {
 	descriptorMu sync.RWMutex
 	descriptor   int // Guarded by descriptorMu; -1 after Close.
 
-	resume                      func()
+	resume                      Task
 	poller                      *Poller
 	readDeadline, writeDeadline time.Time // Guarded by mu.
 	changed                     sync.Cond
@@ -54,7 +54,7 @@ type Socket struct {
 
 // Suspend reports whether the socket has nothing for its reader: no input, no
 // read deadline, and it is open. If so, the reader must leave the socket alone.
-// The function passed to Adopt then runs once, when any of these changes.
+// The task passed to Adopt then runs once, when any of these changes.
 func (s *Socket) Suspend() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -15,6 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type taskFunc func()
+
+func (f taskFunc) Run() { f() }
+
 func startPoller(t *testing.T) *Poller {
 	p, err := New()
 	require.NoError(t, err)
@@ -32,7 +36,7 @@ func connect(t *testing.T, p *Poller, resume func()) (*Socket, *net.TCPConn) {
 	require.NoError(t, peer.SetDeadline(time.Now().Add(time.Minute)))
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	socket, err := p.Adopt(accepted, resume)
+	socket, err := p.Adopt(accepted, taskFunc(resume))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		socket.Close()
@@ -123,4 +127,21 @@ func TestDeadlineAndCloseEndAWait(t *testing.T) {
 	time.AfterFunc(20*time.Millisecond, func() { socket.Close() })
 	_, err = socket.Write(data)
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+// Each task blocks until all have started, so each needs a worker of its own.
+func TestBlockedTasksDoNotDelayOthers(t *testing.T) {
+	p := startPoller(t)
+	for _, taskCount := range []int{2 * maxIdleWorkers, 1, 2, maxIdleWorkers + 1} {
+		var started sync.WaitGroup
+		started.Add(taskCount)
+		for range taskCount {
+			p.Run(taskFunc(func() {}))
+			p.Run(taskFunc(func() {
+				started.Done()
+				started.Wait()
+			}))
+		}
+		started.Wait()
+	}
 }

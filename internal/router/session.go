@@ -33,7 +33,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		OpenLocalFile:   client.OpenLocalFile,
 		CloseConnection: client.Disconnect,
 	})
-	return &session{engine: engineSession, fastPath: h.plans.NewSession(engineSession, client.CountsFoundRows), metrics: h.metrics}, nil
+	return &session{engine: engineSession, fastPath: h.plans.NewSession(engineSession, client), metrics: h.metrics}, nil
 }
 
 // session implements mysqlserver.Session. Each statement tries the fast path
@@ -42,6 +42,9 @@ type session struct {
 	engine   *sqlengine.Session
 	fastPath *fastpath.Session
 	metrics  *metrics
+	// Of the running statement.
+	kind      statementKind
+	startTime time.Time
 }
 
 func (s *session) UseDatabase(ctx context.Context, name string) error {
@@ -68,14 +71,31 @@ func (s *session) Close() {
 }
 
 func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	start, kind, path := time.Now(), classifyStatement(text), pathCached
+	s.startTime, s.kind = time.Now(), classifyStatement(text)
+	path := pathCached
 	result, err := s.fastPath.Query(ctx, text, writer)
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		path = pathEngine
 		result, err = s.runOnEngine(ctx, string(text), nil, writer)
 	}
-	s.metrics.recordStatement(kind, path, time.Since(start), err)
+	s.recordStatement(path, err)
 	return result, err
+}
+
+func (s *session) Resume(ctx context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	result, err := s.fastPath.Resume(ctx, writer)
+	if errors.Is(err, fastpath.ErrUnsupported) {
+		return result, mysqlserver.ErrRestart // The engine needs the text and the parameters.
+	}
+	s.recordStatement(pathCached, err)
+	return result, err
+}
+
+// recordStatement counts the running statement, unless it is pending.
+func (s *session) recordStatement(path executionPath, err error) {
+	if !errors.Is(err, mysqlserver.ErrPending) {
+		s.metrics.recordStatement(s.kind, path, time.Since(s.startTime), err)
+	}
 }
 
 func (s *session) runOnEngine(ctx context.Context, text string, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
@@ -135,13 +155,14 @@ func (s *statement) GetParameterCount() int { return s.parameterCount }
 func (s *statement) GetColumns() []mysqlserver.Column { return s.columns }
 
 func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	start, path := time.Now(), pathCached
+	s.session.startTime, s.session.kind = time.Now(), s.kind
+	path := pathCached
 	result, err := s.fastPath.Execute(ctx, parameters, writer)
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		path = pathEngine
 		result, err = s.runOnEngine(ctx, parameters, writer)
 	}
-	s.session.metrics.recordStatement(s.kind, path, time.Since(start), err)
+	s.session.recordStatement(path, err)
 	return result, err
 }
 
