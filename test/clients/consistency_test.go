@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
@@ -27,12 +26,11 @@ func startTransfers(f *fixture) {
 		f.Execute(f.db, fmt.Sprintf("INSERT INTO orders (seller_id, order_id, total) VALUES (7, %d, %d)", orderID, quantityPerItem),
 			fmt.Sprintf("INSERT INTO order_items VALUES (7, %d, 1, %d)", orderID, quantityPerItem))
 	}
-	var isStopped atomic.Bool
 	var workers sync.WaitGroup
-	f.t.Cleanup(func() { isStopped.Store(true); workers.Wait() })
+	f.t.Cleanup(workers.Wait)
 	for from := 0; from < accountCount; from += 4 {
 		workers.Go(func() {
-			for amount := 1; !isStopped.Load(); amount = -amount {
+			for amount := 1; f.t.Context().Err() == nil; amount = -amount {
 				_, err := f.db.Exec(fmt.Sprintf(`UPDATE orders o JOIN order_items i USING (seller_id, order_id)
 					SET o.total = o.total + IF(o.order_id = %d, %d, %d), i.quantity = i.quantity + IF(o.order_id = %[1]d, %[2]d, %[3]d)
 					WHERE o.seller_id = 7 AND o.order_id IN (%[1]d, %[4]d)`, from, amount, -amount, from+1))
@@ -43,6 +41,17 @@ func startTransfers(f *fixture) {
 			}
 		})
 	}
+}
+
+// repeatStatement executes statement in a loop until the test ends, and ignores its errors.
+func repeatStatement(f *fixture, statement string) {
+	var writer sync.WaitGroup
+	f.t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for f.t.Context().Err() == nil {
+			_, _ = f.db.Exec(statement)
+		}
+	})
 }
 
 func sumLines(t *testing.T, text string) (sum int) {
@@ -80,15 +89,7 @@ func TestNewestListSeesWholeUpdates(t *testing.T) {
 	for orderID := range accountCount + 1 {
 		f.Execute(f.db, fmt.Sprintf("INSERT INTO orders (seller_id, order_id, total) VALUES (7, %d, 0)", orderID))
 	}
-	var isStopped atomic.Bool
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	defer isStopped.Store(true)
-	writer.Go(func() {
-		for !isStopped.Load() {
-			_, _ = f.db.Exec("UPDATE orders SET total = total + 1 WHERE seller_id = 7")
-		}
-	})
+	repeatStatement(f, "UPDATE orders SET total = total + 1 WHERE seller_id = 7")
 	for range 200 {
 		totals := queryText(t, f.db, "SELECT total FROM orders WHERE seller_id = 7 ORDER BY order_id DESC LIMIT 16")
 		first, _, _ := strings.Cut(totals, "\n")
@@ -99,15 +100,7 @@ func TestNewestListSeesWholeUpdates(t *testing.T) {
 func TestDumpDuringWritesFailsOrIsConsistent(t *testing.T) {
 	f := startShop(t, cluster.Options{})
 	f.Execute(f.db, "INSERT INTO orders (seller_id, order_id, total) VALUES (7, 1, 0)", "INSERT INTO order_items VALUES (7, 1, 1, 0)")
-	var isStopped atomic.Bool
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	defer isStopped.Store(true)
-	writer.Go(func() {
-		for !isStopped.Load() {
-			_, _ = f.db.Exec("UPDATE orders JOIN order_items USING (seller_id, order_id) SET total = total + 1, quantity = quantity + 1")
-		}
-	})
+	repeatStatement(f, "UPDATE orders JOIN order_items USING (seller_id, order_id) SET total = total + 1, quantity = quantity + 1")
 	for _, option := range []string{"--lock-tables", "--single-transaction"} {
 		for range 5 {
 			output, err := exec.CommandContext(t.Context(), "mariadb-dump", "--no-defaults", "-h", f.host, "-P", f.port, "-u", "root", option, "shop").CombinedOutput()
