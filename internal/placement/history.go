@@ -72,10 +72,11 @@ const (
 	// sizeSplitClass scans the partition and fails for as long as one hash vector
 	// holds all of it.
 	sizeSplitClass
+	repairClass
 	classCount
 )
 
-var maxRetryDelays = [classCount]time.Duration{30 * time.Second, 2 * time.Second, 30 * time.Minute}
+var maxRetryDelays = [classCount]time.Duration{30 * time.Second, 2 * time.Second, 30 * time.Minute, 30 * time.Second}
 
 func getOperatorClass(operator *Operator) operatorClass {
 	switch {

@@ -31,7 +31,7 @@ func (r *round) repairPartitions() {
 	var damaged, conflicting []*partition
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if !r.canStartOperator(p, routineClass) || r.now < p.history.nextRepairTime {
+		if !r.canStartOperator(p, repairClass) || r.now < p.history.nextRepairTime {
 			continue
 		}
 		if !p.isStable {
@@ -66,6 +66,11 @@ func (r *round) repairPartitions() {
 	}
 }
 
+func (r *round) addRepair(p *partition, target placement, operator Operator) {
+	r.addMove(p, target, operator)
+	p.history.pendingClass = repairClass
+}
+
 // demoteLostVoter makes the lost one of three voters a learner, and reports whether
 // it did. That copies nothing, so it does not queue behind the repair. While the lost
 // store is a voter, a restart of either other one blocks the partition until the
@@ -80,7 +85,7 @@ func (r *round) demoteLostVoter(p *partition) bool {
 	if p.leader != lost {
 		target.leader = p.leader
 	}
-	r.addMove(p, target, Operator{Learners: []uint64{lost.ID}, Reason: r.describeDamage(p, false)})
+	r.addRepair(p, target, Operator{Learners: []uint64{lost.ID}, Reason: r.describeDamage(p, false)})
 	return true
 }
 
@@ -144,7 +149,7 @@ func (r *round) repairMembership(o *objective, p *partition) {
 	if hasMembership(p.descriptor, target.voters, absent) || len(target.voters) == 0 {
 		p.history.nextRepairTime = r.now + repairSearchInterval
 	} else if canStartCopies(p, target) {
-		r.addMove(p, target, Operator{Learners: listStoreIDs(absent), Reason: r.describeDamage(p, len(target.voters) < p.group.ReplicaCount)})
+		r.addRepair(p, target, Operator{Learners: listStoreIDs(absent), Reason: r.describeDamage(p, len(target.voters) < p.group.ReplicaCount)})
 	}
 }
 
@@ -195,7 +200,7 @@ func (r *round) separateReplicas(o *objective, p *partition) {
 	if countConflicts(target.voters) >= countConflicts(p.voters) || !isSafeMove(p, target) {
 		p.history.nextRepairTime = r.now + repairSearchInterval
 	} else if canStartCopies(p, target) {
-		r.addMove(p, target, Operator{Reason: fmt.Sprintf("the replica on store %d shares a zone or machine with another", worst.ID)})
+		r.addRepair(p, target, Operator{Reason: fmt.Sprintf("the replica on store %d shares a zone or machine with another", worst.ID)})
 	}
 }
 

@@ -146,6 +146,27 @@ func TestLostVoterIsDemotedWithoutWaitingForCopies(t *testing.T) {
 	}
 }
 
+func TestFailedMergesDoNotDelayARepair(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 3, partitionCount: 1})
+	m.cluster.Partitions[0].SizeBytes = DefaultMaxPartitionBytes + 1
+	m.runUntil(time.Minute, "the partition is split", func() bool { return len(m.partitions) > 1 })
+	for index := range m.cluster.Partitions {
+		m.cluster.Partitions[index].SizeBytes = 0
+	}
+	failureCount := 0
+	m.shouldFail = func(operator Operator) bool {
+		if operator.Kind == Merge {
+			failureCount++
+		}
+		return operator.Kind == Merge
+	}
+	m.runUntil(time.Hour, "the retry delay of the merges is long", func() bool { return failureCount >= 20 })
+	m.getStore(2).State = StoreLost
+	m.runUntil(time.Second, "store 2 votes nowhere", func() bool {
+		return !slices.ContainsFunc(m.cluster.Partitions, func(p Partition) bool { return slices.Contains(p.Route.Partition.ListVoterStoreIDs(), 2) })
+	})
+}
+
 func TestSurvivorOfTwoVotersIsRepaired(t *testing.T) {
 	m := newModel(t, modelOptions{storeCount: 3})
 	m.getStore(2).State = StoreDead
