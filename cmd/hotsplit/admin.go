@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -47,9 +48,24 @@ func newAdminCommand(command *cobra.Command, run func(ctx context.Context, sessi
 		}
 		defer session.pool.Close()
 		session.output = command.OutOrStdout()
+		if err := session.checkHandshake(command.Context()); err != nil {
+			return err
+		}
 		return run(command.Context(), session, arguments)
 	}
 	return command
+}
+
+// checkHandshake fails if every controller refuses the handshake, which no retry would change.
+func (s *adminSession) checkHandshake(ctx context.Context) (err error) {
+	ctx, cancel := s.limitTime(ctx)
+	defer cancel()
+	for _, address := range s.controller.GetAddresses() {
+		if _, err = s.controller.ProbeController(ctx, address, &protocol.ProbeControllerRequest{}); !errors.Is(err, transport.ErrHandshakeRefused) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %w", controlclient.ErrUnavailable, err)
 }
 
 func (s *adminSession) limitTime(ctx context.Context) (context.Context, context.CancelFunc) {

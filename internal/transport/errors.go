@@ -10,6 +10,9 @@ var (
 	ErrNotSent = errors.New("request not sent")
 	// ErrClosed reports that the Pool or the Server was closed.
 	ErrClosed = errors.New("transport is closed")
+	// ErrHandshakeRefused reports that the peer closed the connection instead of answering
+	// the handshake, as a peer that requires TLS does.
+	ErrHandshakeRefused = errors.New("the peer closed the connection during the handshake; if the peer uses TLS, set --cert-dir")
 
 	errReset = errors.New("connection reset by the caller")
 )

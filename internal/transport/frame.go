@@ -125,7 +125,7 @@ func exchangeHandshake(stream io.ReadWriter) error {
 	}
 	received := make([]byte, HandshakeBytes)
 	if _, err := io.ReadFull(stream, received); errors.Is(err, io.EOF) {
-		return fmt.Errorf("receive handshake: %w; if the peer uses TLS, set --cert-dir", err)
+		return ErrHandshakeRefused
 	} else if err != nil {
 		return fmt.Errorf("receive handshake: %w", err)
 	}

@@ -100,6 +100,12 @@ func TestClusterWithMutualTLS(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Contains(t, output, "2 keys: 0 problems")
 
+	// The hint ends the command before its timeout.
+	output, err = clustertest.RunCommand(t, "status", "--controllers", controllerAddress)
+	require.Error(t, err)
+	require.Contains(t, output, "set --cert-dir")
+	require.NotContains(t, output, "deadline exceeded")
+
 	// A certificate of another authority is refused even if its holder trusts ours.
 	foreignDirectory := issueCertificate(t)
 	ownAuthority, err := os.ReadFile(filepath.Join(certificateDirectory, certificates.AuthorityFile))
