@@ -32,6 +32,15 @@ type statusView struct {
 	Stores               []storeView      `json:"stores"`
 	Operators            []operatorView   `json:"operators"`
 	Jobs                 []string         `json:"jobs"`
+
+	UnavailablePartitions []unavailableView `json:"unavailable_partitions"`
+}
+
+type unavailableView struct {
+	ID              uint64   `json:"id"`
+	LeaderStoreID   uint64   `json:"leader"`
+	VoterStoreIDs   []uint64 `json:"voters"`
+	WorkingStoreIDs []uint64 `json:"working_voters"`
 }
 
 type controllerView struct {
@@ -49,6 +58,7 @@ type storeView struct {
 	ReplicaCount       uint32  `json:"replicas"`
 	LeaderCount        uint32  `json:"leaders"`
 	RecoveringCount    uint32  `json:"recovering"`
+	LaggingCount       uint32  `json:"catching_up"`
 	SizeBytes          uint64  `json:"size_bytes"`
 	DiskUsedBytes      uint64  `json:"disk_used_bytes"`
 	DiskAvailableBytes uint64  `json:"disk_available_bytes"`
@@ -113,7 +123,12 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 	view := &statusView{
 		ClusterID: fmt.Sprintf("%016x", status.ClusterId), Settings: newSettingsView(status.Settings), RouterCount: status.RouterCount,
 		PartitionCount: status.PartitionCount, UnderReplicatedCount: status.UnderReplicatedCount, UnavailableCount: status.UnavailableCount,
-		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...),
+		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...), UnavailablePartitions: []unavailableView{},
+	}
+	for _, partition := range status.UnavailablePartitions {
+		view.UnavailablePartitions = append(view.UnavailablePartitions, unavailableView{
+			ID: partition.PartitionId, LeaderStoreID: partition.LeaderStoreId, VoterStoreIDs: partition.VoterStoreIds, WorkingStoreIDs: append([]uint64{}, partition.WorkingStoreIds...),
+		})
 	}
 	for _, member := range status.Controllers {
 		role := "learner"
@@ -130,7 +145,7 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 			ID: store.StoreId, Address: store.Address, Zone: store.Zone, Machine: store.Machine, State: controller.FormatStoreState(store.State),
 			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, RecoveringCount: statistics.GetRecoveringCount(), SizeBytes: store.SizeBytes,
 			DiskUsedBytes: statistics.GetDiskUsedBytes(), DiskAvailableBytes: statistics.GetDiskAvailableBytes(), IsDiskFull: statistics.GetDiskFull(),
-			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(),
+			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(), LaggingCount: store.LaggingCount,
 		})
 	}
 	for _, operator := range status.Operators {
@@ -160,6 +175,19 @@ func (v *statusView) printTables(output io.Writer) error {
 			humanize.IBytes(store.DiskAvailableBytes), formatRate(store.WritesPerSecond), formatRate(store.ReadsPerSecond), fmt.Sprintf("%.2f", store.CoresUsed),
 		}
 	}))
+	if len(v.UnavailablePartitions) > 0 {
+		fmt.Fprintln(output)
+		err = errors.Join(err, printTable(output, "UNAVAILABLE VOTERS WORKING REASON", v.UnavailablePartitions, func(partition unavailableView) []any {
+			reason := "no majority"
+			if partition.LeaderStoreID == 0 {
+				reason = "no leader"
+			}
+			return []any{fmt.Sprint("p", partition.ID), protocol.FormatIDs(partition.VoterStoreIDs), protocol.FormatIDs(partition.WorkingStoreIDs), reason}
+		}))
+		if omittedCount := int(v.UnavailableCount) - len(v.UnavailablePartitions); omittedCount > 0 {
+			fmt.Fprintf(output, "and %d more\n", omittedCount)
+		}
+	}
 	if len(v.Operators) > 0 {
 		fmt.Fprintln(output)
 		err = errors.Join(err, printTable(output, "OPERATOR ELAPSED PROGRESS REASON", v.Operators, func(operator operatorView) []any {
@@ -181,6 +209,8 @@ func (v storeView) formatState() string {
 		return "up, disk full"
 	case v.RecoveringCount > 0:
 		return fmt.Sprintf("up, %d recovering", v.RecoveringCount)
+	case v.LaggingCount > 0:
+		return fmt.Sprintf("up, %d catching up", v.LaggingCount)
 	}
 	return v.State
 }

@@ -25,7 +25,9 @@ type directoryEntry struct {
 	leaderChangeTime time.Time
 	// leaderLossTime is when the hinted leader's store first reported that it does
 	// not lead. It is zero while the hint is believed.
-	leaderLossTime time.Time
+	leaderLossTime  time.Time
+	hintTime        time.Time // When the leader hint was last set or confirmed.
+	laggingStoreIDs []uint64  // As last reported by a leader.
 }
 
 // directory maps keys to the newest known routes. The stores' descriptors are
@@ -107,7 +109,9 @@ func (d *directory) mergeRoute(route *protocol.Route) *directoryEntry {
 	if previous != nil {
 		if hint := previous.route; !isNewerLeader(route, hint) && partition.FindReplicaOnStore(hint.LeaderStoreId) != nil {
 			entry.route.LeaderStoreId, entry.route.LeaderTerm = hint.LeaderStoreId, hint.LeaderTerm
+			entry.leaderLossTime = previous.leaderLossTime
 		}
+		entry.laggingStoreIDs = previous.laggingStoreIDs
 		if bytes.Equal(previous.route.Partition.End, partition.End) {
 			entry.load, entry.loadTime, entry.leaderChangeTime = previous.load, previous.loadTime, time.Now()
 		}
@@ -131,7 +135,7 @@ func (d *directory) mergeLeader(entry *directoryEntry, route *protocol.Route) {
 		entry.route = &protocol.Route{Partition: known.Partition, LeaderStoreId: route.LeaderStoreId, LeaderTerm: route.LeaderTerm}
 	}
 	if route.LeaderStoreId != known.LeaderStoreId {
-		entry.leaderChangeTime, entry.leaderLossTime = time.Now(), time.Time{}
+		entry.leaderChangeTime, entry.hintTime, entry.leaderLossTime = time.Now(), time.Now(), time.Time{}
 		d.unsaved[string(entry.start)] = entry.route
 		if entry.isReported {
 			d.onRouteChange(entry.route)
@@ -143,7 +147,7 @@ func (d *directory) mergeLeader(entry *directoryEntry, route *protocol.Route) {
 // insertEntry adds an entry that overlaps no other. It neither saves nor publishes it.
 func (d *directory) insertEntry(entry *directoryEntry) {
 	partition := entry.route.Partition
-	entry.start = partition.Start
+	entry.start, entry.hintTime = partition.Start, time.Now()
 	d.byStart.ReplaceOrInsert(entry)
 	d.byID[partition.PartitionId] = entry
 	for _, replica := range partition.Replicas {

@@ -155,6 +155,7 @@ func (s *service) mergeReport(report *protocol.PartitionReport, now time.Time) {
 		return
 	}
 	entry.sizeBytes, entry.isSizeEstimated, entry.leaderLossTime = report.SizeBytes, false, time.Time{}
+	entry.hintTime, entry.laggingStoreIDs = now, report.LaggingStoreIds
 	if report.Load == nil && now.Sub(entry.leaderChangeTime) < leaderWarmupDuration {
 		return
 	}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	// leaderChangeTimeout is how long a partition waits for its next leader's
 	// report before it counts as unavailable. It covers a leadership transfer.
 	leaderChangeTimeout = time.Second
+	// maxListedPartitionCount bounds ClusterStatus.UnavailablePartitions.
+	maxListedPartitionCount = 20
 )
 
 // ListRoutes implements kvclient.Directory.
@@ -108,36 +111,60 @@ func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
 
 	status.PartitionCount = uint32(len(s.directory.byID))
 	for _, entry := range s.directory.byID {
-		load := entry.getLoad(now)
-		var voterCount, workingVoterCount uint32
-		hasLeader := false
-		for _, replica := range entry.route.Partition.Replicas {
-			storeStatus := stores[replica.StoreId]
-			if replica.IsNewVoter() {
-				voterCount++
-			}
-			if storeStatus == nil {
-				continue
-			}
-			isRunning := storeStatus.State == protocol.StoreState_STORE_UP || storeStatus.State == protocol.StoreState_STORE_DRAINING
-			_, isRecovering := slices.BinarySearch(s.stores[replica.StoreId].recoveringIDs, entry.route.Partition.PartitionId)
-			if replica.IsNewVoter() && isRunning && !isRecovering {
-				workingVoterCount++
-			}
-			storeStatus.ReplicaCount++
-			storeStatus.SizeBytes += entry.sizeBytes
-			storeStatus.WritesPerSecond += load.GetWritesPerSecond()
-			if replica.StoreId == entry.route.LeaderStoreId && (entry.leaderLossTime.IsZero() || now.Sub(entry.leaderLossTime) < leaderChangeTimeout) {
-				hasLeader = isRunning
-				storeStatus.LeaderCount++
-				storeStatus.ReadsPerSecond += load.GetReadsPerSecond()
+		s.addPartitionStatus(status, stores, entry, now)
+	}
+	unavailable := status.UnavailablePartitions
+	slices.SortFunc(unavailable, func(a, b *protocol.UnavailablePartition) int { return cmp.Compare(a.PartitionId, b.PartitionId) })
+	status.UnavailableCount, status.UnavailablePartitions = uint32(len(unavailable)), unavailable[:min(len(unavailable), maxListedPartitionCount)]
+}
+
+// addPartitionStatus counts one partition in status and in its stores. The caller holds mu.
+func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
+	partition, load := entry.route.Partition, entry.getLoad(now)
+	var voterCount, laggingCount int
+	var leaderStoreID uint64
+	workingStoreIDs := make([]uint64, 0, 8) // Stays on the stack.
+	for _, replica := range partition.Replicas {
+		if replica.IsNewVoter() {
+			voterCount++
+		}
+		storeStatus, state := stores[replica.StoreId], s.stores[replica.StoreId]
+		if storeStatus == nil {
+			continue
+		}
+		isRunning := storeStatus.State == protocol.StoreState_STORE_UP || storeStatus.State == protocol.StoreState_STORE_DRAINING
+		_, isRecovering := slices.BinarySearch(state.recoveringIDs, partition.PartitionId)
+		if replica.IsNewVoter() && isRunning && !isRecovering {
+			workingStoreIDs = append(workingStoreIDs, replica.StoreId)
+			if slices.Contains(entry.laggingStoreIDs, replica.StoreId) {
+				laggingCount++
+				storeStatus.LaggingCount++
 			}
 		}
-		if workingVoterCount < status.Settings.ReplicationFactor {
-			status.UnderReplicatedCount++
-		}
-		if !hasLeader || 2*workingVoterCount <= voterCount {
-			status.UnavailableCount++
+		storeStatus.ReplicaCount++
+		storeStatus.SizeBytes += entry.sizeBytes
+		storeStatus.WritesPerSecond += load.GetWritesPerSecond()
+		if entry.isLedBy(state, now) {
+			if isRunning {
+				leaderStoreID = replica.StoreId
+			}
+			storeStatus.LeaderCount++
+			storeStatus.ReadsPerSecond += load.GetReadsPerSecond()
 		}
 	}
+	if len(workingStoreIDs)-laggingCount < int(status.Settings.ReplicationFactor) {
+		status.UnderReplicatedCount++
+	}
+	if leaderStoreID == 0 || 2*len(workingStoreIDs) <= voterCount {
+		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
+			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
+		})
+	}
+}
+
+// isLedBy reports whether the leader hint names a store whose reports do not contradict it.
+// A store that has lost the replica says so only by leaving it out of a full report.
+func (e *directoryEntry) isLedBy(state *storeState, now time.Time) bool {
+	return e.route.LeaderStoreId == state.record.StoreId && state.fullReportTime.Sub(e.hintTime) < leaderChangeTimeout &&
+		(e.leaderLossTime.IsZero() || now.Sub(e.leaderLossTime) < leaderChangeTimeout)
 }

@@ -59,13 +59,16 @@ func (g *Group) tickLeader() bool {
 // It reports whether all live followers have the whole log.
 func (g *Group) checkFollowers() bool {
 	g.liveMatch, g.allMatch = g.lastProposed, g.lastProposed
+	awaitsSnapshot := false
 	g.visitFollowers(func(m *member, progress tracker.Progress) {
 		g.allMatch = min(g.allMatch, progress.Match)
+		m.lag.recordMatch(progress.Match, g.lastProposed, g.node.lastTick)
 		if m.isLive() {
 			g.liveMatch = min(g.liveMatch, progress.Match)
 			if progress.Next <= g.storage.baseIndex {
 				g.requestPull(m)
 			}
+			awaitsSnapshot = awaitsSnapshot || m.lag.needsSnapshot
 		}
 		// The log of a learner that copied a snapshot is kept until it is applied,
 		// because the size of that log is the measure of the learner's lag.
@@ -73,10 +76,12 @@ func (g *Group) checkFollowers() bool {
 			g.liveMatch = min(g.liveMatch, progress.Match, m.applied)
 		}
 	})
-	return g.liveMatch == g.lastProposed
+	g.publishLaggingStores()
+	return g.liveMatch == g.lastProposed && !awaitsSnapshot
 }
 
 func (g *Group) requestPull(m *member) {
+	m.lag.needsSnapshot = true
 	g.node.sendNotice(m.peer, &protocol.RaftNotice{
 		PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PULL, To: m.ReplicaId, From: g.replicaID,
 		Term: g.hardState.Term, Index: g.storage.baseIndex, Partition: g.partition, Urgent: g.urgent,

@@ -78,6 +78,7 @@ type member struct {
 	applied     uint64 // Last reported to this leader.
 	copiedBytes uint64
 	totalBytes  uint64
+	lag         lagTracker
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.live }
@@ -94,9 +95,10 @@ type Group struct {
 	status       atomic.Pointer[Status]
 	// term is the Raft term. It is published before any vote or acknowledgement in
 	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
-	term         atomic.Uint64
-	lease        atomic.Pointer[lease]
-	transferTerm atomic.Uint64 // The last term in which this leader began a transfer.
+	term            atomic.Uint64
+	lease           atomic.Pointer[lease]
+	transferTerm    atomic.Uint64 // The last term in which this leader began a transfer.
+	laggingStoreIDs atomic.Pointer[[]uint64]
 
 	// The remaining fields are guarded by node.mu.
 	raw       *raft.RawNode

@@ -40,7 +40,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 	for index, replica := range partition.Replicas {
 		m := &member{Replica: replica}
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
-			m.applied = previous.applied
+			m.applied, m.lag = previous.applied, previous.lag
 		}
 		if replica.ReplicaId != g.replicaID && !g.isProxied(partition, replica) {
 			m.peer = g.node.getPeer(replica.StoreId, replica.Address)

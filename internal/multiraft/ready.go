@@ -60,8 +60,9 @@ func (g *Group) startLeading(entries []*raftpb.Entry) {
 	g.announceIndex, g.lastProposed = g.readIndex, g.readIndex
 	g.electionCount = 0
 	for _, m := range g.members {
-		m.applied = 0
+		m.applied, m.lag = 0, lagTracker{}
 	}
+	g.publishLaggingStores()
 	g.settledTicks = 0
 }
 

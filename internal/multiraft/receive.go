@@ -139,6 +139,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		return g.admitHeartbeat(wire)
 	case raftpb.MsgHeartbeatResp:
 		sender.applied = wire.Applied
+		sender.lag.needsSnapshot = sender.lag.needsSnapshot && wire.Applied < g.storage.baseIndex
 		g.sendEmptyAppends = true
 		return true
 	case raftpb.MsgPreVote:

@@ -2078,8 +2078,10 @@ type StoreStatus struct {
 	// Writes to all its replicas, and reads of those that it leads.
 	WritesPerSecond float64 `protobuf:"fixed64,11,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	ReadsPerSecond  float64 `protobuf:"fixed64,12,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Working voters that are catching up.
+	LaggingCount  uint32 `protobuf:"varint,20,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -2192,6 +2194,13 @@ func (x *StoreStatus) GetWritesPerSecond() float64 {
 func (x *StoreStatus) GetReadsPerSecond() float64 {
 	if x != nil {
 		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetLaggingCount() uint32 {
+	if x != nil {
+		return x.LaggingCount
 	}
 	return 0
 }
@@ -2428,7 +2437,7 @@ type ClusterStatus struct {
 	Operators      []*OperatorStatus      `protobuf:"bytes,5,rep,name=operators,proto3" json:"operators,omitempty"`
 	CatalogVersion uint64                 `protobuf:"varint,6,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// Partitions with fewer working voters than the replication factor.
+	// Partitions with fewer working, caught-up voters than the replication factor.
 	UnderReplicatedCount uint32 `protobuf:"varint,8,opt,name=under_replicated_count,json=underReplicatedCount,proto3" json:"under_replicated_count,omitempty"`
 	// Partitions without a leader, or without a majority of working voters. A
 	// voter works if its store runs and it is not recovering.
@@ -2436,9 +2445,11 @@ type ClusterStatus struct {
 	// Routers that watch this controller.
 	RouterCount uint32 `protobuf:"varint,10,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
 	// Schema changes and purges in progress.
-	Jobs          []string `protobuf:"bytes,11,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Jobs []string `protobuf:"bytes,11,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The 20 unavailable partitions with the lowest ids.
+	UnavailablePartitions []*UnavailablePartition `protobuf:"bytes,20,rep,name=unavailable_partitions,json=unavailablePartitions,proto3" json:"unavailable_partitions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2548,6 +2559,82 @@ func (x *ClusterStatus) GetJobs() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetUnavailablePartitions() []*UnavailablePartition {
+	if x != nil {
+		return x.UnavailablePartitions
+	}
+	return nil
+}
+
+type UnavailablePartition struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// Zero if it has no leader.
+	LeaderStoreId   uint64   `protobuf:"varint,2,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	VoterStoreIds   []uint64 `protobuf:"varint,3,rep,packed,name=voter_store_ids,json=voterStoreIds,proto3" json:"voter_store_ids,omitempty"`
+	WorkingStoreIds []uint64 `protobuf:"varint,4,rep,packed,name=working_store_ids,json=workingStoreIds,proto3" json:"working_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UnavailablePartition) Reset() {
+	*x = UnavailablePartition{}
+	mi := &file_controller_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnavailablePartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnavailablePartition) ProtoMessage() {}
+
+func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
+func (*UnavailablePartition) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *UnavailablePartition) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *UnavailablePartition) GetLeaderStoreId() uint64 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *UnavailablePartition) GetVoterStoreIds() []uint64 {
+	if x != nil {
+		return x.VoterStoreIds
+	}
+	return nil
+}
+
+func (x *UnavailablePartition) GetWorkingStoreIds() []uint64 {
+	if x != nil {
+		return x.WorkingStoreIds
+	}
+	return nil
+}
+
 // ListPartitionsRequest returns the partitions that overlap [start, end), in key order.
 type ListPartitionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2560,7 +2647,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2659,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2672,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -2623,7 +2710,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2722,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2735,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2688,7 +2775,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2787,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2800,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -2735,7 +2822,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2834,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2847,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -2802,7 +2889,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2901,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2914,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -2910,7 +2997,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3009,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3022,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -2967,7 +3054,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3066,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3079,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -3074,7 +3161,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3173,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3186,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3139,7 +3226,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3238,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3251,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3187,7 +3274,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3286,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3299,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3242,7 +3329,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3341,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3354,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3303,7 +3390,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3402,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3415,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3347,7 +3434,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3446,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3459,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{44}
+	return file_controller_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3522,7 +3609,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x05store\x18\x02 \x01(\tR\x05store\"Y\n" +
 	"\x12ChangeStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12-\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x15.hotsplit.StoreActionR\x06action\"\xd0\x03\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x15.hotsplit.StoreActionR\x06action\"\xf5\x03\n" +
 	"\vStoreStatus\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3539,7 +3626,8 @@ const file_controller_proto_rawDesc = "" +
 	"size_bytes\x18\n" +
 	" \x01(\x04R\tsizeBytes\x12*\n" +
 	"\x11writes_per_second\x18\v \x01(\x01R\x0fwritesPerSecond\x12(\n" +
-	"\x10reads_per_second\x18\f \x01(\x01R\x0ereadsPerSecond\"\x7f\n" +
+	"\x10reads_per_second\x18\f \x01(\x01R\x0ereadsPerSecond\x12#\n" +
+	"\rlagging_count\x18\x14 \x01(\rR\flaggingCount\"\x7f\n" +
 	"\x10ControllerStatus\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x04R\fcontrollerId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -3558,7 +3646,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x10source_store_ids\x18\t \x03(\x04R\x0esourceStoreIds\x12(\n" +
 	"\x10target_store_ids\x18\n" +
 	" \x03(\x04R\x0etargetStoreIds\"\x12\n" +
-	"\x10GetStatusRequest\"\xf6\x03\n" +
+	"\x10GetStatusRequest\"\xcd\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
@@ -3572,7 +3660,13 @@ const file_controller_proto_rawDesc = "" +
 	"\x11unavailable_count\x18\t \x01(\rR\x10unavailableCount\x12!\n" +
 	"\frouter_count\x18\n" +
 	" \x01(\rR\vrouterCount\x12\x12\n" +
-	"\x04jobs\x18\v \x03(\tR\x04jobs\"U\n" +
+	"\x04jobs\x18\v \x03(\tR\x04jobs\x12U\n" +
+	"\x16unavailable_partitions\x18\x14 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x15unavailablePartitions\"\xb5\x01\n" +
+	"\x14UnavailablePartition\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12&\n" +
+	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12&\n" +
+	"\x0fvoter_store_ids\x18\x03 \x03(\x04R\rvoterStoreIds\x12*\n" +
+	"\x11working_store_ids\x18\x04 \x03(\x04R\x0fworkingStoreIds\"U\n" +
 	"\x15ListPartitionsRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -3664,7 +3758,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -3700,75 +3794,77 @@ var file_controller_proto_goTypes = []any{
 	(*OperatorStatus)(nil),                // 31: hotsplit.OperatorStatus
 	(*GetStatusRequest)(nil),              // 32: hotsplit.GetStatusRequest
 	(*ClusterStatus)(nil),                 // 33: hotsplit.ClusterStatus
-	(*ListPartitionsRequest)(nil),         // 34: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 35: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 36: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 37: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 38: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 39: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 40: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 41: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 42: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 43: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 44: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 45: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 46: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 47: hotsplit.Route
-	(*Replica)(nil),                       // 48: hotsplit.Replica
-	(*Catalog)(nil),                       // 49: hotsplit.Catalog
-	(*Database)(nil),                      // 50: hotsplit.Database
-	(*TableGroup)(nil),                    // 51: hotsplit.TableGroup
-	(*Table)(nil),                         // 52: hotsplit.Table
-	(*Column)(nil),                        // 53: hotsplit.Column
-	(*Index)(nil),                         // 54: hotsplit.Index
-	(*StoreStatistics)(nil),               // 55: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 56: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 57: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 58: hotsplit.StoreIdentity
+	(*UnavailablePartition)(nil),          // 34: hotsplit.UnavailablePartition
+	(*ListPartitionsRequest)(nil),         // 35: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 36: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 37: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 38: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 39: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 40: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 41: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 42: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 43: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 44: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 45: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 46: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 47: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 48: hotsplit.Route
+	(*Replica)(nil),                       // 49: hotsplit.Replica
+	(*Catalog)(nil),                       // 50: hotsplit.Catalog
+	(*Database)(nil),                      // 51: hotsplit.Database
+	(*TableGroup)(nil),                    // 52: hotsplit.TableGroup
+	(*Table)(nil),                         // 53: hotsplit.Table
+	(*Column)(nil),                        // 54: hotsplit.Column
+	(*Index)(nil),                         // 55: hotsplit.Index
+	(*StoreStatistics)(nil),               // 56: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 57: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 58: hotsplit.PartitionLoad
+	(*StoreIdentity)(nil),                 // 59: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	47, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	48, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
 	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	48, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	49, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	49, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	47, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	50, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	51, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	49, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	50, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	50, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	48, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	51, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	52, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
 	18, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
 	19, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
 	20, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
 	21, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
 	22, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	52, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	53, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
 	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	52, // 15: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	53, // 16: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	54, // 17: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	53, // 15: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	54, // 16: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	55, // 17: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
 	25, // 18: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
 	26, // 19: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
 	27, // 20: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
 	1,  // 21: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
 	0,  // 22: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	55, // 23: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	56, // 24: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	56, // 23: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	57, // 24: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
 	4,  // 25: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
 	30, // 26: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
 	29, // 27: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
 	31, // 28: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	47, // 29: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	57, // 30: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	35, // 31: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	38, // 32: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	40, // 33: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	58, // 34: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	47, // 35: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	58, // 36: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	34, // 29: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	48, // 30: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	58, // 31: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	36, // 32: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	39, // 33: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	41, // 34: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	59, // 35: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	48, // 36: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	59, // 37: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -3808,7 +3904,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -361,9 +361,11 @@ type PartitionReport struct {
 	// Logical size of keys and values.
 	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Absent if the partition is idle.
-	Load          *PartitionLoad `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Load *PartitionLoad `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// Stores whose voters need a snapshot or are over a second behind the log.
+	LaggingStoreIds []uint64 `protobuf:"varint,15,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionReport) Reset() {
@@ -413,6 +415,13 @@ func (x *PartitionReport) GetSizeBytes() uint64 {
 func (x *PartitionReport) GetLoad() *PartitionLoad {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *PartitionReport) GetLaggingStoreIds() []uint64 {
+	if x != nil {
+		return x.LaggingStoreIds
 	}
 	return nil
 }
@@ -784,12 +793,13 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
 	"\x16write_bytes_per_second\x18\x03 \x01(\x01R\x13writeBytesPerSecond\x121\n" +
 	"\x15read_bytes_per_second\x18\x04 \x01(\x01R\x12readBytesPerSecond\x126\n" +
-	"\fhot_prefixes\x18\x05 \x03(\v2\x13.hotsplit.HotPrefixR\vhotPrefixes\"\x84\x01\n" +
+	"\fhot_prefixes\x18\x05 \x03(\v2\x13.hotsplit.HotPrefixR\vhotPrefixes\"\xb0\x01\n" +
 	"\x0fPartitionReport\x12%\n" +
 	"\x05route\x18\x01 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12+\n" +
-	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\"\xd0\x03\n" +
+	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x12*\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xd0\x03\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +

@@ -211,9 +211,9 @@ func (c *cluster) checkStatus(areJobsAllowed bool) error {
 			upCount++
 		}
 	}
-	if upCount != len(c.stores) || len(status.Controllers) != len(c.controllers) || status.UnderReplicatedCount > 0 || len(status.Jobs) > 0 && !areJobsAllowed {
-		return fmt.Errorf("%d stores are up, %d controllers are members, %d partitions are under-replicated; jobs %q, operators %v",
-			upCount, len(status.Controllers), status.UnderReplicatedCount, status.Jobs, status.Operators)
+	if upCount != len(c.stores) || len(status.Controllers) != len(c.controllers) || status.UnderReplicatedCount+status.UnavailableCount > 0 || len(status.Jobs) > 0 && !areJobsAllowed {
+		return fmt.Errorf("%d stores are up, %d controllers are members, %d partitions are under-replicated and %d unavailable; jobs %q, operators %v",
+			upCount, len(status.Controllers), status.UnderReplicatedCount, status.UnavailableCount, status.Jobs, status.Operators)
 	}
 	return nil
 }

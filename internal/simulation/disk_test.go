@@ -98,9 +98,7 @@ func runForgetfulDisk(t *testing.T, createDisk func(*scenario) *simdisk.Disk) {
 		s.network.ResetConnections("store3") // The writes in flight must not arrive later.
 		first.start()
 		healThird()
-		for _, n := range s.controllers {
-			n.start()
-		}
+		s.startControllers()
 		s.readDirectly(8*time.Second, 1, 3)
 		if s.tryWriteWatchedRow() == nil {
 			failf("stores 1 and 3 accepted a write without the writes that only store 2 has")

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 	"github.com/hotsplit/hotsplit/internal/transport"
@@ -68,6 +70,12 @@ func (c *cluster) dropMessages(isSelected func(simnet.Frame, *protocol.RaftMessa
 		batch.Messages = slices.DeleteFunc(batch.Messages, func(m *protocol.RaftMessage) bool { return isSelected(frame, m) })
 		c.pool.Send(getAddress(frame.To), protocol.MethodRaft, batch)
 		return true
+	}
+}
+
+func isAppendTo(storeName string) func(simnet.Frame, *protocol.RaftMessage) bool {
+	return func(frame simnet.Frame, m *protocol.RaftMessage) bool {
+		return frame.To == storeName && raftpb.MessageType(m.Type) == raftpb.MsgApp
 	}
 }
 

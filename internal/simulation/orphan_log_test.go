@@ -38,7 +38,6 @@ func (s *scenario) writeToOrphanLog(oldTables *simdisk.Disk) {
 	for _, n := range s.stores {
 		n.start()
 	}
-	s.waitForDirectRead(1, 2, 4)
 }
 
 func TestOrphanLogSuppliesTheOnlyCopyOfAWrite(t *testing.T) {
@@ -48,6 +47,7 @@ func TestOrphanLogSuppliesTheOnlyCopyOfAWrite(t *testing.T) {
 		s.move(s.parentID, 4, 1, 2)
 		time.Sleep(time.Second)
 		s.writeToOrphanLog(oldTables)
+		s.waitForDirectRead(1, 2, 4)
 	})
 }
 
@@ -66,6 +66,7 @@ func TestOrphanLogStartsAboveTheAppliedIndexOfItsPeers(t *testing.T) {
 		time.Sleep(12 * time.Second) // Store 4 flushes, and truncates its whole log.
 		s.options.storeConfig.LogFlushBytes = 1 << 30
 		s.writeToOrphanLog(oldTables)
+		s.waitForDirectRead(1, 2, 4)
 	})
 }
 

@@ -23,10 +23,11 @@ const (
 
 // reportSummary is what the controller was last told about a partition.
 type reportSummary struct {
-	generation uint64
-	term       uint64
-	sizeBytes  uint64
-	load       float64
+	generation   uint64
+	term         uint64
+	sizeBytes    uint64
+	load         float64
+	laggingCount int
 }
 
 // heartbeater is the state of the heartbeat goroutine.
@@ -87,13 +88,15 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		if tracker := r.tracker.Load(); tracker != nil {
 			load = tracker.Report(now)
 		}
-		summary := reportSummary{partition.Generation, status.Term, uint64(max(r.sizeBytes.Load(), 0)), hotspot.GetLoad(load)}
-		isUrgent := summary.generation != r.lastReport.generation || summary.term != r.lastReport.term || max(summary.load, r.lastReport.load) >= lightLoad
+		laggingStoreIDs := r.group.GetLaggingStoreIDs()
+		summary := reportSummary{partition.Generation, status.Term, uint64(max(r.sizeBytes.Load(), 0)), hotspot.GetLoad(load), len(laggingStoreIDs)}
+		isUrgent := summary.generation != r.lastReport.generation || summary.term != r.lastReport.term ||
+			summary.laggingCount != r.lastReport.laggingCount || max(summary.load, r.lastReport.load) >= lightLoad
 		isDue := (h.requestCount+r.id)%lightReportPeriod == 0
 		if request.Full || isUrgent || isDue && (load != nil || summary != r.lastReport) {
 			r.lastReport = summary
 			route := &protocol.Route{Partition: partition, LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
-			request.Partitions = append(request.Partitions, &protocol.PartitionReport{Route: route, SizeBytes: summary.sizeBytes, Load: load})
+			request.Partitions = append(request.Partitions, &protocol.PartitionReport{Route: route, SizeBytes: summary.sizeBytes, Load: load, LaggingStoreIds: laggingStoreIDs})
 		}
 	}
 	return request
