@@ -65,11 +65,7 @@ func (s *service) writeRecords(writes []recordWrite) error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
 	defer cancel()
-	failure := s.store.Write(ctx, request).Failure
-	for failure.GetCode() == protocol.FailureCode_OVERLOADED && wait.Sleep(ctx, busyRetryInterval) == nil {
-		failure = s.store.Write(ctx, request).Failure
-	}
-	if failure != nil {
+	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return s.store.Write(ctx, request).Failure }); failure != nil {
 		err := fmt.Errorf("write the controller's records: %s: %s", failure.Code, failure.Message)
 		s.cancel(err)
 		return err
@@ -77,12 +73,22 @@ func (s *service) writeRecords(writes []recordWrite) error {
 	return nil
 }
 
+// retryWhileOverloaded keeps the refusals that follow a large write from ending the service.
+func retryWhileOverloaded(ctx context.Context, attempt func() *protocol.Failure) *protocol.Failure {
+	for {
+		if failure := attempt(); failure.GetCode() != protocol.FailureCode_OVERLOADED || wait.Sleep(ctx, busyRetryInterval) != nil {
+			return failure
+		}
+	}
+}
+
 // confirmLeadership succeeds only if no other controller had begun to lead when
 // it was called, so what the caller then reads from memory is current.
 func (s *service) confirmLeadership(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if failure := s.store.Read(ctx, &protocol.ReadRequest{Key: newKey(barrierTag)}).Failure; failure != nil {
+	request := &protocol.ReadRequest{Key: newKey(barrierTag)}
+	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return s.store.Read(ctx, request).Failure }); failure != nil {
 		return fmt.Errorf("%w: %s: %s", errNotLeader, failure.Code, failure.Message)
 	}
 	if !s.isLeader() || s.ctx.Err() != nil {

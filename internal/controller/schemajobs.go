@@ -84,7 +84,7 @@ func (s *service) createReplicas(groupID uint32) error {
 	err := s.runStep(s.ctx, func() bool { return s.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
 		var creations errgroup.Group
 		creations.SetLimit(concurrency)
-		for _, route := range routes {
+		for _, route := range groupByStores(routes) {
 			creations.Go(func() error { return s.createMajority(ctx, route) })
 		}
 		return creations.Wait()
@@ -99,6 +99,24 @@ func (s *service) createReplicas(groupID uint32) error {
 		}
 		return nil
 	})
+}
+
+// groupByStores reorders routes into runs that have the same stores. In key order, the calls
+// in progress would be spread over all stores, and each would flush for every few replicas.
+func groupByStores(routes []*protocol.Route) []*protocol.Route {
+	var runs [][]*protocol.Route
+	lastRunIndexes := map[string]int{}
+	for _, route := range routes {
+		storeIDs := slices.Sorted(slices.Values(route.Partition.ListVoterStoreIDs()))
+		key := protocol.FormatIDs(storeIDs)
+		index, exists := lastRunIndexes[key]
+		if !exists || len(runs[index]) == creationsPerStore*len(storeIDs) {
+			index, runs = len(runs), append(runs, nil)
+			lastRunIndexes[key] = index
+		}
+		runs[index] = append(runs[index], route)
+	}
+	return slices.Concat(runs...)
 }
 
 // createMajority creates a partition on its running stores until a majority has

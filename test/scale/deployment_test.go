@@ -24,6 +24,8 @@ var (
 	requestRate   = flag.Int("rate", 2000, "requests per second in the sale")
 	moveCount     = flag.Int("moves", 0, "random moves before the idle measurement, which give the stores more peers")
 	cutDuration   = flag.Duration("cut", time.Minute, "how long all nodes are cut from the controllers")
+	basePort      = flag.Int("base-port", 0, "as for hotsplit cluster start")
+	sqlPort       = flag.Int("sql-port", 0, "as for hotsplit cluster start")
 	dataDirectory = flag.String("directory", "", "new directory that keeps the data and logs (default: a temporary one)")
 )
 
@@ -55,9 +57,12 @@ func TestDeployment(t *testing.T) {
 	d := &deployment{proxy: newControllerProxy(t)}
 	d.Cluster = clustertest.Start(t, cluster.Options{
 		Directory: *dataDirectory, StoreCount: *storeCount, RouterCount: *routerCount + steadyRouterCount, ZoneCount: zoneCount,
+		BasePort: *basePort, SQLPort: *sqlPort,
 		Advertise: d.proxy.advertiseAddress, ExtraArguments: map[cluster.Role][]string{cluster.RoleRouter: {"--log-level", "debug"}},
 	})
 	d.routers, d.steadyRouters = d.Routers[:*routerCount], d.Routers[*routerCount:]
+	lowerPriority(t, d.Stores, 5)
+	lowerPriority(t, d.routers, 15)
 	d.measurePhase(t, "create two tables", func() { require.NoError(t, newDriver(d.steadyRouters).CreateSchema(t.Context())) })
 	t.Run("idle", d.measureIdleCost)
 	t.Run("sale", d.runSale)

@@ -6,9 +6,20 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
 )
+
+// lowerPriority sets the nice value of nodes, for later starts too. Otherwise a role with
+// hundreds of processes would starve those that have machines of their own in production.
+func lowerPriority(t *testing.T, nodes []*cluster.Node, niceValue int) {
+	for _, node := range nodes {
+		require.NoError(t, unix.Setpriority(unix.PRIO_PGRP, node.GetPID(), niceValue))
+		node.Command = append([]string{"nice", "-n", fmt.Sprint(niceValue)}, node.Command...)
+	}
+}
 
 // readUsage returns zero for a process that has ended.
 func readUsage(pid int) (cpuSeconds float64, residentBytes int) {
