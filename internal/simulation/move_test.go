@@ -243,7 +243,7 @@ func (n *node) getDiskBytes() uint64 { return n.disk.GetUsedBytes(func(string) b
 // A real controller asks for a copy that crawls. It must give up, and until then the
 // log that is written must stay neither on disk nor in memory.
 func TestCrawlingMoveIsDroppedWithinBoundedResources(t *testing.T) {
-	const maxDiskBytes, maxHeapGrowthBytes = 4 << 20, 8 << 20
+	const maxDiskBytes, maxHeapGrowthBytes = 4 << 20, 4 << 20
 	t.Parallel()
 	runSeeds(t, 1, func() {
 		options := newDefaultOptions()
@@ -279,9 +279,9 @@ func TestCrawlingMoveIsDroppedWithinBoundedResources(t *testing.T) {
 		stopMeasuring()
 		stop()
 		writtenBytes := (c.counts[string(acknowledged)] - initialWriteCount) * 20 * 127
-		if c.counts["disk-bytes"] > maxDiskBytes || c.counts["heap-growth-bytes"] > maxHeapGrowthBytes || writtenBytes < 2*maxHeapGrowthBytes {
+		if c.counts["disk-bytes"] > maxDiskBytes || c.counts["heap-growth-bytes"] > maxHeapGrowthBytes || writtenBytes < 4*maxHeapGrowthBytes {
 			failf("%d bytes were written, a store had %d on disk and the heap of all nodes grew by %d; expected at least %d, at most %d and at most %d",
-				writtenBytes, c.counts["disk-bytes"], c.counts["heap-growth-bytes"], 2*maxHeapGrowthBytes, maxDiskBytes, maxHeapGrowthBytes)
+				writtenBytes, c.counts["disk-bytes"], c.counts["heap-growth-bytes"], 4*maxHeapGrowthBytes, maxDiskBytes, maxHeapGrowthBytes)
 		}
 		c.verifyAndReport()
 	})
