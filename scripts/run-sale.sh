@@ -11,6 +11,7 @@
 # EVICT_PAGES=1                keep evicting the stores' tables from the page cache during the load
 # STEP_SECOND                  second of the load at which a step starts; keeps the preload from splitting
 #                              the seller, and prints how long the stores took to balance
+# CPU_TIMES=1                  print each role's user and system seconds during the load
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -62,6 +63,19 @@ sample_balance() {
 	done >"$directory/balance"
 }
 
+read_cpu_ticks() {
+	list_nodes . '"\(.role) \(.pid)"' | while read -r role pid; do
+		awk -v role="$role" -v sign="$1" '{ print role, sign * $14, sign * $15 }' "/proc/$pid/stat"
+	done
+}
+
+sample_cpu_ticks() {
+	wait_for_load
+	read_cpu_ticks -1
+	until grep -q '^checking' "$directory/bench.log"; do sleep 0.02; done
+	read_cpu_ticks 1
+}
+
 save_profiles() {
 	wait_for_load
 	sleep 5
@@ -84,6 +98,8 @@ fi
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
+[ -z "${CPU_TIMES:-}" ] || sample_cpu_ticks >"$directory/ticks" &
+sampler_pid=$!
 
 # A collection stalls the generator for up to 40 ms, which would count as latency.
 GOGC=off GOMEMLIMIT=8GiB taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"
@@ -91,6 +107,9 @@ GOGC=off GOMEMLIMIT=8GiB taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench 
 [ -z "${STEP_SECOND:-}" ] || awk '$1 > 0 && $2 > highest { highest = $2 }
 	$2 > 1.25 { balanced = "" } $2 <= 1.25 && balanced == "" { balanced = $1 }
 	END { printf "balance      peak %.2f times the mean; within 1.25 %s\n", highest, balanced == "" ? "never" : sprintf("after %.1f s", balanced) }' "$directory/balance"
+wait "$sampler_pid"
+[ -z "${CPU_TIMES:-}" ] || awk '{ user[$1] += $2; kernel[$1] += $3 }
+	END { for (role in user) print "cpu seconds ", role, "user", user[role] / 100, "system", kernel[role] / 100 }' "$directory/ticks" | sort
 disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -name '*.sst' -printf '%H %s\n' |
 	awk '{ bytes[$1] += $2 } END { for (store in bytes) if (bytes[store] > max) max = bytes[store]; print int(max / 2^20) }')
 peak_mebibytes=$(list_nodes store '"/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')
