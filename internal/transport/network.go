@@ -16,6 +16,11 @@ import (
 	"net"
 )
 
+// keepAliveDelay is how long a connection is silent before the server's kernel probes the
+// client. A live client has closed it by then, and pings the server itself, so the idle
+// connections of 1,200 routers cost a store no packet.
+const keepAliveDelay = (maxIdleProbes + 4*maxSilentProbes) * probeInterval
+
 // Network opens stream connections. Tests substitute an in-memory one.
 type Network interface {
 	Listen(address string) (net.Listener, error)
@@ -31,7 +36,7 @@ type TCP struct {
 
 // Listen implements Network.
 func (t TCP) Listen(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{KeepAlive: keepAliveDelay}).Listen(context.Background(), "tcp", address)
 	if err != nil || t.TLS == nil {
 		return listener, err
 	}
@@ -45,8 +50,9 @@ func (t TCP) Listen(address string) (net.Listener, error) {
 
 // Dial implements Network.
 func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := &net.Dialer{KeepAlive: -1}
 	if t.TLS == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return dialer.DialContext(ctx, "tcp", address)
 	}
-	return (&tls.Dialer{Config: t.TLS}).DialContext(ctx, "tcp", address)
+	return (&tls.Dialer{NetDialer: dialer, Config: t.TLS}).DialContext(ctx, "tcp", address)
 }
