@@ -91,11 +91,16 @@ func (c *Client) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error)
 // groupID is zero, in key order. It reads in pages, so the result can have
 // overlaps or gaps where a split or merge ran meanwhile.
 func (c *Client) ListPartitions(ctx context.Context, groupID uint32) ([]*protocol.PartitionStatus, error) {
-	request := &protocol.ListPartitionsRequest{Limit: partitionPageSize}
-	request.Start, request.End = hashvector.GetGroupSpan(groupID)
+	start, end := hashvector.GetGroupSpan(groupID)
 	if groupID == 0 {
-		request.End = []byte{0xff, 0xff, 0xff, 0xff}
+		end = []byte{0xff, 0xff, 0xff, 0xff}
 	}
+	return c.ListPartitionsInSpan(ctx, start, end)
+}
+
+// ListPartitionsInSpan is ListPartitions for those that overlap [start, end).
+func (c *Client) ListPartitionsInSpan(ctx context.Context, start, end []byte) ([]*protocol.PartitionStatus, error) {
+	request := &protocol.ListPartitionsRequest{Start: start, End: end, Limit: partitionPageSize}
 	var partitions []*protocol.PartitionStatus
 	for {
 		response, err := callLeader[protocol.ListPartitionsResponse](ctx, c, protocol.MethodListPartitions, requestTimeout, request)

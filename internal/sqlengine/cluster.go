@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -115,13 +114,10 @@ func (x *execution) showTopology(ctx context.Context, node *syntax.ShowTopology)
 		return nil, err
 	}
 	groupID := schema.Table.GroupId
-	partitions, err := x.engine.controller.ListPartitions(ctx, groupID)
+	partitions, err := x.engine.controller.ListPartitionsInSpan(ctx, prefix, hashvector.NormalizeBoundary(hashvector.GetPrefixEnd(prefix)))
 	var rows [][]any
 	for _, status := range partitions {
 		partition := status.Route.Partition
-		if bytes.Compare(partition.End, prefix) <= 0 || bytes.Compare(partition.Start, hashvector.NormalizeBoundary(hashvector.GetPrefixEnd(prefix))) >= 0 {
-			continue
-		}
 		var voters []uint64
 		for _, replica := range partition.Replicas {
 			if replica.Role != protocol.ReplicaRole_ROLE_LEARNER {

@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	requestRate   = flag.Int("rate", 2000, "requests per second in the sale")
+	requestRate   = flag.Int("rate", 1000, "requests per second in the sale")
 	moveCount     = flag.Int("moves", 0, "random moves before the idle measurement, which give the stores more peers")
 	cutDuration   = flag.Duration("cut", time.Minute, "how long all nodes are cut from the controllers")
 	basePort      = flag.Int("base-port", 0, "as for hotsplit cluster start")

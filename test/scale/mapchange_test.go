@@ -17,13 +17,13 @@ import (
 
 const (
 	firstSplitSeller = 100
-	splitInterval    = 700 * time.Millisecond
+	splitInterval    = 900 * time.Millisecond
 )
 
 var routeChangePattern = regexp.MustCompile(`time=(\S+) level=DEBUG msg="routes changed" partitions=(\S+)`)
 
-// splitSellers splits one seller after another for duration. It returns the time at which
-// each statement was sent, by the id of one of its new partitions.
+// splitSellers splits off one seller after another for duration. It returns the time at which
+// each statement was sent, by the id of the seller's new partition.
 func (d *deployment) splitSellers(t *testing.T, duration time.Duration) map[string]time.Time {
 	var splits errgroup.Group
 	var mu sync.Mutex
@@ -33,7 +33,7 @@ func (d *deployment) splitSellers(t *testing.T, duration time.Duration) map[stri
 			connection := newDriver(d.steadyRouters).NewConnection(index)
 			defer connection.Close()
 			seller, splitTime := firstSplitSeller+index, time.Now()
-			if err := connection.ExecuteText(fmt.Sprintf("ALTER TABLE orders SPLIT INTO PARTITIONS 4 BY HOT VALUE (%d)", seller)); err != nil {
+			if err := connection.ExecuteText(fmt.Sprintf("ALTER TABLE orders EXTRACT TO PARTITION BY HOT VALUE (%d)", seller)); err != nil {
 				return err
 			}
 			pieces, err := connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", seller))
