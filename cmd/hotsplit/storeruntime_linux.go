@@ -1,15 +1,51 @@
 package main
 
 import (
+	"math"
+	"runtime"
+	"time"
+
 	"github.com/prometheus/procfs"
+	"go.uber.org/automaxprocs/maxprocs"
+	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
-// newUtilizationSampler returns a function that reports the busy fraction, since
+// quotaRefreshInterval applies because a container can be resized while it runs.
+const quotaRefreshInterval = 5 * time.Second
+
+// getCPUQuota returns the CPUs that the process's control group allows, or infinity.
+func getCPUQuota() float64 {
+	quota := math.Inf(1)
+	// The callback is the library's only way to return the quota. It keeps GOMAXPROCS.
+	_, _ = maxprocs.Set(maxprocs.RoundQuotaFunc(func(cpuCount float64) int {
+		quota = cpuCount
+		return runtime.GOMAXPROCS(0)
+	}))
+	return quota
+}
+
+// newUtilizationSampler returns a function that reports, since its previous call, the
+// used fraction of this process's CPUs or of its CPU quota, whichever is larger.
+func newUtilizationSampler() func() float64 {
+	var quota float64
+	sampleCPUs, quotaRefreshes := newCPUSampler(), rate.Sometimes{Interval: quotaRefreshInterval}
+	lastTime, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
+	return func() float64 {
+		quotaRefreshes.Do(func() { quota = getCPUQuota() })
+		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
+		usedCPUCount := float64(cpuTime-lastCPUTime) / float64(max(1, now.Sub(lastTime)))
+		lastTime, lastCPUTime = now, cpuTime
+		return max(sampleCPUs(), min(1, usedCPUCount/quota))
+	}
+}
+
+// newCPUSampler returns a function that reports the busy fraction, since
 // its previous call, of the CPUs that this process may use, whichever process kept
 // them busy. It reports zero if the kernel does not tell.
-func newUtilizationSampler() func() float64 {
+func newCPUSampler() func() float64 {
 	var lastBusy, lastTotal float64
 	return func() float64 {
 		cpus, _ := cluster.GetCPUAffinity()
