@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/admission"
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -20,6 +21,8 @@ const (
 	// Such a store refuses its requests itself if it loses its quorum, and asking the
 	// followers would multiply the load that made it slow. See journal/overload.md.
 	busyStoreTimeout = 1200 * time.Millisecond
+	// minOverloadRetryTime keeps a last retry from being unanswered at the deadline, which is error 1180.
+	minOverloadRetryTime = 3 * maxBackoff
 	// refreshDelay is how long replicas may answer "not leader", as they do
 	// during an election, before the directory is asked too.
 	refreshDelay = 1200 * time.Millisecond
@@ -32,7 +35,7 @@ type response interface {
 	Reset()
 }
 
-// exchange delivers one request, unchanged, to the leader of its key. A round
+// exchange delivers one request to the leader of its key. A round
 // tries the presumed leader and then each other replica; rounds are separated
 // by a backoff. A store that has not answered is not sent the request again.
 type exchange struct {
@@ -116,7 +119,7 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 		if store != nil {
 			busyStore = nil
 		} else if store = e.chooseStore(entry); store != nil {
-			e.sendAttempt(store)
+			e.sendAttempt(store, remaining)
 		} else {
 			if e.endRound(initialRemaining - remaining) {
 				return ErrStaleSchema
@@ -167,7 +170,11 @@ func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
 	return nil
 }
 
-func (e *exchange) sendAttempt(store *partitionmap.Store) {
+func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duration) {
+	// A write that is still in the store's queue at the deadline would end in error 1180.
+	if write, isWrite := e.request.(*protocol.WriteRequest); isWrite && remaining < admission.MaxDelay*3/2 {
+		write.QueueTimeoutMs = uint32(remaining.Milliseconds()/2) + 1
+	}
 	callback := e.slot.onFirstReply
 	if e.firstStore == nil {
 		e.firstStore = store
@@ -232,8 +239,8 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 	case protocol.FailureCode_OUTCOME_UNKNOWN:
 		e.hasReplica, e.isAmbiguous = true, true
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
-		isLasting := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.isSheddable
-		if isLasting && !e.isAmbiguous && e.pendingCount == 0 {
+		isFinal := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.isSheddable || time.Until(op.deadline) < minOverloadRetryTime
+		if isFinal && !e.isAmbiguous && e.pendingCount == 0 {
 			return true
 		}
 		// The followers cannot help, so the round ends here.

@@ -77,7 +77,7 @@ func convertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 	case protocol.FailureCode_CONFLICT:
 		return errConflict
 	case protocol.FailureCode_OVERLOADED:
-		return errOverloaded
+		return sqlerror.New(sqlerror.Retryable, "%s; not applied, retry after a delay", failure.Message)
 	case protocol.FailureCode_DISK_FULL:
 		return sqlerror.New(sqlerror.DiskFull, "%s", failure.Message)
 	case protocol.FailureCode_INVALID_REQUEST:
@@ -88,8 +88,6 @@ func convertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 
 // errConflict is immutable, like all errors.
 var errConflict error = sqlerror.New(sqlerror.Retryable, "rows that the transaction read have changed; not applied, try restarting transaction")
-
-var errOverloaded error = sqlerror.New(sqlerror.Retryable, "the partition is overloaded; not applied, retry after a delay")
 
 // IsConflict reports whether err says that rows changed after a transaction read them.
 func IsConflict(err error) bool { return errors.Is(err, errConflict) }

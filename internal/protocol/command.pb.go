@@ -870,12 +870,15 @@ type WriteRequest struct {
 	// Installs a schema unless the partition has that version or a newer one.
 	SetSchema *Table `protobuf:"bytes,11,opt,name=set_schema,json=setSchema,proto3" json:"set_schema,omitempty"`
 	// Makes the partition refuse all requests for this table.
-	DropTableId   uint32       `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3" json:"drop_table_id,omitempty"`
-	Backfill      *IndexStep   `protobuf:"bytes,13,opt,name=backfill,proto3" json:"backfill,omitempty"`
-	Purge         *IndexStep   `protobuf:"bytes,14,opt,name=purge,proto3" json:"purge,omitempty"`
-	Barrier       *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DropTableId uint32       `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3" json:"drop_table_id,omitempty"`
+	Backfill    *IndexStep   `protobuf:"bytes,13,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	Purge       *IndexStep   `protobuf:"bytes,14,opt,name=purge,proto3" json:"purge,omitempty"`
+	Barrier     *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// If nonzero, shortens the wait for admission, so that the refusal arrives before the
+	// router's deadline. It has no effect on evaluation and can differ between attempts.
+	QueueTimeoutMs uint32 `protobuf:"varint,16,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1011,6 +1014,13 @@ func (x *WriteRequest) GetBarrier() *BarrierStep {
 		return x.Barrier
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetQueueTimeoutMs() uint32 {
+	if x != nil {
+		return x.QueueTimeoutMs
+	}
+	return 0
 }
 
 // LockHolder is a prepared transaction that blocks a request.
@@ -2047,7 +2057,7 @@ const file_command_proto_rawDesc = "" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\xda\x04\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\x84\x05\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -2066,7 +2076,8 @@ const file_command_proto_rawDesc = "" +
 	"\rdrop_table_id\x18\f \x01(\rR\vdropTableId\x12/\n" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepR\bbackfill\x12)\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepR\x05purge\x12/\n" +
-	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepR\abarrier\"{\n" +
+	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepR\abarrier\x12(\n" +
+	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMs\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x10\n" +

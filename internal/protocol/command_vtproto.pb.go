@@ -278,6 +278,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.Backfill = m.Backfill.CloneVT()
 	r.Purge = m.Purge.CloneVT()
 	r.Barrier = m.Barrier.CloneVT()
+	r.QueueTimeoutMs = m.QueueTimeoutMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1019,6 +1020,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 		return false
 	}
 	if !this.Barrier.EqualVT(that.Barrier) {
+		return false
+	}
+	if this.QueueTimeoutMs != that.QueueTimeoutMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2097,6 +2101,13 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueTimeoutMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Barrier != nil {
 		size, err := m.Barrier.MarshalToSizedBufferVT(dAtA[:i])
@@ -3450,6 +3461,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Barrier != nil {
 		l = m.Barrier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5668,6 +5682,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueTimeoutMs", wireType)
+			}
+			m.QueueTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9790,6 +9823,25 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueTimeoutMs", wireType)
+			}
+			m.QueueTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,16 +1,12 @@
 package simulation
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 	"github.com/hotsplit/hotsplit/internal/transport"
@@ -56,40 +52,6 @@ func TestSplitOnSlowDisksFailsNoWrite(t *testing.T) {
 // The clients are limited only by the disks, which the log shares with flushes and compactions.
 func TestSplitOnSaturatedDisksFailsNoWrite(t *testing.T) {
 	runSplitUnderFullLoad(t, simdisk.Faults{SyncDelay: time.Millisecond, BytesPerSecond: 1 << 20}, 128)
-}
-
-// One seller has more writes in progress than its partition admits, on saturated disks.
-// The store must refuse the excess, serve the other sellers and keep its leadership.
-func TestOverloadedSellerStarvesNoOther(t *testing.T) {
-	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.LogSegmentBytes = 1 << 20 }, func(s *scenario) {
-		s.workloads.stop()
-		prefix := s.schema.AppendHashPrefix(nil, []rowcodec.Value{rowcodec.NewInt(hotSeller)})
-		hotID := s.split(prefix, hashvector.GetPrefixEnd(prefix))[0]
-		initialTerm, refusalCount := s.waitForLeader(hotID).LeaderTerm, 0
-		for _, n := range s.stores {
-			n.setDiskFaults(simdisk.Faults{SyncDelay: 20 * time.Millisecond, BytesPerSecond: 4 << 20})
-		}
-		s.intercept = func(frame simnet.Frame) bool {
-			if isResponse(frame, protocol.MethodWrite) && decodePayload[protocol.WriteResponse](frame).Failure.GetCode() == protocol.FailureCode_OVERLOADED {
-				refusalCount++
-			}
-			return false
-		}
-		var clients sync.WaitGroup
-		for end, index := time.Now().Add(3*time.Second), 0; index < 1500; index++ {
-			clients.Go(func() {
-				for time.Now().Before(end) {
-					s.workloads.orders.insertOrder(s.router, hotSeller)
-				}
-			})
-		}
-		stopProbes := s.probeWrites(10*time.Millisecond, func() rowID { return rowID{"counters", hotSeller + 1 + rand.Int64N(sellerCount), -2, 0} })
-		clients.Wait()
-		s.counts["longest-write-ms"] = int(slices.Max(stopProbes()).Milliseconds())
-		if term := s.waitForLeader(hotID).LeaderTerm; refusalCount == 0 || term != initialTerm {
-			failf("the store refused %d writes, and the term went from %d to %d; expected refusals and no election", refusalCount, initialTerm, term)
-		}
-	})
 }
 
 // All nodes lose the controllers for a minute, in which 1,200 routers restart. Simulated

@@ -27,7 +27,8 @@ var errCommitPending = errors.New("the rows to read may be in a batch that is be
 // read is a ReadRequest in progress.
 type read struct {
 	store        *Store
-	replica      *replica // Set once the request counts against admission.
+	replica      *replica
+	isAdmitted   bool
 	request      protocol.ReadRequest
 	confirmation multiraft.Read
 	readIndex    uint64
@@ -66,11 +67,7 @@ func (q *read) start(payload []byte) {
 		return
 	}
 	q.replica, q.confirmation.Owner = r, q
-	if failure := r.admit(partitionLimit, 0); failure != nil {
-		q.refuse(failure)
-	} else if !r.group.ConfirmLeadership(&q.confirmation) {
-		q.Reject()
-	}
+	q.submit()
 }
 
 // Reject implements multiraft.ReadOwner.
@@ -108,9 +105,13 @@ func (q *read) Confirm(readIndex uint64) {
 // readStorage completes a read that planning could not answer from memory. One that
 // may take long gets its own goroutine. The caller has entered the store.
 func (q *read) readStorage(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+	if !statemachine.IsPointRead(&q.request) {
+		q.submitScan(plan, iterator)
+		return
+	}
 	s := q.store
 	start := time.Since(s.start)
-	if int64(start) < s.coldReadUntil.Load() || !statemachine.IsPointRead(&q.request) {
+	if int64(start) < s.coldReadUntil.Load() {
 		s.tasks.Go(func() { q.complete(plan, iterator, nil, nil) })
 		return
 	}
@@ -144,6 +145,10 @@ func (q *read) execute() {
 		q.replica.commitMu.RLock()
 		plan, iterator, response, err = q.plan()
 		q.replica.commitMu.RUnlock()
+	}
+	if iterator != nil && !statemachine.IsPointRead(&q.request) {
+		q.submitScan(plan, iterator)
+		return
 	}
 	q.complete(plan, iterator, response, err)
 }
@@ -192,14 +197,18 @@ func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, re
 func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadResponse{Failure: failure}) }
 
 func (q *read) finish(response *protocol.ReadResponse) {
-	if r := q.replica; r != nil {
-		r.release(0)
-		r.recordLoad(q.request.Key, false, response.SizeVT())
-	}
-	q.store.metrics.readCount.Add(1)
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)
 	}
+	q.reply(response)
+}
+
+func (q *read) reply(response *protocol.ReadResponse) {
+	if r := q.replica; r != nil {
+		q.release()
+		r.recordLoad(q.request.Key, false, response.SizeVT())
+	}
+	q.store.metrics.readCount.Add(1)
 	if q.local != nil {
 		q.local <- response
 	} else {

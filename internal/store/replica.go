@@ -62,8 +62,8 @@ type replica struct {
 	recountCount    int // Corrections of sizeBytes.
 	checksums       []*checksumTask
 
-	tracker   atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
-	admission admission
+	tracker atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
+	queues  queues
 	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64

@@ -61,7 +61,7 @@ type Store struct {
 	pulls     snapshotPulls
 	exports   exports
 	destroyer destroyer
-	admission admission
+	gates     gates
 	metrics   metrics
 
 	maintenanceWakeup chan struct{}
@@ -90,6 +90,7 @@ func Open(config Config) (*Store, error) {
 		maintenanceWakeup: make(chan struct{}, 1),
 		failed:            make(chan error, 1),
 		start:             time.Now(),
+		gates:             newGates(config.CPUCount),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.replicas.initialize()
@@ -116,6 +117,9 @@ func Open(config Config) (*Store, error) {
 	s.registerMetrics()
 	s.node.Start(config.Server)
 	s.registerHandlers(config.Server)
+	for _, gate := range s.gates.list() {
+		s.spawn(func() { gate.Run(s.ctx) })
+	}
 	s.spawn(s.runFlusher)
 	s.spawn(s.runDestroyer)
 	s.spawn(s.runMaintenance)
