@@ -60,6 +60,7 @@ is 1 after a wrong answer.`,
 	addDriverFlags(command, &f.driver)
 	flags.IntVar(&f.config.ConnectionCount, "connections", 0, "connections of this shard (default: one per 25 requests/s, 64 to 2048)")
 	flags.DurationVar(&f.config.RequestTimeout, "timeout", 10*time.Second, "time after which a request is no longer sent or retried")
+	flags.BoolVar(&f.config.SkipsRetries, "no-retry", false, "count error 1213 as a failure, and report its latency separately")
 	flags.DurationVar(&f.config.Settle, "settle", 0, "pause between the preload and the load")
 	flags.BoolVar(&f.isSearch, "search", false, "search for the held rate, starting at --rate, with fresh data for each trial")
 	flags.Float64Var(&f.searchPrecision, "search-precision", 0.05, "relative precision of --search")

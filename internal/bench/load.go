@@ -129,7 +129,11 @@ func (r *Run) finishRequest(finished *request, end time.Duration, hasRow bool, r
 	r.generator.finishRequest(finished, err == nil)
 	second := r.result.Timeline[finished.scheduled/time.Second]
 	traffic := second.selectTraffic(finished.isHot)
-	traffic.selectHistogram(finished.kind).record(end - finished.scheduled)
+	histogram := traffic.selectHistogram(finished.kind)
+	if r.config.SkipsRetries && errors.Is(err, ErrRetryable) {
+		histogram = &traffic.Refusals
+	}
+	histogram.record(end - finished.scheduled)
 	if retryCount > 0 {
 		traffic.Retries.Add(int64(retryCount))
 	}

@@ -111,6 +111,13 @@ func (r *Result) PrintTotals(output io.Writer) {
 	}
 	fmt.Fprintf(output, "p50/p99 ms   write %s, point read %s, range read %s; of these, generator lag %s\n",
 		formatLatency(&total.Writes), formatLatency(&total.PointReads), formatLatency(&total.RangeReads), formatLatency(&measured.DispatchLag))
+	if total.Refusals.CountSamples() > 0 {
+		for index, traffic := range []*Traffic{&measured.Hot, &measured.Other} {
+			fmt.Fprintf(output, "%-12s write %s, point read %s, range read %s; %.1f%% refused in %s\n", []string{"  hot", "  other"}[index],
+				formatLatency(&traffic.Writes), formatLatency(&traffic.PointReads), formatLatency(&traffic.RangeReads),
+				100*float64(traffic.Refusals.CountSamples())/float64(max(traffic.CountRequests(), 1)), formatLatency(&traffic.Refusals))
+		}
+	}
 	r.printCPU(output, total.AcknowledgedWrites.Load()+total.AcknowledgedReads.Load())
 	r.printPartitioning(output)
 	for _, group := range r.Errors.ListGroups() {

@@ -32,6 +32,8 @@ type Config struct {
 	// RequestTimeout is the time after which a request is not sent again, and also
 	// limits its time on a connection. The default is 10 s.
 	RequestTimeout time.Duration
+	// SkipsRetries makes error 1213 final, like an application that sheds load.
+	SkipsRetries bool
 	// KeepSchema uses existing, empty tables.
 	KeepSchema bool
 	// Settle is a pause between the preload and the load.

@@ -28,6 +28,8 @@ type Traffic struct {
 	PointReads Histogram `json:"point_reads"`
 	// RangeReads are lists of newest orders and reads of an order's items.
 	RangeReads Histogram `json:"range_reads"`
+	// Refusals replaces the other histograms for the retryable errors of a run with SkipsRetries.
+	Refusals Histogram `json:"refusals"`
 	// AcknowledgedWrites excludes updates that matched no row.
 	AcknowledgedWrites Counter `json:"acknowledged_writes"`
 	AcknowledgedReads  Counter `json:"acknowledged_reads"`
@@ -41,6 +43,7 @@ func (t *Traffic) merge(other *Traffic) {
 	t.Writes.merge(&other.Writes)
 	t.PointReads.merge(&other.PointReads)
 	t.RangeReads.merge(&other.RangeReads)
+	t.Refusals.merge(&other.Refusals)
 	t.AcknowledgedWrites.Add(other.AcknowledgedWrites.Load())
 	t.AcknowledgedReads.Add(other.AcknowledgedReads.Load())
 	t.Failures.Add(other.Failures.Load())
@@ -60,12 +63,12 @@ func (t *Traffic) selectHistogram(kind requestKind) *Histogram {
 
 // CountRequests returns the number of finished requests.
 func (t *Traffic) CountRequests() int {
-	return t.Writes.CountSamples() + t.PointReads.CountSamples() + t.RangeReads.CountSamples()
+	return t.Writes.CountSamples() + t.PointReads.CountSamples() + t.RangeReads.CountSamples() + t.Refusals.CountSamples()
 }
 
 // GetMaxLatency returns an upper bound on the latency of the slowest request.
 func (t *Traffic) GetMaxLatency() time.Duration {
-	return max(t.Writes.GetQuantile(1), t.PointReads.GetQuantile(1), t.RangeReads.GetQuantile(1))
+	return max(t.Writes.GetQuantile(1), t.PointReads.GetQuantile(1), t.RangeReads.GetQuantile(1), t.Refusals.GetQuantile(1))
 }
 
 // Second measures the requests that were scheduled in one second.

@@ -53,7 +53,7 @@ func (w *worker) serveRequest(r *request) {
 	w.client.SetDeadline(w.run.start.Add(operation.Start + w.run.config.RequestTimeout))
 	err := w.attemptRequest(r, &operation)
 	retryCount := 0
-	for delay := firstRetryDelay; errors.Is(err, ErrRetryable) && operation.End+maxRetryDelay < deadline; delay = min(2*delay, maxRetryDelay) {
+	for delay := firstRetryDelay; errors.Is(err, ErrRetryable) && !w.run.config.SkipsRetries && operation.End+maxRetryDelay < deadline; delay = min(2*delay, maxRetryDelay) {
 		time.Sleep(delay/2 + rand.N(delay/2))
 		retryCount++
 		operation.Start = w.run.getElapsed()
