@@ -34,7 +34,7 @@ every request under 2 s.
 
 The applier now [prefetches in parallel and avoids most seeks](apply.md). For the cutover, our explanation is that a follower skips the
 duplicate checks, so the new leader began with cold filters and a deep level 0. A new member now makes those checks once it has caught up,
-and must stay caught up for up to 5 s. The move under single-row inserts was not repeated, so that explanation is untested. Orders and updates:
+and must stay caught up for up to 5 s. Orders and updates:
 
 | Attempt | Result | Cause | Change |
 |---|---|---|---|
@@ -43,7 +43,13 @@ and must stay caught up for up to 5 s. The move under single-row inserts was not
 | 8 | 11.5 GB moved. No failure; longest request 1.9 s, and 55 ms at the cutover. The final scans were not completed. | The leader's applier was 80% busy. The partition was too large to be scanned into the key filter. | The filter takes partitions five times as large, and sooner. |
 | 9 | 10.3 GB moved through an 18 s cut. No failure; 1.2 s twice, each time as a leader began to use its key filter. | The first keys touched 21,000 new pages with the replica locked. That takes 0.1 s on the development machine. | The pages are touched in the background. A 90 s run, beside full scans, then had 0.3 s at that point and up to 0.7 s elsewhere. |
 
-Attempt 9 cut the network but reset no connection; the earlier attempts covered resets.
+Attempt 9 cut the network but reset no connection.
+
+**Attempt 10 repeated the single-row inserts,** at cb24ed3, and the slow cutover did not recur. `ss -K` reset all connections between the
+target and the other stores at 33% and 51% of the copy. 10.5 GB moved with one snapshot, in 296 s and 41 s of catch-up. None of
+9.1 million inserts failed, and the final scans and `hotsplit check` found nothing. The longest request took 80 ms in the second of the
+cutover, 93 ms two seconds later, and 154 ms in the whole run. The new leader refused 1,270 attempts as overloaded in its first
+three seconds, against 150,000 before. One run agrees with the explanation above, but does not isolate it from the other changes.
 
 ## A hot seller's pieces fed their own load
 
