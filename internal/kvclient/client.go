@@ -97,6 +97,8 @@ type Client struct {
 	session     uint64
 	routes      partitionmap.Map
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
+	writeCount  atomic.Uint64 // Gives each write its sequence number.
+	slotIDPools [256]slotIDPool
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
@@ -114,7 +116,6 @@ type Client struct {
 
 	mu        sync.Mutex
 	freeSlots []*slot               // Guarded by mu.
-	slotCount uint32                // Guarded by mu.
 	lookups   map[lookupKey]*lookup // Guarded by mu.
 	taskCount int                   // Guarded by mu.
 	isClosed  bool                  // Guarded by mu.

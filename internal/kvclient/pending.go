@@ -109,7 +109,7 @@ func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
 	if !p.findLeader(buffers.work.getFirstKey()) || !buffers.work.isInside(p.entry) {
 		return false
 	}
-	p.buffers, p.slot = buffers, p.client.acquireSlot()
+	p.buffers, p.slot = buffers, p.client.acquireWriteSlot(buffers.work.getFirstKey())
 	request := buffers.work.fillRequest(&buffers.request, nil)
 	p.client.assignRequestID(request, p.slot, p.entry)
 	p.sendAttempt(protocol.MethodWrite, request)

@@ -1,13 +1,16 @@
 package kvclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/transport"
@@ -190,5 +193,36 @@ func TestDirectoryFailures(t *testing.T) {
 	dropped := store.newClient(Config{Directory: directoryFunc(func() ([]*protocol.Route, error) { return nil, nil })})
 	if _, err := dropped.Get(t.Context(), plainTable.Schema, plainTable.getKey(order{})); !errors.Is(err, ErrStaleSchema) {
 		t.Errorf("Get in a dropped table group returned %v", err)
+	}
+}
+
+// Each piece of a split copies one record for each slot that has written to the partition.
+func TestSequentialWritesToOneSellerShareASlot(t *testing.T) {
+	t.Parallel()
+	store := newFakeStore(t, 1)
+	client := store.newClient(Config{})
+	must(0, client.PushSchema(t.Context(), plainTable.Table))
+	slotIDs := map[uint32]bool{} // Guarded by store.mu.
+	store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		if bytes.HasPrefix(request.Key, getSellerPrefix(0)) {
+			slotIDs[request.Slot] = true
+		}
+		return faultNone
+	})
+	var writers sync.WaitGroup
+	for seller := range int64(8) {
+		if seller > 0 && bytes.HasPrefix(getSellerPrefix(seller), getSellerPrefix(0)[:hashvector.GroupPrefixLength+1]) {
+			continue // It shares the slot ids of seller 0.
+		}
+		writers.Go(func() {
+			for id := range int64(50) {
+				must(client.Mutate(t.Context(), plainTable.newMutation(Insert, order{seller, id})))
+				time.Sleep(100 * time.Microsecond)
+			}
+		})
+	}
+	writers.Wait()
+	if len(slotIDs) != 1 {
+		t.Errorf("seller 0 was written from %d slots, expected 1", len(slotIDs))
 	}
 }

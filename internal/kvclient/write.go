@@ -20,9 +20,9 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, respon
 	if op.started != nil {
 		s = op.started.slot
 	} else {
-		s = c.acquireSlot()
+		s = c.acquireWriteSlot(request.Key)
 	}
-	defer c.releaseSlot(s)
+	defer c.releaseWriteSlot(s)
 	for {
 		if op.started == nil {
 			entry, err := c.findRoute(op, request.Key)
@@ -60,8 +60,7 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, respon
 }
 
 func (c *Client) assignRequestID(request *protocol.WriteRequest, s *slot, entry *partitionmap.Entry) {
-	s.sequence++
-	request.Session, request.Slot, request.Sequence = c.session, s.id, s.sequence
+	request.Session, request.Slot, request.Sequence = c.session, s.id, c.writeCount.Add(1)
 	request.IssuedAt = entry.AdjustTimestamp(c.config.Now().UnixNano())
 }
 

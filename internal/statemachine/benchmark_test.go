@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -106,6 +109,44 @@ func BenchmarkNewestOrders(b *testing.B) {
 					b.Fatal(response)
 				}
 			}
+		})
+	}
+}
+
+// BenchmarkSplit measures how long the deduplication records of 1,200 routers stop the
+// applier: at a split into 32 pieces, and when the pieces' copies expire.
+func BenchmarkSplit(b *testing.B) {
+	const routerCount, pieceCount = 1200, 32
+	for _, slotCount := range []int{2, 16} {
+		b.Run(fmt.Sprintf("slots=%d", slotCount), func(b *testing.B) {
+			var splitDuration, expiryDuration time.Duration
+			for range b.N {
+				f := newFixture(b, benchmarkMemTable)
+				for index := range routerCount * slotCount {
+					request := newRequest(newInsert(f.orders, 1, int64(index), 0))
+					request.Session, request.Slot, request.Sequence, request.IssuedAt = uint64(1+index/slotCount), uint32(index%slotCount), 1, startTime
+					f.write(request)
+				}
+				pieces := []*protocol.Descriptor{f.partition.CloneVT()}
+				for index := 1; index < pieceCount; index++ {
+					piece := f.partition.CloneVT()
+					piece.PartitionId, piece.Start = piece.PartitionId+uint64(index), append(piece.Start, byte(index))
+					pieces[index-1].End, pieces = piece.Start, append(pieces, piece)
+				}
+				splitTime := time.Now()
+				states, err := f.applier.Split(f.state, pieces)
+				require.NoError(b, errors.Join(err, f.applier.Commit()))
+				expiryTime := time.Now()
+				for index, state := range states {
+					request := &protocol.WriteRequest{Key: pieces[index].Start, SetSchema: f.orders.Table}
+					_, _, err := f.applier.Apply(state, pieces[index], startTime+2*int64(RetentionPeriod), request)
+					require.NoError(b, errors.Join(err, f.applier.Commit()))
+					require.Empty(b, state.outcomes)
+				}
+				splitDuration, expiryDuration = splitDuration+expiryTime.Sub(splitTime), expiryDuration+time.Since(expiryTime)
+			}
+			b.ReportMetric(splitDuration.Seconds()*1000/float64(b.N), "ms/split")
+			b.ReportMetric(expiryDuration.Seconds()*1000/float64(b.N), "ms/expiry")
 		})
 	}
 }
