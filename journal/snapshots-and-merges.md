@@ -37,6 +37,22 @@ its start key", made the same mistake as the first design: a store that missed a
 replica for good, and never received the new child. The freeze now waits until every store has flushed the left partition's
 `begin_merge`, so the left replica's own state answers the question.
 
+## Repair comes before a merge
+
+While a lost store is a voter, one more restart needs the operator, so its demotion must not wait. Chaos seed 731011 showed one that
+did. There were three separate waits. Times are simulated, from the disk loss to the last demotion, with seed 1.
+
+| Wait | Before | After | Change |
+|---|---|---|---|
+| The left leader waited for the lost member until `prepareTimeout`, and refused membership changes meanwhile. The controller had cancelled its operator, but a store never hears of that. | 5.1 s | 0.15 s | A membership change or a shutdown cancels the merge's waits. |
+| A manual job keeps the planner out of its span, also in the pauses between its attempts. | 7.2 s | 0.04 s | The span does not cover a partition with a dead or lost voter. |
+| Failed merges and repairs shared one retry delay in the planner. | Up to 30 s | Under 1 s | Repairs have their own. |
+
+Ending the wait when a member's store falls silent was the other option. It takes up to 800 ms, and misses a member that is live but stuck.
+
+Left: a demotion still waits for a planned move or a size split's scan that is running on the same partition. Cancelling the move would
+discard the copy that the repair needs next. It also waits for an aborted merge's unfreeze, which needs a leader of the right partition.
+
 ## A child's log waits for its parent
 
 A split is not flushed, and its commit index is durable only with a later entry. After a crash a child can therefore have a log

@@ -168,11 +168,11 @@ func (s *service) applyPlan(plan *placement.Plan) error {
 }
 
 // isStartable reports whether partition is unchanged since the round began and
-// claimed by no operator or manual job. The caller holds mu.
+// claimed by no operator or manual job. A job's claim yields to a repair. The caller holds mu.
 func (s *service) isStartable(partition *protocol.Descriptor, busyPartitions map[uint64]*operator, manualSpans []*protocol.Descriptor) bool {
 	entry := s.directory.byID[partition.PartitionId]
-	return entry != nil && entry.route.Partition.Generation == partition.Generation &&
-		busyPartitions[partition.PartitionId] == nil && !slices.ContainsFunc(manualSpans, partition.Overlaps)
+	return entry != nil && entry.route.Partition.Generation == partition.Generation && busyPartitions[partition.PartitionId] == nil &&
+		(!slices.ContainsFunc(manualSpans, partition.Overlaps) || s.checkNoRepairDue(partition.ListVoterStoreIDs()) != nil)
 }
 
 func newPinKey(pin *protocol.KeySpan) []byte {

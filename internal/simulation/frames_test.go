@@ -62,13 +62,20 @@ func (c *cluster) delayFrames(delay time.Duration, isSelected func(simnet.Frame)
 // dropMessages replaces the interceptor with one that removes the selected Raft messages
 // from their batches. isSelected may also change a message.
 func (c *cluster) dropMessages(isSelected func(simnet.Frame, *protocol.RaftMessage) bool) {
+	// A connection that the sender's goroutine dialed would end with the sender's process.
+	sends := make(chan func(), 1024)
+	go func() {
+		for send := range sends {
+			send()
+		}
+	}()
 	c.intercept = func(frame simnet.Frame) bool {
 		if frame.Method != protocol.MethodRaft || frame.From == "operator" {
 			return false
 		}
 		batch := decodePayload[protocol.RaftBatch](frame)
 		batch.Messages = slices.DeleteFunc(batch.Messages, func(m *protocol.RaftMessage) bool { return isSelected(frame, m) })
-		c.pool.Send(getAddress(frame.To), protocol.MethodRaft, batch)
+		sends <- func() { c.pool.Send(getAddress(frame.To), protocol.MethodRaft, batch) }
 		return true
 	}
 }

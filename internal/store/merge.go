@@ -49,19 +49,39 @@ func (r *replica) merge(ctx context.Context, left, right *protocol.Descriptor) *
 	if err := r.store.checkMembersLive(left); err != nil {
 		return newUnavailableFailure(err)
 	}
-	prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	// Only the waits for other stores are preemptible. A proposal or an abort runs to its end.
+	preemptibleCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := errors.Join(r.sendStepToAll(prepareCtx, protocol.MergeStep_MERGE_STEP_PREPARE, right), r.waitForMembers(prepareCtx)); err != nil {
+	r.cancelMerge.Store(&cancel)
+	defer r.cancelMerge.Store(nil)
+	if err := r.prepareMerge(preemptibleCtx, right); err != nil {
 		return newUnavailableFailure(err)
 	}
 	begin := &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_BeginMerge{BeginMerge: right}}
 	if failure := r.proposeControl(ctx, begin); failure != nil {
 		return failure
 	}
-	if err := r.freezeRight(ctx, right); err != nil {
+	if err := r.freezeRight(preemptibleCtx, right); err != nil {
 		return r.abortMerge(ctx, err)
 	}
 	return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: left.Generation, Command: &protocol.ControlCommand_CommitMerge{CommitMerge: right.Generation}})
+}
+
+// preemptMerge makes a merge that is not yet committed abort now. A merge waits for every
+// member, so it would otherwise delay the change that removes a failed one.
+func (r *replica) preemptMerge() {
+	if cancel := r.cancelMerge.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+func (r *replica) prepareMerge(ctx context.Context, right *protocol.Descriptor) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	if err := r.sendStepToAll(ctx, protocol.MergeStep_MERGE_STEP_PREPARE, right); err != nil {
+		return err
+	}
+	return r.waitForMembers(ctx)
 }
 
 func (s *Store) checkMembersLive(partition *protocol.Descriptor) error {

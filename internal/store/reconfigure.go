@@ -54,6 +54,7 @@ func (r *replica) reconfigure(ctx context.Context, target *protocol.Reconfigure)
 		return false, nil, newInvalidFailure(err)
 	}
 	if !r.isBusy.CompareAndSwap(false, true) {
+		r.preemptMerge() // The requester retries.
 		return false, nil, r.newBusyFailure()
 	}
 	defer r.isBusy.Store(false)
@@ -343,6 +344,8 @@ func (r *replica) handOver() bool {
 	if r.isBusy.CompareAndSwap(false, true) {
 		defer r.isBusy.Store(false)
 		step.transferLeadership()
+	} else {
+		r.preemptMerge()
 	}
 	return slices.ContainsFunc(step.members, func(member multiraft.MemberProgress) bool {
 		return member.Live && member.IsNewVoter() && member.ReplicaId != r.replicaID

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -72,6 +73,8 @@ type replica struct {
 	// isBusy is set while a goroutine drives a membership change or a merge.
 	isBusy  atomic.Bool
 	catchUp map[uint64]*catchUp // Owned by that goroutine.
+	// cancelMerge is set while that goroutine drives a merge.
+	cancelMerge atomic.Pointer[context.CancelFunc]
 
 	isDestroyed bool          // Owned by the applier.
 	lastReport  reportSummary // Owned by the heartbeat goroutine.
