@@ -204,11 +204,31 @@ func (r *round) separateReplicas(o *objective, p *partition) {
 	}
 }
 
+// refusesWrites reports whether the store fails the writes of the partitions that it leads.
+func (s *store) refusesWrites() bool { return s.Statistics.GetDiskFull() }
+
+// transferAllLeaders gives each leadership of source to the voter with the fewest that accepts writes.
+func (r *round) transferAllLeaders(source *store) {
+	r.indexReplicas()
+	for _, p := range source.partitions {
+		if p.leader != source || !p.isStable || !r.canStartOperator(p, repairClass) || r.isAtOperatorLimit() {
+			continue
+		}
+		if targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.isActive() || s.refusesWrites() }); len(targets) > 0 {
+			r.addRepair(p, placement{voters: p.voters, leader: findLeastUsed(targets, leaderCountDimension)},
+				Operator{Reason: fmt.Sprintf("the disk of store %d is full", source.ID)})
+		}
+	}
+}
+
 // relieveFullStores moves the largest replica that fits elsewhere off each store
 // whose disk is nearly full.
 func (r *round) relieveFullStores() {
 	const maxCandidateCount = 16
 	for _, source := range r.activeStores {
+		if source.refusesWrites() {
+			r.transferAllLeaders(source)
+		}
 		if source.isReleasing {
 			source.history.nextReliefTime = r.now + reliefInterval
 		}

@@ -249,6 +249,31 @@ func TestFullStoreIsRelievedAndReceivesNothing(t *testing.T) {
 	m.checkMembership(3, 1)
 }
 
+func TestFullStoreLeadsOnlyIfAllVotersAreFull(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 3, partitionCount: 12})
+	m.startWorkload(&workload{writesPerSecond: 2000})
+	isLeading := func() bool {
+		return slices.ContainsFunc(m.cluster.Partitions, func(p Partition) bool { return p.Route.LeaderStoreId == 1 })
+	}
+	m.getStore(1).Statistics = &protocol.StoreStatistics{DiskFull: true}
+	m.runUntil(time.Second, "store 1 leads nothing", func() bool { return !isLeading() })
+	m.takeOperators()
+	m.runFor(2 * time.Minute)
+	if operators := m.takeOperators(); slices.ContainsFunc(operators, func(operator Operator) bool { return operator.LeaderStoreID == 1 }) {
+		t.Errorf("the full store 1 received a leader:%s", formatOperators(operators))
+	}
+
+	m.getStore(2).Statistics, m.getStore(3).Statistics = m.getStore(1).Statistics, m.getStore(1).Statistics
+	m.runFor(time.Minute)
+	if operators := m.takeOperators(); countOperators(operators, TransferLeader) > 0 {
+		t.Errorf("leaders moved between full stores:%s", formatOperators(operators))
+	}
+	for storeID := range uint64(3) {
+		m.getStore(storeID + 1).Statistics = nil
+	}
+	m.runUntil(2*time.Minute, "store 1 leads again", isLeading)
+}
+
 func TestFailingOperatorsBackOff(t *testing.T) {
 	m := newModel(t, modelOptions{storeCount: 3, partitionCount: 1})
 	m.cluster.Partitions[0].SizeBytes = 40 << 30

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -145,6 +146,9 @@ func (s selector) selectPlacement(kept []*store) placement {
 		cost := s.objective.getCost(&candidate.usage, &leadership)
 		if candidate != p.leader {
 			cost += s.objective.getMarginCost(&leadership) + minMoveCost
+		}
+		if candidate.refusesWrites() {
+			cost = math.Inf(1)
 		}
 		if candidate.isActive() && (target.leader == nil || cost < bestCost) {
 			target.leader, bestCost = candidate, cost
