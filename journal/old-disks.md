@@ -55,6 +55,32 @@ disk had the write. The mark also outlived B's return, so A could later have ack
 The price: of 2,000 random simulation runs, which overlap many faults, 111 needed `store forget` and 27 `controller forget`. None of
 1,500 runs with one failure at a time did.
 
+## A log without a replica
+
+Seed 7940 at `0dad6f0` left a partition without a leader with all nodes up. A truncated Pebble manifest had taken the last leader's
+tables back to before its replica, while its Raft log survived, one entry longer than the others after a power loss. The store answered
+probes from that orphan log, so both other voters had a floor that they did not meet. The store itself could not campaign, and only a
+leader or a candidate offered snapshots. The same state arises when a replica stops at a merge whose freeze it lacks, and, by reading,
+when a parent's snapshot overtakes the replay of a split.
+
+| Option | Result |
+|---|---|
+| Leave an orphan log out of the floor | Tried as a planted change: `TestOrphanLogSuppliesTheOnlyCopyOfAWrite` read 1 after 2 was acknowledged. If a prober was rolled back, that log has the only copy. |
+| Drop the log sooner than after ten minutes | Not built. It loses the same write. |
+| Send the log's entries to the probers | Not built. It is a second replication path. |
+| A prober offers a snapshot, which continues the log | Chosen. With only this line added to `0dad6f0`, the seed keeps its schedule up to the power loss, installs the snapshot 0.7 s later, and passes. |
+
+The offer alone was not enough. Each of these has a scenario that fails without it.
+
+- **The snapshot must not precede the log's first entry.** A restarted follower has applied less than a leader would have, and
+  installing its snapshot reset the orphan log: the test read 2 after 3 was acknowledged.
+- **The peers must then learn the commit index from the orphan log,** or none of them ever has such a snapshot.
+- **A replica that stops at an entry saves its commit index,** which is otherwise written only with entries.
+
+Looking for other floors that nobody can meet gave one more. If the voter with the longest log failed after its report, the restarted
+voters waited for it, even with four of five running. A replica that is below its floor and has no leader now drops the reports of dead
+stores. The rest must again intersect every quorum and be fenced, exactly as after a start during that outage.
+
 ## Cost
 
 With three replicas, a restart while another voter is down blocks the partition until that voter returns, is removed,

@@ -36,7 +36,7 @@ What broke replay or the harness:
 | The same 10,000, after those fixes | 1 | 14 |
 | 2,000 at 900e40a | 0 | |
 | 1,501 at 563bcd8 | 1 | 15 |
-| 2,010 at 0dad6f0 | 0 | |
+| 10,000 at 0dad6f0 | 1 | 16 |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -58,9 +58,10 @@ What broke replay or the harness:
     now applies inside a joint configuration too, and that seed passes with it.
 15. Seed 200010 at 563bcd8. One controller was demoted, a second lost its disk and was forgotten, and the survivor then promoted the
     first. The joint configuration's old half still needed the forgotten voter, for which only a new half of two was answered.
+16. Seed 7940 at 0dad6f0. A voter kept the longest log but lost its replica, so nobody could be elected; see [old disks](old-disks.md).
+    The controller still counted that store as the leader, because none of its reports mentioned the partition.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
-No later commit has had 10,000 seeds, so the last three rows are all the evidence for the changes since.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
 
 None of these gave a client a wrong answer in a run, although 10 could have. I had expected the ownership checks to fail first;
@@ -105,11 +106,7 @@ Recovery hides durability bugs: one replica that keeps a write repairs the other
 and they showed only when all replicas lost every unsynced byte together. Removing only the store's ownership check at apply
 was not caught either, because the state machine checks each key again; the table's bug removes both.
 
-## Seeds 1 to 10,000 at `0dad6f0`
+## Separate machines
 
-9,999 passed. Seed 7940 is open: two minutes after the last fault, with all nodes up, partition 3 had no leader. Its last leader,
-store 3, no longer had a replica, and the two other voters stayed in term 2. The controller did not count it as under-replicated.
-The seed replays only on that commit.
-
-On the same commit, `hotsplit chaos load` ran for 100 s on six stores on separate machines, with five power losses (two of all stores), a
+At `0dad6f0`, `hotsplit chaos load` ran for 100 s on six stores on separate machines, with five power losses (two of all stores), a
 zone cut and a one-way cut. Its 390,170 operations had no violation, 302 writes had an unknown outcome, and `hotsplit check` found no problem.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -95,6 +96,14 @@ func (g *Group) tickRecovery(now time.Time) bool {
 	if !r.isActive() {
 		return false
 	}
+	if g.isBlockedByFloor() {
+		// The floor may be an entry that only a dead store has. The other reports are
+		// then evaluated as they would be after a start during that store's outage.
+		maps.DeleteFunc(r.reports, func(storeID uint64, _ *protocol.RaftNotice) bool {
+			p := g.node.peers[storeID]
+			return p != nil && !p.live
+		})
+	}
 	g.evaluateReports(now)
 	if r.admitsLog(g.storage.lastTerm, g.storage.lastIndex) {
 		r.reports = nil
@@ -105,6 +114,11 @@ func (g *Group) tickRecovery(now time.Time) bool {
 		g.sendProbes()
 	}
 	return true
+}
+
+// isBlockedByFloor reports whether the replica knows no leader that would bring its log up to the floor.
+func (g *Group) isBlockedByFloor() bool {
+	return !g.recovery.waiting && !g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex) && g.status.Load().LeaderStoreID == 0
 }
 
 func (g *Group) sendProbes() {
@@ -278,7 +292,7 @@ func (g *Group) evaluateReports(now time.Time) {
 		}
 	}
 	if needsFence && r.fenceTerm == 0 {
-		if r.waiting && now.Sub(r.start) >= fenceDelay {
+		if (r.waiting || g.isBlockedByFloor()) && now.Sub(r.start) >= fenceDelay {
 			r.fenceTerm = term + fenceTermGap
 			g.sendProbes()
 		}

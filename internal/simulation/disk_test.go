@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 )
@@ -193,5 +195,51 @@ func TestSurvivorOfTwoVotersPromotesALearnerBesideTheForgottenOne(t *testing.T) 
 		s.getStore(1).current.store.ForgetStores([]uint64{2})
 		s.move(s.parentID, 1, 2, 3)
 		s.writeWatchedRow()
+	})
+}
+
+// Stores 2 and 3 take their floor from an entry that only the leader has, and the leader then fails.
+func TestFourOfFiveElectWithoutTheLongestReportedLog(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeCount, o.settings.ReplicationFactor = 5, 5 }, func(s *scenario) {
+		s.workloads.stop()
+		s.move(s.parentID, 1, 2, 3, 4, 5)
+		s.dropMessages(func(_ simnet.Frame, m *protocol.RaftMessage) bool { return len(m.Entries) > 0 })
+		if s.tryWriteWatchedRow() == nil {
+			failf("a write was acknowledged although no follower received it")
+		}
+		for _, n := range s.stores[1:3] {
+			n.kill()
+			n.start()
+			waitUntil("start "+n.name, stepTimeout, n.checkReady)
+		}
+		s.getStore(1).kill()
+		s.intercept = nil
+		s.waitForDirectRead(2, 3, 4, 5)
+	})
+}
+
+// As above, but the entry is committed on stores 1, 2 and 4, and store 2 has lost it.
+func TestFloorOutlastsItsReporterWhileTheOtherCopyIsCutOff(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeCount, o.settings.ReplicationFactor = 5, 5 }, func(s *scenario) {
+		s.workloads.stop()
+		s.move(s.parentID, 1, 2, 3, 4, 5)
+		time.Sleep(time.Second)
+		second, receivers := s.getStore(2), []string{"store2", "store4"}
+		oldDisk := second.disk.CloneAfterPowerLoss(0)
+		s.dropMessages(func(frame simnet.Frame, m *protocol.RaftMessage) bool {
+			return len(m.Entries) > 0 && !slices.Contains(receivers, frame.To)
+		})
+		s.writeWatchedRow()
+		receivers = nil
+		second.kill()
+		second.replaceDisk(oldDisk)
+		second.start()
+		waitUntil("start store 2", stepTimeout, second.checkReady)
+		s.getStore(1).kill()
+		heal := s.isolate(s.getStore(4))
+		s.intercept = nil
+		s.readDirectly(5*time.Second, 2, 3, 5)
+		heal()
+		s.waitForDirectRead(2, 3, 4, 5)
 	})
 }
