@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -40,11 +41,12 @@ type directory struct {
 	byID          map[uint64]*directoryEntry
 	replicaCounts map[uint64]int // By store id.
 	// unsaved maps a start key to its route, or to nil if it was removed.
-	unsaved       map[string]*protocol.Route
-	onRouteChange func(*protocol.Route)
+	unsaved map[string]*protocol.Route
+	// onRouteChange receives the routes that routers need. hasNewSpan marks a split or merge.
+	onRouteChange func(route *protocol.Route, hasNewSpan bool)
 }
 
-func newDirectory(onRouteChange func(*protocol.Route)) *directory {
+func newDirectory(onRouteChange func(*protocol.Route, bool)) *directory {
 	return &directory{
 		byStart: btree.NewG(32, func(left, right *directoryEntry) bool { return bytes.Compare(left.start, right.start) < 0 }),
 		byID:    map[uint64]*directoryEntry{}, replicaCounts: map[uint64]int{},
@@ -118,8 +120,16 @@ func (d *directory) mergeRoute(route *protocol.Route) *directoryEntry {
 	}
 	d.insertEntry(entry)
 	d.unsaved[string(entry.start)] = entry.route
-	d.onRouteChange(entry.route)
+	hasNewSpan := previous == nil || !bytes.Equal(previous.route.Partition.End, partition.End)
+	// The inner steps of a move leave the routers' entries usable.
+	if hasNewSpan || entry.route.LeaderStoreId != previous.route.LeaderStoreId || !slices.ContainsFunc(partition.Replicas, isInTransition) {
+		d.onRouteChange(entry.route, hasNewSpan && partition.Generation > 1)
+	}
 	return entry
+}
+
+func isInTransition(replica *protocol.Replica) bool {
+	return replica.Role != protocol.ReplicaRole_ROLE_VOTER
 }
 
 func isNewerLeader(route, known *protocol.Route) bool {
@@ -138,7 +148,7 @@ func (d *directory) mergeLeader(entry *directoryEntry, route *protocol.Route) {
 		entry.leaderChangeTime, entry.hintTime, entry.leaderLossTime = time.Now(), time.Now(), time.Time{}
 		d.unsaved[string(entry.start)] = entry.route
 		if entry.isReported {
-			d.onRouteChange(entry.route)
+			d.onRouteChange(entry.route, false)
 		}
 	}
 	entry.isReported = true

@@ -56,7 +56,7 @@ func TestDirectoryConvergesInAnyReportOrder(t *testing.T) {
 
 		// Partial flushes model a leader that dies with unsaved routes.
 		saved := map[string]*protocol.Route{}
-		d := newDirectory(func(*protocol.Route) {})
+		d := newDirectory(func(*protocol.Route, bool) {})
 		for _, partition := range history {
 			d.mergeRoute(&protocol.Route{Partition: partition})
 			maps.Copy(saved, d.takeUnsavedRoutes(random.IntN(2)))
@@ -65,7 +65,7 @@ func TestDirectoryConvergesInAnyReportOrder(t *testing.T) {
 		require.Len(t, d.byID, len(final))
 		require.Equal(t, len(final), d.replicaCounts[1]+d.replicaCounts[2]+d.replicaCounts[3])
 
-		loaded := newDirectory(func(*protocol.Route) {})
+		loaded := newDirectory(func(*protocol.Route, bool) {})
 		for _, start := range slices.Sorted(maps.Keys(saved)) {
 			if saved[start] != nil {
 				loaded.loadRoute(saved[start])

@@ -45,8 +45,11 @@ type watchHub struct {
 	routerCountAt time.Time
 	catalog       *protocol.Catalog
 	queuedRoutes  map[uint64]*protocol.Route // By partition id.
-	sequence      uint64                     // Of the last of batches.
-	batches       [][]byte
+	// urgentIDs are the queued splits and merges. They go first, because a new table or
+	// a lost machine queues routes for many batches.
+	urgentIDs []uint64
+	sequence  uint64 // Of the last of batches.
+	batches   [][]byte
 
 	// Used only by deliverChanges.
 	encodedCatalog        []byte
@@ -95,10 +98,13 @@ func (h *watchHub) hasNews(cursor watchCursor) bool {
 	return cursor.sequence < h.sequence || cursor.catalogVersion < h.catalog.GetVersion()
 }
 
-func (h *watchHub) queueRoute(route *protocol.Route) {
+func (h *watchHub) queueRoute(route *protocol.Route, isUrgent bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.queuedRoutes[route.Partition.PartitionId] = route
+	if isUrgent {
+		h.urgentIDs = append(h.urgentIDs, route.Partition.PartitionId)
+	}
 	h.wakeups.notify()
 }
 
@@ -179,13 +185,21 @@ func (h *watchHub) sealBatch() {
 	}
 	limit := min(maxBatchRoutes, maxRouteDeliveries/max(1, h.routerCount))
 	batch := &protocol.WatchResponse{}
+	takeRoute := func(partitionID uint64) {
+		if route := h.queuedRoutes[partitionID]; route != nil {
+			batch.Routes = append(batch.Routes, route)
+			delete(h.queuedRoutes, partitionID)
+		}
+	}
+	for ; len(h.urgentIDs) > 0 && len(batch.Routes) < limit; h.urgentIDs = h.urgentIDs[1:] {
+		takeRoute(h.urgentIDs[0])
+	}
 	for partitionID := range h.queuedRoutes {
 		if len(batch.Routes) == limit {
 			h.wakeups.notify()
 			break
 		}
-		batch.Routes = append(batch.Routes, h.queuedRoutes[partitionID])
-		delete(h.queuedRoutes, partitionID)
+		takeRoute(partitionID)
 	}
 	h.sequence++
 	h.batches = append(h.batches[max(0, len(h.batches)-retainedBatchCount+1):], encodeWatchResponse(batch))
