@@ -10,6 +10,10 @@ import (
 const (
 	// maxPrefetchedBatches limits the partitions that a scan reads at once.
 	maxPrefetchedBatches = 16
+	// maxSparseBatches replaces it while the partitions have fewer than sparseKeyCount
+	// keys each. Round trips then take all the time.
+	maxSparseBatches = 128
+	sparseKeyCount   = 512
 	// minBatchBytes ends a batch. A selective filter takes many pages to reach it.
 	minBatchBytes = 128 << 10
 )
@@ -23,6 +27,7 @@ type storageOrderSource struct {
 
 	batches     []*batch // In key order, all before selection.Start.
 	windowSize  int
+	isSparse    bool                 // The last batch read its whole span, which had few keys.
 	cancel      context.CancelFunc   // Nil until a goroutine is started.
 	recordCheck *protocol.RangeCheck // Covers the delivered batches of a transaction's scan.
 }
@@ -42,9 +47,13 @@ type batch struct {
 }
 
 func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
-	// With a limit, the first partition may well be enough.
-	if s.windowSize = min(max(2*s.windowSize, 1), maxPrefetchedBatches); neededCount == 0 {
+	switch {
+	case s.isSparse && s.windowSize >= maxPrefetchedBatches:
+		s.windowSize = min(s.windowSize+1, maxSparseBatches)
+	case neededCount == 0:
 		s.windowSize = maxPrefetchedBatches
+	default: // With a limit, the first partition may well be enough.
+		s.windowSize = min(max(2*s.windowSize, 1), maxPrefetchedBatches)
 	}
 	if err := s.addBatches(); err != nil {
 		return nil, false, err
@@ -64,7 +73,8 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	s.rowCount += head.rowCount
 	s.recordBatch(head)
 	s.recordPages(&head.pages, head.rowCount, head.rows)
-	if bytes.Compare(head.resumeKey, head.selection.End) >= 0 {
+	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
+	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
 		s.batches = s.batches[1:]
 	} else if s.batches[0] = (&batch{selection: head.selection.WithSpan(head.resumeKey, head.selection.End)}); neededCount == 0 {
 		s.startBatches(neededCount)
