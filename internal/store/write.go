@@ -64,7 +64,9 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if failure != nil {
 		return failure
 	}
-	r.recordLoad(w.request.Key, true, len(payload))
+	if w.request.SetSchema == nil { // A schema reaches each partition once; the planner must not follow it.
+		r.recordLoad(w.request.Key, true, len(payload))
+	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
 	if s.diskFull.Load() && !statemachine.IsValidation(&w.request) && !statemachine.IsCleanup(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
