@@ -40,9 +40,9 @@ const (
 type deployment struct {
 	*clustertest.Cluster
 	proxy *controllerProxy
-	// steadyRouters are additional routers that are never restarted.
+	// steadyRouters are additional routers that stay up while the others restart.
 	routers, steadyRouters []*cluster.Node
-	loadCount              int
+	loadCount, splitCount  int
 }
 
 // TestDeployment fails if an answer is wrong or a request fails, and logs delays and
@@ -51,7 +51,8 @@ func TestDeployment(t *testing.T) {
 	if os.Getenv("HOTSPLIT_FULL_SIZE") == "" {
 		t.Skip("takes minutes; set HOTSPLIT_FULL_SIZE=1")
 	}
-	if *routerCount > 100 {
+	isCrowded := *routerCount > 100
+	if isCrowded {
 		t.Setenv("GOMAXPROCS", "2") // Keeps all threads within the default kernel.pid_max of 32,768.
 	}
 	d := &deployment{proxy: newControllerProxy(t)}
@@ -61,10 +62,19 @@ func TestDeployment(t *testing.T) {
 		Advertise: d.proxy.advertiseAddress, ExtraArguments: map[cluster.Role][]string{cluster.RoleRouter: {"--log-level", "debug"}},
 	})
 	d.routers, d.steadyRouters = d.Routers[:*routerCount], d.Routers[*routerCount:]
-	lowerPriority(t, d.Stores, 5)
-	lowerPriority(t, d.routers, 15)
+	if isCrowded {
+		lowerPriority(t, d.Stores, 5)
+		lowerPriority(t, d.routers, 19)
+		for _, router := range d.routers {
+			router.Command = append([]string{"env", "GOMAXPROCS=1"}, router.Command...)
+		}
+	}
 	d.measurePhase(t, "create two tables", func() { require.NoError(t, newDriver(d.steadyRouters).CreateSchema(t.Context())) })
+	// A router loads the whole map when it starts.
+	d.measurePhase(t, "restart one router", func() { d.Restart(d.steadyRouters[0]) })
+	d.measurePhase(t, "restart all routers", func() { d.Restart(d.Routers...) })
 	t.Run("idle", d.measureIdleCost)
+	t.Run("map", d.measureMapChanges)
 	t.Run("sale", d.runSale)
 	t.Run("restart", d.restartRoutersUnderLoad)
 	t.Run("outage", d.restartRoutersDuringOutage)
@@ -98,7 +108,6 @@ func (d *deployment) measureIdleCost(t *testing.T) {
 			}
 		}
 	}
-	d.Restart(d.routers...) // A router loads the whole map when it starts.
 	time.Sleep(*phaseDuration)
 	d.measurePhase(t, fmt.Sprintf("idle, %.1f peers for each store", float64(len(pairs))/float64(*storeCount)-1), func() { time.Sleep(*phaseDuration) })
 }
@@ -111,7 +120,7 @@ func (d *deployment) runSale(t *testing.T) {
 	connectionCount := d.proxy.acceptedCount.Load()
 	d.Restart(stale...)
 	workload := bench.NewSaleWorkload()
-	workload.Rate, workload.PreloadCount = *requestRate, 50_000
+	workload.Rate, workload.PreloadCount, workload.ZipfExponent = *requestRate, 10_000, 0
 	workload.Warmup, workload.Before, workload.Ramp, workload.Hold = 0, *phaseDuration, 3**phaseDuration, 3**phaseDuration
 	sale := d.startLoad(t, "sale", d.routers, workload)
 	d.proxy.cutAfter(connectionCount)
@@ -120,7 +129,7 @@ func (d *deployment) runSale(t *testing.T) {
 	startTime := time.Now()
 	time.Sleep(workload.Before)
 	var splitTimes map[string]time.Time
-	d.measurePhase(t, "ramp", func() { splitTimes = d.splitSellers(t, workload.Ramp) })
+	d.measurePhase(t, "ramp", func() { splitTimes = d.splitSellers(t, 10, workload.Ramp) })
 	time.Sleep(*phaseDuration / 2)
 	lost := d.selectHotStores(t)
 	killTime := time.Now()
@@ -130,9 +139,7 @@ func (d *deployment) runSale(t *testing.T) {
 	sale.verifyHistory()
 	sale.checkInterval("before the loss", startTime, killTime.Add(-time.Second))
 	sale.checkInterval("after the loss", killTime.Add(-time.Second), time.Now())
-	delays := listArrivalDelays(t, connected, splitTimes)
-	t.Logf("from the statement to a router, over %d splits and %d routers: %s", len(splitTimes), len(connected), formatPercentiles(delays))
-	assert.Zero(t, len(splitTimes)*len(connected)-len(delays), "splits that a connected router missed")
+	checkArrivals(t, connected, splitTimes)
 	assert.Empty(t, listArrivalDelays(t, stale, splitTimes), "splits that reached a stale router")
 	d.proxy.healCut()
 	d.Restart(lost...)

@@ -45,7 +45,7 @@ func newDriver(routers []*cluster.Node) *mysqlclient.Driver {
 // newSteadyWorkload returns a load without a hot seller that runs until it is stopped.
 func newSteadyWorkload(rate int) bench.Workload {
 	w := bench.NewSaleWorkload()
-	w.Rate, w.PreloadCount, w.HotPreloadCount, w.ZipfExponent, w.HotWriteShare, w.HotReadShare = rate, 10_000, 0, 0, 0, 0
+	w.Rate, w.PreloadCount, w.HotPreloadCount, w.ZipfExponent, w.HotWriteShare, w.HotReadShare = rate, 2000, 0, 0, 0, 0
 	w.Warmup, w.Before, w.Ramp, w.Hold = 0, 10*time.Minute, 0, 0
 	return w
 }

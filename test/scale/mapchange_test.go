@@ -9,30 +9,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
 )
 
-const (
-	firstSplitSeller = 100
-	splitInterval    = 900 * time.Millisecond
-)
+const firstSplitSeller = 100
 
 var routeChangePattern = regexp.MustCompile(`time=(\S+) level=DEBUG msg="routes changed" partitions=(\S+)`)
 
-// splitSellers splits off one seller after another for duration. It returns the time at which
+func (d *deployment) measureMapChanges(t *testing.T) {
+	var splitTimes map[string]time.Time
+	d.measurePhase(t, "splits", func() { splitTimes = d.splitSellers(t, 20, 2**phaseDuration) })
+	time.Sleep(2 * time.Second)
+	checkArrivals(t, d.routers, splitTimes)
+}
+
+// splitSellers splits off sellerCount sellers over duration. It returns the time at which
 // each statement was sent, by the id of the seller's new partition.
-func (d *deployment) splitSellers(t *testing.T, duration time.Duration) map[string]time.Time {
+func (d *deployment) splitSellers(t *testing.T, sellerCount int, duration time.Duration) map[string]time.Time {
 	var splits errgroup.Group
 	var mu sync.Mutex
 	splitTimes := map[string]time.Time{}
-	for index := range int(duration / splitInterval) {
+	for index := range sellerCount {
+		d.splitCount++
+		seller := firstSplitSeller + d.splitCount
 		splits.Go(func() error {
 			connection := newDriver(d.steadyRouters).NewConnection(index)
 			defer connection.Close()
-			seller, splitTime := firstSplitSeller+index, time.Now()
+			splitTime := time.Now()
 			if err := connection.ExecuteText(fmt.Sprintf("ALTER TABLE orders EXTRACT TO PARTITION BY HOT VALUE (%d)", seller)); err != nil {
 				return err
 			}
@@ -45,10 +52,17 @@ func (d *deployment) splitSellers(t *testing.T, duration time.Duration) map[stri
 			splitTimes[strings.TrimPrefix(pieces[0]["partition"], "p")] = splitTime
 			return nil
 		})
-		time.Sleep(splitInterval)
+		time.Sleep(duration / time.Duration(sellerCount))
 	}
 	require.NoError(t, splits.Wait())
 	return splitTimes
+}
+
+func checkArrivals(t *testing.T, routers []*cluster.Node, splitTimes map[string]time.Time) {
+	delays := listArrivalDelays(t, routers, splitTimes)
+	require.NotEmpty(t, delays)
+	t.Logf("from the statement to a router, over %d splits and %d routers: %s", len(splitTimes), len(routers), formatPercentiles(delays))
+	assert.Zero(t, len(splitTimes)*len(routers)-len(delays), "splits that a router missed")
 }
 
 // listArrivalDelays returns the delay of each split that the controller sent to each of routers.
