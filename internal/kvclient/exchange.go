@@ -52,6 +52,7 @@ type exchange struct {
 
 	entry        *partitionmap.Entry
 	leaderTerm   uint64
+	elapsed      time.Duration // When the latest attempt or backoff began.
 	firstStore   *partitionmap.Store
 	pending      [maxPendingAttempts]*partitionmap.Store
 	pendingCalls [maxPendingAttempts]transport.AsyncCall
@@ -59,6 +60,7 @@ type exchange struct {
 	tried        []*partitionmap.Store // Have failed in this round.
 	hasReplica   bool                  // A store answered as a replica in this round.
 	isMisrouted  bool                  // A store disowned the key in this round.
+	isLeaderLive bool                  // The latest reply names a live leader that has not failed in this round.
 	refresh      *lookup
 	reason       string // Why the last attempt failed.
 }
@@ -111,6 +113,7 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 		if remaining <= 0 || op.ctx.Err() != nil {
 			return op.checkDeadline(e.reason)
 		}
+		e.elapsed = initialRemaining - remaining
 		entry, err := e.client.findRoute(op, e.key)
 		if err != nil {
 			return err
@@ -121,13 +124,16 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 		} else if store = e.chooseStore(entry); store != nil {
 			e.sendAttempt(store, remaining)
 		} else {
-			if e.endRound(initialRemaining - remaining) {
+			isLeaderLive := e.isLeaderLive
+			if e.endRound() {
 				return ErrStaleSchema
 			}
 			if e.pendingCount > 0 {
 				op.backoff = maxBackoff // Replacing a silent leader takes far longer than the first backoffs.
 			}
-			delay = op.increaseBackoff()
+			if !isLeaderLive {
+				delay = op.increaseBackoff()
+			}
 		}
 		e.slot.timer.Reset(min(delay, remaining))
 		select {
@@ -136,7 +142,7 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 				return nil
 			}
 		case <-e.slot.timer.C:
-			if store != nil && e.handleTimeout(store, initialRemaining-remaining+delay) {
+			if store != nil && e.handleTimeout(store, e.elapsed+delay) {
 				busyStore = store
 			}
 		case <-op.ctx.Done():
@@ -188,7 +194,7 @@ func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duratio
 
 // endRound asks the directory, without waiting, if the stores gave no guidance.
 // It reports whether an earlier lookup found that the table group is dropped.
-func (e *exchange) endRound(elapsed time.Duration) (isDropped bool) {
+func (e *exchange) endRound() (isDropped bool) {
 	if e.refresh != nil {
 		select {
 		case <-e.refresh.done:
@@ -196,10 +202,10 @@ func (e *exchange) endRound(elapsed time.Duration) (isDropped bool) {
 		default:
 		}
 	}
-	if !e.hasReplica || e.isMisrouted || elapsed > refreshDelay {
+	if !e.hasReplica || e.isMisrouted || e.elapsed > refreshDelay {
 		e.refresh = e.client.startLookup(e.key, true)
 	}
-	e.tried, e.hasReplica, e.isMisrouted = e.tried[:0], false, false
+	e.tried, e.hasReplica, e.isMisrouted, e.isLeaderLive = e.tried[:0], false, false, false
 	return isDropped
 }
 
@@ -210,6 +216,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		store = e.firstStore
 	}
 	e.pendingCount--
+	e.isLeaderLive = false
 	index := slices.Index(e.pending[:], store)
 	e.pending[index], e.pendingCalls[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount]
 	err := received.err
@@ -236,6 +243,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		e.isMisrouted = true
 	case protocol.FailureCode_NOT_LEADER, protocol.FailureCode_UNAVAILABLE:
 		e.hasReplica = true
+		e.skipFollowers(failure)
 	case protocol.FailureCode_OUTCOME_UNKNOWN:
 		e.hasReplica, e.isAmbiguous = true, true
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
@@ -261,6 +269,19 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 	e.reason = fmt.Sprintf("store %s did not answer", store.Address)
 	e.client.retries.WithLabelValues("TIMEOUT").Inc()
 	return false
+}
+
+// skipFollowers leaves only the presumed leader in this round if the follower that sent
+// failure still hears from it. The next round then waits for attemptTimeout. After
+// busyStoreTimeout all are asked, because that follower may be cut off with its leader.
+func (e *exchange) skipFollowers(failure *protocol.Failure) {
+	leader, _ := e.entry.GetLeader()
+	e.isLeaderLive = e.elapsed < busyStoreTimeout && len(failure.Routes) > 0 && failure.Routes[0].LeaderStoreId == leader.ID && !slices.Contains(e.tried, leader)
+	for _, store := range e.entry.Stores {
+		if e.isLeaderLive && store != leader {
+			e.tried = append(e.tried, store)
+		}
+	}
 }
 
 func (e *exchange) recordFailure(store *partitionmap.Store, message string) {

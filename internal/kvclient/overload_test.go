@@ -32,21 +32,20 @@ func runScriptedPartition(t *testing.T, body func(*testing.T, *scriptedPartition
 		p := &scriptedPartition{network: simnet.New()}
 		partition := &protocol.Descriptor{PartitionId: 1, Generation: 1}
 		partition.Start, partition.End = hashvector.GetGroupSpan(testGroupID)
+		routes := []*protocol.Route{{Partition: partition, LeaderStoreId: 3, LeaderTerm: 1}}
 		for index, name := range []string{"follower1", "follower2", "leader"} {
 			p.leader = transport.NewServer(nil)
 			defer p.leader.Close()
 			p.leader.Handle(protocol.MethodWrite, func(call transport.Call) {
 				p.followerRequestCount.Add(1)
-				call.Reply(&protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_NOT_LEADER, "not leader")})
+				call.Reply(&protocol.WriteResponse{Failure: &protocol.Failure{Code: protocol.FailureCode_NOT_LEADER, Routes: routes}})
 			})
 			p.leader.Serve(must(p.network.NewHost(name).Listen(name + ":1")))
 			partition.Replicas = append(partition.Replicas, &protocol.Replica{StoreId: uint64(index + 1), Address: name + ":1"})
 		}
 		pool := transport.NewPool(p.network.NewHost("router"))
 		defer pool.Close()
-		p.client = New(Config{Pool: pool, Directory: directoryFunc(func() ([]*protocol.Route, error) {
-			return []*protocol.Route{{Partition: partition, LeaderStoreId: 3, LeaderTerm: 1}}, nil
-		})})
+		p.client = New(Config{Pool: pool, Directory: directoryFunc(func() ([]*protocol.Route, error) { return routes, nil })})
 		defer p.client.Close()
 		body(t, p)
 	})
@@ -165,4 +164,17 @@ func TestWriteToLostLeaderIsUnknownOnlyIfSent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A router with few requests gets nothing from a saturated store, which looks like silence.
+func TestLiveLeaderIsCheckedSeldom(t *testing.T) {
+	runScriptedPartition(t, func(t *testing.T, p *scriptedPartition) {
+		transport.HandleUnary(p.leader, protocol.MethodWrite, func(context.Context, *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+			time.Sleep(450 * time.Millisecond)
+			return &protocol.WriteResponse{}, nil
+		})
+		if must(0, p.insertOrder()); p.followerRequestCount.Load() != 2 {
+			t.Errorf("a write of 450 ms sent %d requests to followers, expected 2", p.followerRequestCount.Load())
+		}
+	})
 }

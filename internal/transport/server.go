@@ -24,11 +24,12 @@ const (
 
 // Server dispatches frames to handlers. It is safe for concurrent use.
 type Server struct {
-	logger   *slog.Logger
-	handlers [256]atomic.Pointer[func(Call)]
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	group    sync.WaitGroup
+	logger      *slog.Logger
+	handlers    [256]atomic.Pointer[func(Call)]
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	group       sync.WaitGroup
+	clientReads roundLimiter
 
 	mu        sync.Mutex
 	isClosed  bool           // Guarded by mu.
@@ -45,6 +46,7 @@ func NewServer(logger *slog.Logger) *Server {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{logger: logger, connections: map[uint64]*serverConnection{}}
+	s.clientReads.passed = make(chan struct{}, readsPerRound)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
 }

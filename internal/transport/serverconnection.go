@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 // maxReplyQueueBytes is the backlog at which a client that does not read its
@@ -56,6 +58,7 @@ type serverConnection struct {
 
 	// Used only by the reader goroutine.
 	hasRequest   bool // The current read contained a request.
+	hasTurn      bool // The current read has passed server.clientReads.
 	lastPongTime time.Time
 }
 
@@ -81,6 +84,10 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 		return
 	}
 	c.hasRequest = c.hasRequest || header.Kind == KindRequest
+	if !c.hasTurn && (header.Method == protocol.MethodRead || header.Method == protocol.MethodWrite) {
+		c.server.clientReads.waitForTurn()
+		c.hasTurn = true
+	}
 	call := Call{Payload: payload, connection: c, id: header.CallID}
 	if handler := c.server.handlers[header.Method].Load(); handler != nil {
 		(*handler)(call)
@@ -97,5 +104,5 @@ func (c *serverConnection) acknowledgeRead() {
 		c.lastPongTime = time.Now()
 		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
 	}
-	c.hasRequest = false
+	c.hasRequest, c.hasTurn = false, false
 }
