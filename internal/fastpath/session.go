@@ -21,17 +21,21 @@ type Session struct {
 	// catalog version grantsVersion or later. Each GRANT, REVOKE or DROP USER
 	// raises the catalog version, and isAuthorized then forgets them all.
 	// Otherwise a plan cached for one user would outlive a revocation.
-	grants        map[uint32]sqlengine.Privilege // By table id.
+	grants        [8]tableGrant // At tableID%len(grants).
 	grantsVersion uint64
 
 	pending pendingStatement
 }
 
-// NewSession returns the fast path of session.
-func (c *Cache) NewSession(session *sqlengine.Session, client mysqlserver.Client) *Session {
-	s := &Session{cache: c, session: session, countsFoundRows: client.CountsFoundRows, grants: map[uint32]sqlengine.Privilege{}}
-	s.pending.call.Initialize(c.kv, client.Wake)
-	return s
+type tableGrant struct {
+	tableID    uint32
+	privileges sqlengine.Privilege
+}
+
+// Initialize makes a zero Session the fast path of session.
+func (s *Session) Initialize(cache *Cache, session *sqlengine.Session, client mysqlserver.Client) {
+	s.cache, s.session, s.countsFoundRows = cache, session, client.CountsFoundRows
+	s.pending.call.Initialize(cache.kv, client.Wake)
 }
 
 // Query runs a text statement or returns ErrUnsupported.
@@ -102,15 +106,19 @@ func (s *Session) isAuthorized(plan *plan) bool {
 		return true
 	}
 	if s.grantsVersion != plan.catalogVersion {
-		clear(s.grants)
+		clear(s.grants[:])
 		s.grantsVersion = plan.catalogVersion
 	}
 	table := plan.schema.Table
-	if s.grants[table.Id]&plan.privileges != plan.privileges {
+	grant := &s.grants[table.Id%uint32(len(s.grants))]
+	if grant.tableID != table.Id {
+		*grant = tableGrant{tableID: table.Id}
+	}
+	if grant.privileges&plan.privileges != plan.privileges {
 		if s.session.CheckTablePrivilege(table.Database, table.Name, plan.privileges) != nil {
 			return false
 		}
-		s.grants[table.Id] |= plan.privileges
+		grant.privileges |= plan.privileges
 	}
 	return true
 }

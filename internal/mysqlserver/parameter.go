@@ -15,7 +15,8 @@ const parameterUnsignedFlag = 0x80
 type parameterBinder struct {
 	parameterCount int
 	// types holds two bytes a parameter. Clients may send them only once.
-	types []byte
+	types      []byte
+	shortTypes [32]byte // The memory of types, if they fit.
 	// longData holds the values sent ahead of the next execution, by index.
 	longData map[int][]byte
 }
@@ -28,6 +29,9 @@ func (b *parameterBinder) decodeParameters(values []rowcodec.Value, fields *deco
 	}
 	nullBitmap := fields.readBytes(uint64(b.parameterCount+7) / 8)
 	if hasTypes := fields.readUint(1) != 0; hasTypes {
+		if b.types == nil {
+			b.types = b.shortTypes[:0]
+		}
 		b.types = append(b.types[:0], fields.readBytes(2*uint64(b.parameterCount))...)
 	}
 	if fields.isMalformed || len(b.types) == 0 {

@@ -8,6 +8,8 @@ import (
 
 // statementTable holds the prepared statements of a connection.
 type statementTable struct {
+	// recent caches byID at id%len(recent). A lookup in a cold map misses the CPU cache twice.
+	recent [8]*preparedStatement
 	byID   map[uint32]*preparedStatement
 	lastID uint32
 	// Totals over byID, each limited by Config.MaxPacketBytes.
@@ -16,6 +18,7 @@ type statementTable struct {
 }
 
 type preparedStatement struct {
+	id        uint32
 	statement Statement
 	textBytes int
 	binder    parameterBinder
@@ -61,7 +64,7 @@ func (t *statementTable) addStatement(prepared *preparedStatement) uint32 {
 	for t.lastID++; t.lastID == 0 || t.byID[t.lastID] != nil; {
 		t.lastID++
 	}
-	t.byID[t.lastID] = prepared
+	prepared.id, t.byID[t.lastID] = t.lastID, prepared
 	t.textBytes += prepared.textBytes
 	return t.lastID
 }
@@ -69,10 +72,17 @@ func (t *statementTable) addStatement(prepared *preparedStatement) uint32 {
 // findStatement reads a statement id from fields and returns that statement.
 func (t *statementTable) findStatement(fields *decoder) (*preparedStatement, error) {
 	id := uint32(fields.readUint(4))
-	if prepared := t.byID[id]; prepared != nil {
-		return prepared, nil
+	recent := t.getRecentEntry(id)
+	if *recent == nil || (*recent).id != id {
+		if *recent = t.byID[id]; *recent == nil {
+			return nil, newUnknownStatementError(id)
+		}
 	}
-	return nil, newUnknownStatementError(id)
+	return *recent, nil
+}
+
+func (t *statementTable) getRecentEntry(id uint32) **preparedStatement {
+	return &t.recent[id%uint32(len(t.recent))]
 }
 
 func (t *statementTable) clearLongData(prepared *preparedStatement) {
@@ -145,5 +155,6 @@ func (c *connection) closeStatement(payload []byte) {
 		c.statements.clearLongData(prepared)
 		c.statements.textBytes -= prepared.textBytes
 		delete(c.statements.byID, id)
+		*c.statements.getRecentEntry(id) = nil
 	}
 }

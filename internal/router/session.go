@@ -33,18 +33,21 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		OpenLocalFile:   client.OpenLocalFile,
 		CloseConnection: client.Disconnect,
 	})
-	return &session{engine: engineSession, fastPath: h.plans.NewSession(engineSession, client), metrics: h.metrics}, nil
+	s := &session{engine: engineSession, metrics: h.metrics}
+	s.fastPath.Initialize(h.plans, engineSession, client)
+	return s, nil
 }
 
 // session implements mysqlserver.Session. Each statement tries the fast path
 // first and then the engine.
 type session struct {
-	engine   *sqlengine.Session
-	fastPath *fastpath.Session
-	metrics  *metrics
+	engine  *sqlengine.Session
+	metrics *metrics
 	// Of the running statement.
 	kind      statementKind
 	startTime time.Time
+
+	fastPath fastpath.Session
 }
 
 func (s *session) UseDatabase(ctx context.Context, name string) error {
