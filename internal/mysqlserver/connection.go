@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/poller"
@@ -135,15 +136,10 @@ func (c *connection) serveCommand() error {
 		c.sequence = 1
 		return c.refusePacket(errShutdown)
 	}
-	if c.polled != nil && c.inputOffset == len(c.input) {
-		c.releaseBuffers()
-		if c.polled.Suspend() {
-			return errSuspended
-		}
-	}
-	c.acquireBuffers()
-	if err := c.waitForInput(); errors.Is(err, errInterrupted) {
+	if err := c.waitForCommand(); errors.Is(err, errInterrupted) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	c.sequence = 0
 	payload, err := c.readPacket()
@@ -161,6 +157,24 @@ func (c *connection) serveCommand() error {
 		return c.suspendCommand(payload)
 	}
 	return c.sendResponse(err)
+}
+
+// waitForCommand is waitForInput, but suspends a polled connection instead of blocking.
+func (c *connection) waitForCommand() error {
+	if c.polled == nil {
+		return c.waitForInput()
+	}
+	for {
+		c.acquireBuffers()
+		c.polled.SetReadNonblocking(true)
+		err := c.waitForInput()
+		if c.polled.SetReadNonblocking(false); !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		if c.releaseBuffers(); c.polled.Suspend() {
+			return errSuspended
+		}
+	}
 }
 
 // sendResponse ends a command. An error ends the connection.

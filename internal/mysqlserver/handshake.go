@@ -72,8 +72,7 @@ func (c *connection) performHandshake() error {
 	c.inputLimit = 0
 	isTLSRequest := len(payload) == tlsRequestLength && binary.LittleEndian.Uint32(payload)&clientTLS != 0
 	if isTLSRequest && config.TLS != nil {
-		// The poller cannot see the input that TLS has buffered.
-		c.socket, c.polled = tls.Server(c.socket, config.TLS), nil
+		c.socket = tls.Server(c.socket, config.TLS)
 		if payload, err = c.readPacket(); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -59,7 +60,8 @@ type packetStream struct {
 	err error
 }
 
-// waitForInput blocks until a byte is buffered or returns errInterrupted.
+// waitForInput blocks until a byte is buffered or returns errInterrupted. A nonblocking
+// socket may return syscall.EAGAIN instead.
 func (s *packetStream) waitForInput() error {
 	for s.inputOffset == len(s.input) {
 		if err := s.readSocket(1); err != nil {
@@ -97,6 +99,9 @@ func (s *packetStream) readSocket(expectedBytes int) error {
 	s.input = s.input[:len(s.input)+byteCount]
 	if err == nil || byteCount > 0 {
 		return nil
+	}
+	if errors.Is(err, syscall.EAGAIN) {
+		return err
 	}
 	if s.isAuthenticated && errors.Is(err, os.ErrDeadlineExceeded) {
 		_ = s.socket.SetReadDeadline(time.Time{})

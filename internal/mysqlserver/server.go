@@ -3,7 +3,7 @@
 //
 // One goroutine reads a command, runs it and sends the response with one write.
 // Results larger than the output buffer are streamed. On Linux, a connection
-// without TLS holds neither a goroutine nor buffers between commands, or while
+// holds neither a goroutine nor buffers between commands, or while
 // its statement is pending (ErrPending). See
 // journal/mysql-listener.md for why the listener of go-mysql-server is not used.
 //

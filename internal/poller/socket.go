@@ -35,10 +35,11 @@ type Socket struct {
 	isReadable, isWritable bool
 	// mayReadShort is set if a short read does not prove that the input is drained:
 	// the end of the stream, an error or urgent data is pending. Guarded by mu.
-	mayReadShort bool
-	isSuspended  bool // Guarded by mu.
-	isClosed     bool // Guarded by mu.
-	hasWaiter    bool // Guarded by mu.
+	mayReadShort      bool
+	isSuspended       bool // Guarded by mu.
+	isClosed          bool // Guarded by mu.
+	hasWaiter         bool // Guarded by mu.
+	isReadNonblocking bool // Used only by the reader.
 
 	// descriptorMu is held during each system call, so that Close cannot free the
 	// descriptor's number for another connection under it.
@@ -61,6 +62,10 @@ func (s *Socket) Suspend() bool {
 	s.isSuspended = !s.isReadable && !s.isClosed && s.readDeadline.IsZero()
 	return s.isSuspended
 }
+
+// SetReadNonblocking makes Read return syscall.EAGAIN instead of waiting. That error is
+// temporary, so a reader can use it to drain a TLS connection's buffer before Suspend.
+func (s *Socket) SetReadNonblocking(isNonblocking bool) { s.isReadNonblocking = isNonblocking }
 
 // unlockAndNotify ends a change of the fields that readers and writers wait for.
 func (s *Socket) unlockAndNotify() {
@@ -85,7 +90,7 @@ func (s *Socket) reportReadiness(isReadable, isWritable, mayReadShort bool) {
 }
 
 // takeReadiness waits until *isReady is set, and clears it. It also returns mayReadShort.
-func (s *Socket) takeReadiness(isReady *bool, deadline *time.Time) (mayReadShort bool, err error) {
+func (s *Socket) takeReadiness(isReady *bool, deadline *time.Time, isNonblocking bool) (mayReadShort bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
@@ -97,6 +102,8 @@ func (s *Socket) takeReadiness(isReady *bool, deadline *time.Time) (mayReadShort
 		case *isReady:
 			*isReady = false
 			return s.mayReadShort, nil
+		case isNonblocking:
+			return false, syscall.EAGAIN
 		}
 		s.waitLocked(*deadline)
 	}
@@ -128,7 +135,7 @@ func (s *Socket) transfer(systemCall func(uintptr, []byte) (int, error), data []
 func (s *Socket) Read(buffer []byte) (int, error) {
 	buffer = buffer[:min(len(buffer), maxTransferBytes)]
 	for len(buffer) > 0 {
-		mayReadShort, err := s.takeReadiness(&s.isReadable, &s.readDeadline)
+		mayReadShort, err := s.takeReadiness(&s.isReadable, &s.readDeadline, s.isReadNonblocking)
 		if err != nil {
 			return 0, err
 		}
@@ -157,7 +164,7 @@ func (s *Socket) Write(data []byte) (writtenBytes int, err error) {
 		if !errors.Is(err, syscall.EAGAIN) {
 			return writtenBytes, os.NewSyscallError("write", err)
 		}
-		if _, err := s.takeReadiness(&s.isWritable, &s.writeDeadline); err != nil {
+		if _, err := s.takeReadiness(&s.isWritable, &s.writeDeadline, false); err != nil {
 			return writtenBytes, err
 		}
 	}
