@@ -167,6 +167,10 @@ func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.Operator
 		return nil, false
 	}
 	right, voters := neighbour.route.Partition, left.ListVoterStoreIDs()
+	// A partition that awaits repair must not take a voter from its neighbour.
+	if rightVoters := right.ListVoterStoreIDs(); len(rightVoters) > len(voters) {
+		voters = rightVoters
+	}
 	for _, partition := range []*protocol.Descriptor{left, right} {
 		if !hasExactVoters(partition, voters) {
 			return newMove(partition, voters, 0), false

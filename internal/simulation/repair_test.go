@@ -71,3 +71,20 @@ func TestRepairDoesNotWaitForAManualJob(t *testing.T) {
 		heal()
 	})
 }
+
+// The left partition has two voters, and its repair is still copying, when the merge starts.
+func TestMergeKeepsTheLargerVoterCount(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		rightID := s.splitAtWatchedRow()
+		s.move(s.parentID, 1, 2)
+		held := s.holdFrames(isSnapshotOpening)
+		time.AfterFunc(5*time.Second, held.release)
+		s.startControllers()
+		defer runInBackground(func() {
+			if route := s.findLeader(rightID); route != nil && len(route.Partition.ListVoterStoreIDs()) < 3 {
+				failf("the merge has removed a voter: %s", formatRoute(route))
+			}
+		})()
+		waitUntil("merge", stepTimeout, func() error { return s.changePartitions(newMergeRequest(s.parentID, rightID), stepTimeout) })
+	})
+}
