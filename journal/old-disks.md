@@ -77,9 +77,19 @@ The offer alone was not enough. Each of these has a scenario that fails without 
 - **The peers must then learn the commit index from the orphan log,** or none of them ever has such a snapshot.
 - **A replica that stops at an entry saves its commit index,** which is otherwise written only with entries.
 
-Looking for other floors that nobody can meet gave one more. If the voter with the longest log failed after its report, the restarted
-voters waited for it, even with four of five running. A replica that is below its floor and has no leader now drops the reports of dead
-stores. The rest must again intersect every quorum and be fenced, exactly as after a start during that outage.
+## Two old disks of five
+
+The count of reports assumed that only the prober's disk could be old. Five replicas promise to survive two. With a write on A, B and C,
+old disks on A and B, and C down, A and B each took the other's report as evidence, and the four elected a leader without the write. The
+promise check found this by reading; the simulation could not, because it lost one store's data in a run. A forgotten store beside one
+old disk lost the write in the same way.
+
+A report now says whether its sender has reached its own floor. While a voter is silent, reports that have not, and forgotten stores, count
+as lost copies, up to the minority that is tolerated. That changes nothing for three or four voters. With five, two overlapping restarts while a third
+voter is down now wait for it, as one restart does with three. Random runs with five replicas now lose the data of two stores.
+
+A wrong step preceded this. If the voter with the longest log failed just after its report, two restarted voters of five waited for it, and
+I made them drop a dead store's report. That is the same loss: they cannot know that they did not both acknowledge the entry. It is reverted.
 
 ## Cost
 

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +31,9 @@ const (
 // A voter that did not report may hold a forgotten vote or acknowledgement that
 // is not part of a quorum yet. Reports then count only after their senders have
 // moved to fenceTerm, so that it can never complete that quorum.
+//
+// Five voters tolerate two old disks, so a report may itself come from one. It is
+// unverified until its sender's log has reached the sender's own floor.
 type recovery struct {
 	waiting bool
 	// reports is nil once the replica's own log has reached the floor. Until then
@@ -96,14 +98,6 @@ func (g *Group) tickRecovery(now time.Time) bool {
 	if !r.isActive() {
 		return false
 	}
-	if g.isBlockedByFloor() {
-		// The floor may be an entry that only a dead store has. The other reports are
-		// then evaluated as they would be after a start during that store's outage.
-		maps.DeleteFunc(r.reports, func(storeID uint64, _ *protocol.RaftNotice) bool {
-			p := g.node.peers[storeID]
-			return p != nil && !p.live
-		})
-	}
 	g.evaluateReports(now)
 	if r.admitsLog(g.storage.lastTerm, g.storage.lastIndex) {
 		r.reports = nil
@@ -114,11 +108,6 @@ func (g *Group) tickRecovery(now time.Time) bool {
 		g.sendProbes()
 	}
 	return true
-}
-
-// isBlockedByFloor reports whether the replica knows no leader that would bring its log up to the floor.
-func (g *Group) isBlockedByFloor() bool {
-	return !g.recovery.waiting && !g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex) && g.status.Load().LeaderStoreID == 0
 }
 
 func (g *Group) sendProbes() {
@@ -140,14 +129,14 @@ func (g *Group) sendProbes() {
 // answerProbe reports what this store knows of a partition. Replicas that are
 // waiting answer too, so that a restart of all stores recovers unattended.
 func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
-	report := &protocol.RaftNotice{PartitionId: probe.PartitionId, Kind: protocol.NoticeKind_NOTICE_REPORT, To: probe.From, BootId: probe.BootId}
+	report := &protocol.RaftNotice{PartitionId: probe.PartitionId, Kind: protocol.NoticeKind_NOTICE_REPORT, To: probe.From, BootId: probe.BootId, Unverified: true}
 	if g := n.groups[probe.PartitionId]; g != nil {
 		g.raiseTerm(probe.Term)
 		g.processReady()
 		// An idle leader believes that the prober is up to date, and an old descriptor
 		// may not name this replica, so that no ping of the prober reaches it.
 		g.sendHeartbeats()
-		report.From, report.Term = g.replicaID, g.hardState.Term
+		report.From, report.Term, report.Unverified = g.replicaID, g.hardState.Term, g.recovery.isActive()
 		report.LogTerm, report.Index = g.lastQueued.term, g.lastQueued.index
 		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
 	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
@@ -238,7 +227,7 @@ func (g *Group) listVoterReports(partition *protocol.Descriptor) (reports []*pro
 // of partition that satisfy isVoter, and whether a voter that may hold this
 // replica's vote is silent.
 func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*protocol.Replica) bool) (isSufficient, hasSilentVoter bool) {
-	voterCount, silentCount, unfencedCount, includesSelf := 0, 0, 0, false
+	var voterCount, selfCount, silentCount, unfencedCount, unverifiedCount int
 	for _, replica := range partition.Replicas {
 		if !isVoter(replica) {
 			continue
@@ -247,24 +236,26 @@ func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*proto
 		report := g.recovery.reports[replica.StoreId]
 		switch {
 		case replica.ReplicaId == g.replicaID:
-			includesSelf = true
+			selfCount++
 		case g.node.forgotten[replica.StoreId]:
+			unverifiedCount++
 		case report.GetFrom() != replica.ReplicaId:
 			silentCount++
 		case report.Term < g.recovery.fenceTerm:
 			unfencedCount++
+		case report.Unverified:
+			unverifiedCount++
 		}
 	}
-	// A replica that has never run cannot be fenced, so the fence must stop
-	// mattering once every voter has reported.
-	if silentCount > 0 {
-		silentCount += unfencedCount
+	// A replica that has never run cannot be fenced, and after a restart of all stores
+	// none is verified. So neither matters once every voter has reported.
+	if silentCount == 0 {
+		return true, false
 	}
-	if includesSelf {
-		// No quorum may consist of this replica and silent voters only.
-		return silentCount == 0 || silentCount+1 <= voterCount/2, silentCount > 0
-	}
-	return silentCount <= voterCount/2, false
+	// A minority of the disks may have lost entries, and this one counts among them.
+	otherLossCount := min(unverifiedCount, max((voterCount-1)/2-1, 0))
+	// No quorum may consist of such disks and silent voters only.
+	return selfCount+otherLossCount+silentCount+unfencedCount <= voterCount/2, selfCount > 0
 }
 
 // evaluateReports sets the floors, and ends the wait, once the reports suffice.
@@ -292,7 +283,7 @@ func (g *Group) evaluateReports(now time.Time) {
 		}
 	}
 	if needsFence && r.fenceTerm == 0 {
-		if (r.waiting || g.isBlockedByFloor()) && now.Sub(r.start) >= fenceDelay {
+		if r.waiting && now.Sub(r.start) >= fenceDelay {
 			r.fenceTerm = term + fenceTermGap
 			g.sendProbes()
 		}

@@ -471,10 +471,12 @@ type RaftNotice struct {
 	// Memberships in the sender's log that it has not applied.
 	Pending []*Descriptor `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
 	// In a report, the boot id of the store that sent the probe.
-	BootId        uint64 `protobuf:"fixed64,10,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Urgent        bool   `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	CopiedBytes   uint64 `protobuf:"varint,12,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	TotalBytes    uint64 `protobuf:"varint,13,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	BootId      uint64 `protobuf:"fixed64,10,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Urgent      bool   `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,12,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	TotalBytes  uint64 `protobuf:"varint,13,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// In a report: the sender's own disk may be old, and it has not caught up yet.
+	Unverified    bool `protobuf:"varint,14,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (x *RaftNotice) GetTotalBytes() uint64 {
 		return x.TotalBytes
 	}
 	return 0
+}
+
+func (x *RaftNotice) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 // ConfirmRequest asks a store whether its replicas have seen a higher term than
@@ -837,7 +846,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x9b\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xbb\x03\n" +
 	"\n" +
 	"RaftNotice\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12(\n" +
@@ -854,7 +863,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06urgent\x18\v \x01(\bR\x06urgent\x12!\n" +
 	"\fcopied_bytes\x18\f \x01(\x04R\vcopiedBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\r \x01(\x04R\n" +
-	"totalBytes\"\xc1\x01\n" +
+	"totalBytes\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x0e \x01(\bR\n" +
+	"unverified\"\xc1\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

@@ -1,8 +1,8 @@
 package simulation
 
 import (
+	"context"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -198,48 +198,43 @@ func TestSurvivorOfTwoVotersPromotesALearnerBesideTheForgottenOne(t *testing.T) 
 	})
 }
 
-// Stores 2 and 3 take their floor from an entry that only the leader has, and the leader then fails.
-func TestFourOfFiveElectWithoutTheLongestReportedLog(t *testing.T) {
+// runTwoDiskFaultsOfFive commits a write on stores 1, 2 and 3 of five, and stops those. Store 2
+// returns with an old disk, and loseFirstCopy decides what becomes of store 1.
+func runTwoDiskFaultsOfFive(t *testing.T, loseFirstCopy func(s *scenario, oldDisk *simdisk.Disk)) {
 	runScenario(t, 1, func(o *clusterOptions) { o.storeCount, o.settings.ReplicationFactor = 5, 5 }, func(s *scenario) {
 		s.workloads.stop()
-		s.move(s.parentID, 1, 2, 3, 4, 5)
-		s.dropMessages(func(_ simnet.Frame, m *protocol.RaftMessage) bool { return len(m.Entries) > 0 })
-		if s.tryWriteWatchedRow() == nil {
-			failf("a write was acknowledged although no follower received it")
-		}
-		for _, n := range s.stores[1:3] {
+		s.move(s.parentID, 3, 1, 2, 4, 5)
+		time.Sleep(time.Second)
+		second := s.getStore(2)
+		firstDisk, secondDisk := s.getStore(1).disk.CloneAfterPowerLoss(0), second.disk.CloneAfterPowerLoss(0)
+		s.intercept = func(frame simnet.Frame) bool { return isRaftTo("store4")(frame) || isRaftTo("store5")(frame) }
+		s.writeWatchedRow()
+		for _, n := range s.stores[:3] {
 			n.kill()
-			n.start()
-			waitUntil("start "+n.name, stepTimeout, n.checkReady)
 		}
-		s.getStore(1).kill()
 		s.intercept = nil
-		s.waitForDirectRead(2, 3, 4, 5)
+		second.replaceDisk(secondDisk)
+		second.start()
+		loseFirstCopy(s, firstDisk)
+		s.readDirectly(5*time.Second, 1, 2, 4, 5)
+		s.getStore(3).start()
+		s.waitForDirectRead(1, 2, 3, 4, 5)
 	})
 }
 
-// As above, but the entry is committed on stores 1, 2 and 4, and store 2 has lost it.
-func TestFloorOutlastsItsReporterWhileTheOtherCopyIsCutOff(t *testing.T) {
-	runScenario(t, 1, func(o *clusterOptions) { o.storeCount, o.settings.ReplicationFactor = 5, 5 }, func(s *scenario) {
-		s.workloads.stop()
-		s.move(s.parentID, 1, 2, 3, 4, 5)
-		time.Sleep(time.Second)
-		second, receivers := s.getStore(2), []string{"store2", "store4"}
-		oldDisk := second.disk.CloneAfterPowerLoss(0)
-		s.dropMessages(func(frame simnet.Frame, m *protocol.RaftMessage) bool {
-			return len(m.Entries) > 0 && !slices.Contains(receivers, frame.To)
-		})
-		s.writeWatchedRow()
-		receivers = nil
-		second.kill()
-		second.replaceDisk(oldDisk)
-		second.start()
-		waitUntil("start store 2", stepTimeout, second.checkReady)
-		s.getStore(1).kill()
-		heal := s.isolate(s.getStore(4))
-		s.intercept = nil
-		s.readDirectly(5*time.Second, 2, 3, 5)
-		heal()
-		s.waitForDirectRead(2, 3, 4, 5)
+func TestTwoRolledBackDisksOfFiveServeNothing(t *testing.T) {
+	runTwoDiskFaultsOfFive(t, func(s *scenario, oldDisk *simdisk.Disk) {
+		s.getStore(1).replaceDisk(oldDisk)
+		s.getStore(1).start()
+	})
+}
+
+func TestRolledBackAndForgottenDisksOfFiveServeNothing(t *testing.T) {
+	runTwoDiskFaultsOfFive(t, func(s *scenario, _ *simdisk.Disk) {
+		s.getStore(1).replaceDisk(simdisk.New())
+		s.startControllers()
+		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		defer cancel()
+		requireSuccess("forget store 1", s.control.ChangeStore(ctx, "1", protocol.StoreAction_STORE_ACTION_FORGET))
 	})
 }

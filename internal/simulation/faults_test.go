@@ -43,7 +43,7 @@ type injector struct {
 	conditions simnet.Conditions // Without faults.
 	isBusy     map[string]bool   // By node name: a process or disk fault is in progress.
 	// dataLosses holds, by role, the node that has lost synced data. A second loss
-	// before the first is repaired could exceed what replication tolerates.
+	// before the first is repaired could exceed what three replicas tolerate.
 	dataLosses map[string]*node
 }
 
@@ -71,6 +71,9 @@ func (j *injector) withDataLoss(inject func(*node)) {
 	j.withNode(j.listWeightedServers(), func(n *node) {
 		role := strings.TrimRight(n.name, "0123456789")
 		isTolerated := role == "store" && !j.mayDemoteVoters() || role == "controller" && len(j.controllers) > 1
+		if role == "store" && j.dataLosses[role] != nil && j.options.settings.ReplicationFactor == 5 && !j.hasShortDeadTimeout() {
+			role = "second store"
+		}
 		if isTolerated && j.dataLosses[role] == nil {
 			j.dataLosses[role] = n
 			j.counts["data-losses"]++
