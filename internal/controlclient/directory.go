@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/transport"
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
@@ -20,6 +21,11 @@ const (
 	// maxRelayAttempts limits the stores that one lookup asks, one at a time.
 	maxRelayAttempts = 3
 	relayTimeout     = 750 * time.Millisecond
+	// pageTimeout replaces the other timeouts for a full page once its request is sent.
+	// The controller sends an abandoned page anyway, so an early retry lengthens its queue.
+	pageTimeout = 7 * time.Second
+	// directRouteCount is how many routes of a full page a router requests from the controller.
+	directRouteCount = 256
 	// The stores of a page's last relayRouteCount routes serve the next page.
 	relayRouteCount = 8
 	// maxKnownStores bounds the addresses that a Directory remembers.
@@ -32,8 +38,9 @@ const (
 // A lookup goes to the controller, and to stores too if it gets no answer, so a
 // router that is cut off from the controllers still finds every partition. A
 // lookup that continues a full page goes first to a store named at the end of
-// that page. Routers that start together thus ask the same few stores for each
-// page, and the controller sends it only to those.
+// that page, and a first page to a store named in its first routes. Routers that
+// start together thus ask the same few stores for each page, and the controller
+// sends it only to those.
 type Directory struct {
 	*Client
 
@@ -55,27 +62,48 @@ type lookupResult struct {
 // second old and have only the fields of a protocol.RoutePage.
 func (d *Directory) ListRoutes(ctx context.Context, start, end []byte, limit int) ([]*protocol.Route, error) {
 	request := &protocol.ListRoutesRequest{Start: start, End: end, Limit: uint32(limit), Compact: true}
-	relays, isNextPage := d.chooseRelays(start)
-	if isNextPage {
-		if routes := d.askRelays(ctx, relays[:min(2, len(relays))], request); routes != nil {
-			d.recordStores(routes)
-			return routes, nil
-		}
+	if limit < protocol.MaxRoutePageSize {
+		return d.askController(ctx, request)
 	}
+	relays := d.takePageRelays(start)
+	if relays == nil {
+		routes, err := d.ListRoutes(ctx, start, end, directRouteCount)
+		if len(routes) < directRouteCount {
+			return routes, err
+		}
+		relays = listPageRelays(routes)
+	}
+	if routes := d.askRelays(ctx, sampleAddresses(relays, 2), request); routes != nil {
+		d.recordStores(routes)
+		return routes, nil
+	}
+	return d.askController(ctx, request)
+}
 
+// getLookupTimeout returns pageTimeout if limit is that of a full page, and otherwise timeout.
+func getLookupTimeout(limit uint32, timeout time.Duration) time.Duration {
+	if limit >= protocol.MaxRoutePageSize {
+		return pageTimeout
+	}
+	return timeout
+}
+
+// askController also asks the known stores while the controller has not answered.
+func (d *Directory) askController(ctx context.Context, request *protocol.ListRoutesRequest) ([]*protocol.Route, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan lookupResult, 2)
 	attempts.Go(func() {
-		routes, err := decodeRoutes(callLeader[protocol.ListRoutesResponse](ctx, d.Client, protocol.MethodListRoutes, requestTimeout, request))
+		routes, err := decodeRoutes(callLeader[protocol.ListRoutesResponse](ctx, d.Client, protocol.MethodListRoutes, getLookupTimeout(request.Limit, requestTimeout), request))
 		results <- lookupResult{routes, err}
 	})
 	attempts.Go(func() {
-		if wait.Sleep(ctx, controllerHedgeDelay) == nil {
-			if routes := d.askRelays(ctx, relays, request); routes != nil {
+		for delay := controllerHedgeDelay; wait.Sleep(ctx, delay) == nil; delay = relayTimeout {
+			if routes := d.askRelays(ctx, d.chooseRelays(), request); routes != nil {
 				results <- lookupResult{routes: routes}
+				return
 			}
 		}
 	})
@@ -100,6 +128,10 @@ func (d *Directory) askRelays(ctx context.Context, addresses []string, request *
 
 func (d *Directory) askRelay(ctx context.Context, address string, request *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
 	reply, err := d.callAddress(ctx, address, protocol.MethodListRoutes, relayTimeout, request)
+	if request.Limit >= protocol.MaxRoutePageSize && errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, transport.ErrNotSent) {
+		// The store accepted the connection, and this call joins the lookup that it has started.
+		reply, err = d.callAddress(ctx, address, protocol.MethodListRoutes, pageTimeout, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,18 +149,32 @@ func decodeRoutes(response *protocol.ListRoutesResponse, err error) ([]*protocol
 	return response.Page.DecodeRoutes()
 }
 
-// chooseRelays returns up to maxRelayAttempts store addresses in random order.
-func (d *Directory) chooseRelays(start []byte) (addresses []string, isNextPage bool) {
+func (d *Directory) chooseRelays() []string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	candidates := d.storeAddresses
-	if isNextPage = d.nextPageStart != nil && bytes.Equal(start, d.nextPageStart); isNextPage {
-		candidates, d.nextPageStart = d.nextPageRelays, nil
+	return sampleAddresses(d.storeAddresses, maxRelayAttempts)
+}
+
+// takePageRelays returns nil unless start is the end of the last full page.
+func (d *Directory) takePageRelays(start []byte) (addresses []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if bytes.Equal(start, d.nextPageStart) {
+		addresses, d.nextPageRelays = d.nextPageRelays, nil
 	}
-	for _, index := range rand.Perm(len(candidates))[:min(len(candidates), maxRelayAttempts)] {
+	return addresses
+}
+
+func listPageRelays(routes []*protocol.Route) []string {
+	return appendAddresses(nil, routes[len(routes)-relayRouteCount:])
+}
+
+// sampleAddresses returns up to count candidates in random order.
+func sampleAddresses(candidates []string, count int) (addresses []string) {
+	for _, index := range rand.Perm(len(candidates))[:min(len(candidates), count)] {
 		addresses = append(addresses, candidates[index])
 	}
-	return addresses, isNextPage
+	return addresses
 }
 
 func (d *Directory) recordStores(routes []*protocol.Route) {
@@ -138,7 +184,7 @@ func (d *Directory) recordStores(routes []*protocol.Route) {
 	d.storeAddresses = d.storeAddresses[max(0, len(d.storeAddresses)-maxKnownStores):]
 	if len(routes) == protocol.MaxRoutePageSize {
 		d.nextPageStart = bytes.Clone(routes[len(routes)-1].Partition.End)
-		d.nextPageRelays = appendAddresses(nil, routes[len(routes)-relayRouteCount:])
+		d.nextPageRelays = listPageRelays(routes)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -35,13 +36,16 @@ type routeFixture struct {
 	network     *simnet.Network
 	routes      []*protocol.Route
 	lookupCount atomic.Int64
+	// The controller sends one response at a time, at routeDelay for each route.
+	routeDelay time.Duration
+	link       chan struct{}
 }
 
 // runRouteFixture runs body in virtual time. With isLegacy, the controller ignores
 // ListRoutesRequest.Compact and the stores have no relay, as in the first release.
 func runRouteFixture(t *testing.T, isLegacy bool, body func(*routeFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &routeFixture{t: t, network: simnet.New()}
+		f := &routeFixture{t: t, network: simnet.New(), link: make(chan struct{}, 1)}
 		start, groupEnd := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
 		for index, end := range append(hashvector.DividePrefix(hashvector.NewLayout(2), start, 0, partitionCount), groupEnd) {
 			replica := &protocol.Replica{StoreId: uint64(index%storeCount + 1), Address: fmt.Sprintf("store%d:1", index%storeCount)}
@@ -68,6 +72,9 @@ func (f *routeFixture) listRoutes(request *protocol.ListRoutesRequest) *protocol
 	first := sort.Search(len(f.routes), func(index int) bool { return bytes.Compare(f.routes[index].Partition.End, request.Start) > 0 })
 	end := sort.Search(len(f.routes), func(index int) bool { return bytes.Compare(f.routes[index].Partition.Start, request.End) >= 0 })
 	routes := f.routes[first:min(end, first+int(request.Limit))]
+	f.link <- struct{}{}
+	time.Sleep(time.Duration(len(routes)) * f.routeDelay)
+	<-f.link
 	if request.Compact {
 		return &protocol.ListRoutesResponse{Page: protocol.NewRoutePage(routes)}
 	}
@@ -120,11 +127,30 @@ func TestRoutersThatStartTogetherSharePages(t *testing.T) {
 					})
 				}
 				starts.Wait()
-				// Each router asks for the first page, and each store for the others.
-				require.LessOrEqual(f.t, f.lookupCount.Load(), int64(routerCount+storeCount*(pageCount-1)))
+				// Each router asks for the first routes, and each store for the pages.
+				require.LessOrEqual(f.t, f.lookupCount.Load(), int64(routerCount+storeCount*pageCount))
 			})
 		})
 	}
+}
+
+// Repeating a lookup that has timed out would keep the controller's queue longer than the timeout.
+func TestRoutersLoadNewGroupFromSlowController(t *testing.T) {
+	runRouteFixture(t, false, func(f *routeFixture) {
+		f.routeDelay = 250 * time.Millisecond / protocol.MaxRoutePageSize
+		start, end := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
+		var routers sync.WaitGroup
+		for index := range 40 {
+			client, _ := f.startRouter(fmt.Sprint("router", index))
+			routers.Go(func() {
+				assert.NoError(f.t, wait.Retry(f.t.Context(), 20*time.Second, 0, func() error {
+					_, err := client.DivideSpan(f.t.Context(), start, end)
+					return err
+				}))
+			})
+		}
+		routers.Wait()
+	})
 }
 
 func TestLoadedRouterNeedsNoController(t *testing.T) {
@@ -134,7 +160,7 @@ func TestLoadedRouterNeedsNoController(t *testing.T) {
 			require.NoError(f.t, client.LoadRoutes(f.t.Context()))
 			f.network.Cut([]string{"controller"}, []string{"router", "store0", "store1", "store2", "store3"})
 			f.assertAllRoutes(client)
-			require.EqualValues(f.t, pageCount, f.lookupCount.Load())
+			require.EqualValues(f.t, 1+pageCount, f.lookupCount.Load())
 		})
 	}
 }

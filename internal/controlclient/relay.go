@@ -70,10 +70,10 @@ func (r *relay) listRoutes(ctx context.Context, request *protocol.ListRoutesRequ
 
 // askController outlives the connection of the router that asked first.
 func (r *relay) askController(ctx context.Context, key relayKey) *protocol.ControllerReply {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), relayTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), getLookupTimeout(key.limit, relayTimeout))
 	defer cancel()
 	request := &protocol.ListRoutesRequest{Start: []byte(key.start), End: []byte(key.end), Limit: key.limit, Compact: true}
-	payload, err := callLeader[encodedResponse](ctx, r.client, protocol.MethodListRoutes, requestTimeout, request)
+	payload, err := callLeader[encodedResponse](ctx, r.client, protocol.MethodListRoutes, pageTimeout, request)
 	if err != nil {
 		return &protocol.ControllerReply{RetryReason: err.Error()}
 	}

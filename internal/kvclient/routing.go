@@ -24,6 +24,9 @@ const (
 	// maxLookupCalls limits the directory calls of misses, and of refreshes, that
 	// a Client has in flight, so that a slow directory is not asked more often.
 	maxLookupCalls = 4
+	// missLookupTimeout outlasts the requests that wait for a page, so that their retries
+	// join its lookup instead of asking a slow directory again.
+	missLookupTimeout = 10 * time.Second
 )
 
 // lookupKey identifies the lookup that requests share. For a miss, position is
@@ -124,12 +127,12 @@ func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
 
 // fetchRoutes caches one page of routes, and reports whether there were any.
 func (c *Client) fetchRoutes(pending *lookup, isRefresh bool) (isFound bool, err error) {
-	ctx, cancel := context.WithTimeout(c.background, c.config.Timeout)
-	defer cancel()
-	calls, pageSize := c.missCalls, protocol.MaxRoutePageSize
+	calls, pageSize, timeout := c.missCalls, protocol.MaxRoutePageSize, missLookupTimeout
 	if isRefresh {
-		calls, pageSize = c.refreshCalls, refreshPageSize
+		calls, pageSize, timeout = c.refreshCalls, refreshPageSize, c.config.Timeout
 	}
+	ctx, cancel := context.WithTimeout(c.background, timeout)
+	defer cancel()
 	select {
 	case calls <- struct{}{}:
 		defer func() { <-calls }()
