@@ -59,10 +59,11 @@ Each ran for 2 to 5 minutes on 10 or 12 CPUs of a shared machine. "Extra" marks 
 The backup of round 2 failed with an error during `empty-in-cut`, because the reachable replicas had no pin. Since `0ef473a` a follower pins the rows even
 if it applies the hold and the release together; whether that was the cause is not known.
 
-**731011, not fixed.** A store lost its disk as a merge began. Its other voters were demoted within 1.2 s, but not that of the merge's left
+**731011.** A store lost its disk as a merge began. Its other voters were demoted within 1.2 s, but not that of the merge's left
 partition, and a second store restarted after 4.3 s. That is the documented limit of promise 6. Restarted later, the cluster recovered with
 `store forget`, and `hotsplit check` found nothing. The probable cause is that `replica.merge` stays busy in `waitForMembers` for the 5 s of
-`prepareTimeout` although a member is dead, and so refuses the demotion. The pass of 731012 does not clear it.
+`prepareTimeout` although a member is dead, and so refuses the demotion. The pass of 731012 did not clear it. It has since been reproduced and fixed: see
+`TestRepairPreemptsAMerge` and `TestRepairDoesNotWaitForAManualJob`.
 
 ## Wrong answers
 
@@ -88,9 +89,51 @@ or in the demotion of voters and the answers for a forgotten one.
 | Chaos attributes delays request by request | Stricter. Whole seconds had left up to 3 s before a fault unchecked. |
 | `TestStoreFailsAtThePeak` gates all requests for other partitions | Stricter than 20 probed sellers. Its 2,000 connections keep stalled requests from holding up the others in the generator. |
 | `TestIdleGroupsFailOver`, `TestRoutersRestartDuringControllerOutage`, `TestDeletionSparesReturningReplica` | Stricter: more groups, more routers, added limits and a failpoint. The earlier deletion test remains under another name. |
-| `TestSlowLearnerThrottlesWritesUntilItCatchesUp` measures the clients' rate 1 s later | As strict. The limits are unchanged. |
-| `TestCrawlingMoveIsDroppedWithinBoundedResources` has one controller | As strict for the stores. The limits are unchanged, and the heap that it bounds has two controllers fewer. |
+| `TestSlowLearnerThrottlesWritesUntilItCatchesUp` measures the clients' rate 1 s later | As strict. It fails without the throttle, if the throttle ends before the member has settled, and if it never ends. |
+| `TestCrawlingMoveIsDroppedWithinBoundedResources` has one controller | As strict for the stores. This check missed that `1e7a30f` had raised its heap limit from 4 to 8 MiB; see below. |
 | The `AUTO_INCREMENT` tests use the value after it is generated | As strict. The earlier order now revokes the block, and no longer conflicts. |
+
+## The changes since `cb24ed3`
+
+Another model, which wrote no product code, checked these changes and the two fixes above.
+
+| Fault | Found by | Test |
+|---|---|---|
+| **Two old disks of five lost an acknowledged write** while the third store that had it was down. `cb24ed3` has this too. See [old disks](old-disks.md#two-old-disks-of-five). | Reading, then a test on five stores. The simulation and chaos damaged one store at a time. | `TestTwoRolledBackDisksOfFiveServeNothing` |
+| One full store of three kept leading, and refused a third of all writes for 29 s, until its log could not grow either. The planner then tried to move a leader back to it. With the fix, 29 writes failed, all in one second. | The first run of real processes on a full file system, a tmpfs for each store | `TestFullStoreLeadsOnlyIfAllVotersAreFull` |
+
+| Reviewed | Planted defect | Verdict |
+|---|---|---|
+| The crawling move's heap limit of 8 MiB | The leader retains all its entries; a tenth of them | Weaker: it failed at 38 MB but passed at 6.8 MB. The limit is 4 MiB again; seeds 1 to 8 grow by 3.3 to 3.8 MB. |
+| `TestOverloadedSellerStarvesNoOther` no longer expects refusals | No admission limit for a partition | As strict only together with `TestSustainedOverloadIsRefusedEarly`, which fails. |
+| The list of one row; the row with two table versions | Each fix reverted | Correct, and each test fails without its fix. |
+| A long scan reopens its iterator | A skipped key; no reopening; reopening on the live database; a plain Pebble snapshot, which an excise empties | Correct. Checksums, copies and split keys read a snapshot that survives an excise, and backups do not use this scan. The key filter reads the live database, and gets later keys from the applier. The new `TestSlowScan*` tests catch all four. |
+
+Reading found nothing in statements that wait without a goroutine, in the withdrawal of unsent requests, or in the store's use of its admission queues.
+
+| Commit | Seed | Setup | Faults | Operations | Outcome |
+|---|---|---|---|---|---|
+| `96adb5f` | 842001 | Defaults; delay | 24 | 328,601 | Passed |
+| | 842003 | 4 stores, 2 MiB partitions | 20 | 97,504 | Passed |
+| | 842004 | 3 stores; lost replies, old disks in cuts, overlapping faults | 12 | 71,781 | Passed |
+| | 842005 | 5 replicas | 17 | 95,284 | Passed |
+| `1f8237b` | 842010 | 12 separate machines: power losses of a store, a zone, all stores and all nodes; two-way and one-way cuts; a pause | 11 | 657,682 | Passed |
+| `e5789d1` | 842020 | Built with `-race` | 15 | 39,168 | Passed; no race |
+| | 842021 | TLS, text protocol, string keys; routers built with `-race`; stores killed and paused | 8 | 60,900 | Passed; no race |
+
+These had been tested only in one process or against a model. Each ran once on real processes, at `5970f21`, and ended with a clean `hotsplit check`.
+
+| Run | Result |
+|---|---|
+| All three controllers replaced, then the replication factor changed from 3 to 5 and back, under `chaos load` | No request of the sale failed. |
+| A 16-way pre-split, 200 s without load, and its sale | 29 partitions throughout, and the initial 12 again within 120 s after the sale. |
+| A sale that toggles every 20 s for 400 s | One split and no merge. |
+| All three stores' disks filled to the last byte for 35 s | Error 1021 for writes, while reads continued; writes resumed once space was freed. |
+| `strace` fails each store's syncs with `EIO` | Error 1180. The stores exited, and served again after a restart. |
+
+**A healthy voter fell about 7 GB behind** while one partition was loaded with 10 GB at 110 MB/s on separate machines, judging by the log that its peers
+kept. It caught up 50 s after the load. Two shorter loads with a store killed at their end did not reproduce the lag, so neither its cause nor the outage
+that it would allow was measured. Promise 5 now states this limit.
 
 ## From the previous check
 
