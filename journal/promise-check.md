@@ -121,7 +121,7 @@ Reading found nothing in statements that wait without a goroutine, in the withdr
 | `e5789d1` | 842020 | Built with `-race` | 15 | 39,168 | Passed; no race |
 | | 842021 | TLS, text protocol, string keys; routers built with `-race`; stores killed and paused | 8 | 60,900 | Passed; no race |
 
-These had been tested only in one process or against a model. Each ran once on real processes, at `5970f21`, and ended with a clean `hotsplit check`.
+These had been tested only in one process or against a model. Each ran once on real processes, at `cb24ed3`, and ended with a clean `hotsplit check`.
 
 | Run | Result |
 |---|---|
