@@ -12,8 +12,9 @@ import (
 const (
 	defaultStoreMemory = 1 << 30
 	// Most of a store's heap is cache and memtables without pointers, which cost
-	// the collector little. The memory limit takes over once they are full.
-	storeGarbageCollectionPercent = 200
+	// the collector little. Growth costs more: each allocation then touches a new page.
+	// See journal/background-work.md.
+	storeGarbageCollectionPercent = 25
 	// executableBytes covers the executable's resident pages, which the Go runtime
 	// does not count. It is not deducted from the first minHeapBudget bytes, because
 	// a smaller limit would keep the collector running.
