@@ -24,6 +24,7 @@ type cursor struct {
 	visitedCount int
 	seekCount    int
 	keyBudget    int
+	onKey        func() // Called for each visited key, unless it is nil.
 	// resumeKey is set once the budget is spent. It is the first hash vector
 	// that was not visited, so no vector is left half done.
 	resumeKey []byte
@@ -56,7 +57,9 @@ func (c *cursor) isBudgetSpent() bool { return c.visitedCount > c.keyBudget }
 
 func (c *cursor) skipToMatch(valid bool) bool {
 	for stepCount := 0; valid; stepCount++ {
-		c.visitedCount++
+		if c.visitedCount++; c.onKey != nil {
+			c.onKey()
+		}
 		if c.vectorLength == 0 {
 			return true
 		}

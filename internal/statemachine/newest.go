@@ -234,6 +234,9 @@ func (l *newestList) fill(first []candidate) bool {
 // addListedKeys fills the page from the keys of a newestList, and reports whether they sufficed.
 func (p *pageBuilder) addListedKeys(selection *protocol.Selection, keys [][]byte) (bool, error) {
 	for index, key := range keys {
+		if p.onKey != nil {
+			p.onKey()
+		}
 		value, err := seekValue(p.lookup, key)
 		if err == nil && value != nil {
 			err = p.addEntry(key, value)

@@ -41,7 +41,7 @@ func TestPieceListFollowsWrites(t *testing.T) {
 		}
 		iterator, err := f.db.NewIter(nil)
 		require.NoError(t, err)
-		expected, err := scanPage(iterator, f.orders, request.Scan.Selection, request.Scan, newestPlan{}, maxPageVisitedKeys)
+		expected, err := scanPage(iterator, f.orders, request.Scan.Selection, request.Scan, newestPlan{}, maxPageVisitedKeys, nil)
 		require.NoError(t, err)
 		plan, actual := f.state.PlanRead(f.partition, request)
 		if writeRandomly(); actual == nil {

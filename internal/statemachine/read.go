@@ -20,6 +20,9 @@ const (
 
 // ReadPlan is a read that has passed the checks against a State.
 type ReadPlan struct {
+	// OnScannedKey, if the caller sets it, is called for each key that a scan visits.
+	OnScannedKey func()
+
 	partition *protocol.Descriptor
 	request   *protocol.ReadRequest
 	schema    *rowcodec.Schema    // Nil for raw keys.
@@ -121,7 +124,7 @@ func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadRes
 	case scan == nil:
 		response, err = p.readKeys(iterator)
 	default:
-		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, p.newest, maxPageVisitedKeys))
+		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, p.newest, maxPageVisitedKeys, p.OnScannedKey))
 	}
 	if err == nil {
 		response.ChangeCursor = p.cursor

@@ -21,17 +21,18 @@ type pageBuilder struct {
 	evaluator expression.Evaluator
 	rowKey    []byte // Reused buffer.
 	response  *protocol.ReadResponse
+	onKey     func() // May be nil.
 }
 
 // scanPage reads one page of selection, which replaces scan.Selection, and
-// visits about keyBudget keys at most.
-func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest, newest newestPlan, keyBudget int) (*protocol.ReadResponse, error) {
+// visits about keyBudget keys at most. It calls onKey, which may be nil, for each.
+func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest, newest newestPlan, keyBudget int, onKey func()) (*protocol.ReadResponse, error) {
 	isOrdered := scan.Order != protocol.ScanOrder_ORDER_STORAGE
 	if isOrdered && (schema == nil || scan.CountOnly) {
 		return nil, newInvalidRequest("%v requires a table and rows", scan.Order)
 	}
 	page := &pageBuilder{
-		lookup: iterator, schema: schema, scan: scan, filter: selection.Filter,
+		lookup: iterator, schema: schema, scan: scan, filter: selection.Filter, onKey: onKey,
 		isIndex: schema != nil && getScannedID(selection) != selection.TableId,
 	}
 	if newest.keys != nil {
@@ -45,6 +46,7 @@ func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *pro
 	if err != nil {
 		return nil, err
 	}
+	c.onKey = onKey
 	if isOrdered {
 		var first []candidate
 		first, err = page.addInSuffixOrder(c)

@@ -20,6 +20,8 @@ const (
 	burstDivisor  = 3
 	// keysPerClockCheck keeps the clock out of the cost of a key.
 	keysPerClockCheck = 32
+	// seeksPerClockCheck applies to keys that may each take a seek.
+	seeksPerClockCheck = 4
 
 	maxPacedMemTables = 2
 	// A bulk load leaves a deep level 0, and writes stop only at 100. See journal/apply.md.
@@ -48,6 +50,12 @@ func (b *burst) yieldIfDue() {
 
 func (b *burst) countKey() {
 	if b.keyCount++; b.keyCount%keysPerClockCheck == 0 {
+		b.yieldIfDue()
+	}
+}
+
+func (b *burst) countSeek() {
+	if b.keyCount++; b.keyCount%seeksPerClockCheck == 0 {
 		b.yieldIfDue()
 	}
 }

@@ -156,6 +156,10 @@ func (q *read) execute() {
 // complete answers the request with the results of plan.
 func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
+		if q.request.Scan != nil {
+			burst := q.store.newBurst()
+			plan.OnScannedKey = burst.countSeek
+		}
 		response, err = plan.Execute(iterator)
 		err = errors.Join(err, iterator.Close())
 	}
