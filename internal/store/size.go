@@ -5,14 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
-// maxRecountBytes is the largest partition whose pieces are scanned after a
-// split. Above it the memtable is a small share, so file sizes suffice.
-const maxRecountBytes = 4 * maxMemTableBytes
+const (
+	// maxRecountBytes is the largest partition whose pieces are scanned after a
+	// split. Above it the memtable is a small share, so file sizes suffice.
+	maxRecountBytes = 4 * maxMemTableBytes
+	// The scan of more than maxImmediateRecountBytes waits for recountDelay. The stores of a
+	// hot split have no CPU time for it, and most of its pieces have left by then.
+	maxImmediateRecountBytes = 4 << 20
+	recountDelay             = 10 * time.Second
+)
 
 // apportionSize divides totalBytes among pieces in proportion to their files.
 func (s *Store) apportionSize(totalBytes int64, pieces []*protocol.Descriptor) ([]int64, error) {
@@ -32,11 +40,12 @@ func (s *Store) apportionSize(totalBytes int64, pieces []*protocol.Descriptor) (
 	return sizes, nil
 }
 
-func (s *Store) recountSizes(replicas []*replica) {
+func (s *Store) recountSizes(replicas []*replica, totalBytes int64) {
+	if totalBytes > maxImmediateRecountBytes && wait.Sleep(s.ctx, recountDelay) != nil {
+		return
+	}
 	for _, r := range replicas {
-		if err := r.scanSizes(s.ctx, func([]byte, int) {}); err != nil {
-			return
-		}
+		_ = r.scanSizes(s.ctx, func([]byte, int) {}) // A piece that has left needs no size.
 	}
 }
 

@@ -91,7 +91,7 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 		replicas = append(replicas, child)
 	}
 	if parentBytes <= maxRecountBytes {
-		s.spawn(func() { s.recountSizes(replicas) })
+		s.spawn(func() { s.recountSizes(replicas, parentBytes) })
 	}
 	return nil
 }
