@@ -104,6 +104,7 @@ func (c *Config) getCatchUpRetentionBytes(usableBytes uint64) uint64 {
 	return cmp.Or(c.CatchUpRetentionBytes, max(minCatchUpRetentionBytes, min(usableBytes/4, 32*uint64(c.MemoryBytes))))
 }
 
+// clampChunkBytes allows smaller chunks on fewer CPUs, since a chunk is encoded and sent without yielding.
 func (c *Config) clampChunkBytes(chunkBytes int) int {
-	return min(max(chunkBytes, c.SnapshotChunkBytes), maxChunkGrowth*c.SnapshotChunkBytes)
+	return min(max(chunkBytes, c.SnapshotChunkBytes), min(maxChunkGrowth, c.CPUCount)*c.SnapshotChunkBytes)
 }

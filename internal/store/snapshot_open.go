@@ -87,7 +87,8 @@ func (p *snapshotPull) openSnapshot(ctx context.Context, source *protocol.Replic
 		// A replica that stopped at an entry needs a snapshot that includes it.
 		request.MinIndex = max(request.MinIndex, old.appliedIndex.Load()+1)
 	}
-	header, err := p.call(ctx, source, request, timeout)
+	header := &protocol.SnapshotResponse{}
+	err := p.call(ctx, source, request, header, timeout)
 	switch {
 	case err != nil:
 		return nil, err

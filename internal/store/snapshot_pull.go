@@ -210,13 +210,16 @@ func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica,
 func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, chunks chan<- *protocol.SnapshotResponse) error {
 	s := p.store
 	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId}
+	// chunks has no buffer, so its receiver is done with one chunk once it has taken the next.
+	chunk, previous := &protocol.SnapshotResponse{}, &protocol.SnapshotResponse{}
 	for lastProgress, chunkBytes := time.Now(), s.config.SnapshotChunkBytes; ; {
 		if err := p.checkRequired(header.Applied.Index); err != nil {
 			return err
 		}
 		start := time.Now()
 		request.ChunkBytes = uint32(chunkBytes)
-		chunk, err := p.call(ctx, source, request, snapshotChunkTimeout)
+		*chunk = protocol.SnapshotResponse{Keys: chunk.Keys[:0], Values: chunk.Values[:0]}
+		err := p.call(ctx, source, request, chunk, snapshotChunkTimeout)
 		if elapsed := time.Since(start); err != nil || elapsed > targetChunkDuration {
 			chunkBytes = s.config.clampChunkBytes(chunkBytes / 2)
 		} else if elapsed < targetChunkDuration/2 {
@@ -247,13 +250,12 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 				return err
 			}
 		}
-		lastProgress = time.Now()
+		lastProgress, chunk, previous = time.Now(), previous, chunk
 	}
 }
 
-func (p *snapshotPull) call(ctx context.Context, source *protocol.Replica, request *protocol.SnapshotRequest, timeout time.Duration) (*protocol.SnapshotResponse, error) {
+func (p *snapshotPull) call(ctx context.Context, source *protocol.Replica, request *protocol.SnapshotRequest, response *protocol.SnapshotResponse, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response := &protocol.SnapshotResponse{}
-	return response, p.store.pulls.pool.Call(ctx, source.Address, protocol.MethodSnapshot, request, response)
+	return p.store.pulls.pool.Call(ctx, source.Address, protocol.MethodSnapshot, request, response)
 }

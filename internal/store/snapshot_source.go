@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,6 @@ const (
 	maxSnapshotSessions = 32
 	// maxChunkKeyCount keeps the encoding and decoding of a chunk, which cannot yield, short.
 	maxChunkKeyCount = 2048
-	chunkBufferBytes = 128 << 10
 	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
 	snapshotIdleTimeout = time.Minute
 )
@@ -34,16 +34,29 @@ type snapshotSession struct {
 	userCount int
 }
 
-func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
+// snapshotReply is a response with the memory of its keys and values.
+type snapshotReply struct {
+	*protocol.SnapshotResponse
+	keys, values [][]byte
+	buffer       []byte
+}
+
+var snapshotReplies = sync.Pool{New: func() any { return &snapshotReply{} }}
+
+// Recycle implements transport.Recycler.
+func (r *snapshotReply) Recycle() { snapshotReplies.Put(r) }
+
+func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotRequest) (*snapshotReply, error) {
 	if request.ClusterId != s.config.Identity.ClusterId {
 		return nil, errors.New("the snapshot request is for another cluster")
 	}
+	reply := snapshotReplies.Get().(*snapshotReply)
 	var response *protocol.SnapshotResponse
 	var err error
 	if request.SessionId == 0 {
 		response, err = s.openSnapshot(request)
 	} else {
-		response, err = s.readSnapshot(ctx, request)
+		response, err = s.readSnapshot(ctx, request, reply)
 	}
 	if err != nil {
 		response = &protocol.SnapshotResponse{Failure: newUnavailableFailure(err)}
@@ -51,7 +64,8 @@ func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotReq
 			response.Failure.Code = protocol.FailureCode_OVERLOADED
 		}
 	}
-	return response, nil
+	reply.SnapshotResponse = response
+	return reply, nil
 }
 
 func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
@@ -81,7 +95,7 @@ func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.Snaps
 	return &protocol.SnapshotResponse{SessionId: sessionID, State: opened.state, Applied: opened.applied}, nil
 }
 
-func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
+func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) (*protocol.SnapshotResponse, error) {
 	sources := &s.sources
 	sources.mu.Lock()
 	session := sources.sessions[request.SessionId]
@@ -104,7 +118,7 @@ func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequ
 		sources.mu.Unlock()
 	}()
 	defer s.acquireCopySlot()()
-	return s.readChunk(ctx, session.view, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)))
+	return s.readChunk(ctx, session.view, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)), reply)
 }
 
 // acquireCopySlot waits for a turn to read or write one chunk, and returns the function that ends it.
@@ -113,11 +127,9 @@ func (s *Store) acquireCopySlot() func() {
 	return func() { <-s.copySlots }
 }
 
-// readChunk returns about chunkBytes of the view's keys from resumeKey on.
-func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBytes int) (*protocol.SnapshotResponse, error) {
-	chunk := &protocol.SnapshotResponse{}
-	var buffer []byte
-	byteCount := 0
+// readChunk returns about chunkBytes of the view's keys from resumeKey on, in the memory of reply.
+func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBytes int, reply *snapshotReply) (*protocol.SnapshotResponse, error) {
+	chunk, buffer := &protocol.SnapshotResponse{Keys: reply.keys[:0], Values: reply.values[:0]}, reply.buffer[:0]
 	for _, span := range getReplicatedSpans(v.state.Partition) {
 		if bytes.Compare(resumeKey, span.Start) > 0 {
 			span.Start = resumeKey
@@ -126,12 +138,12 @@ func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBy
 			continue
 		}
 		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
-			if byteCount >= chunkBytes || len(chunk.Keys) == maxChunkKeyCount {
+			if len(buffer) >= chunkBytes || len(chunk.Keys) == maxChunkKeyCount {
 				chunk.ResumeKey = bytes.Clone(key)
 				return false
 			}
-			if byteCount += len(key) + len(value); len(key)+len(value) > cap(buffer)-len(buffer) {
-				buffer = make([]byte, 0, max(chunkBufferBytes, len(key)+len(value)))
+			if byteCount := len(key) + len(value); byteCount > cap(buffer)-len(buffer) {
+				buffer = slices.Grow(buffer, len(buffer)+byteCount) // Earlier keys stay in the old array.
 			}
 			start := len(buffer)
 			buffer = append(append(buffer, key...), value...)
@@ -142,6 +154,7 @@ func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBy
 			return nil, err
 		}
 	}
+	reply.keys, reply.values, reply.buffer = chunk.Keys, chunk.Values, buffer
 	return chunk, nil
 }
 

@@ -58,6 +58,9 @@ func (s *Server) Handle(method protocol.Method, handler func(Call)) {
 	s.handlers[method].Store(&handler)
 }
 
+// Recycler is a response whose memory HandleUnary hands back once it is encoded.
+type Recycler interface{ Recycle() }
+
 // HandleUnary sets a handler that runs on its own goroutine and may block. Its
 // context ends when the connection or the Server closes. Calls beyond the
 // concurrency limit fail with ErrNotSent.
@@ -81,6 +84,9 @@ func HandleUnary[Request any, P interface {
 				call.Fail(err)
 			} else {
 				call.Reply(response)
+				if pooled, isPooled := any(response).(Recycler); isPooled {
+					pooled.Recycle()
+				}
 			}
 		})
 	})
