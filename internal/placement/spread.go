@@ -62,6 +62,7 @@ func (r *round) spreadSurgingPartitions() {
 	slices.SortStableFunc(partitions, func(a, b *partition) int {
 		return cmp.Compare(b.plannedLoad.getLeaderCost(), a.plannedLoad.getLeaderCost())
 	})
+	interimCosts := map[*store]float64{}
 	for _, p := range partitions {
 		if !r.canStartOperator(p, urgentClass) || len(p.voters) != p.group.ReplicaCount || r.isManuallyPlaced(p) {
 			continue
@@ -71,11 +72,32 @@ func (r *round) spreadSurgingPartitions() {
 		})
 		if p.history.needsSpreading {
 			s := r.newUrgentSelector(p, firstSpreadMargin)
-			p.history.needsSpreading = s.addUrgentMove(busiest, s.selectPlacement(nil))
+			target := s.selectPlacement(nil)
+			p.history.needsSpreading = s.addUrgentMove(busiest, target, selectInterimLeader(p, target, interimCosts))
 		} else if r.now >= p.history.lastOperatorEndTime+urgentCooldown {
 			r.relieveStore(busiest, p)
 		}
 	}
+}
+
+// selectInterimLeader returns the store that is to lead a new piece until it reaches target,
+// or zero for its present leader. A split leaves all pieces with one leader, and a transfer
+// relieves that store long before a copy can. costs sums the pieces that each store leads.
+func selectInterimLeader(p *partition, target placement, costs map[*store]float64) uint64 {
+	leader := p.leader
+	for _, voter := range p.voters {
+		if voter.isActive() && costs[voter] < costs[leader] {
+			leader = voter
+		}
+	}
+	if slices.Contains(p.voters, target.leader) {
+		leader = target.leader
+	}
+	costs[leader] += p.plannedLoad.getLeaderCost()
+	if leader == p.leader || !p.isStable {
+		return 0
+	}
+	return leader.ID
 }
 
 func (r *round) newUrgentSelector(p *partition, margin float64) selector {
@@ -101,10 +123,10 @@ func (r *round) relieveStore(source *store, p *partition) {
 		return
 	}
 	s := r.newUrgentSelector(p, tolerance/2)
-	isRelieved := source == p.leader && s.addUrgentMove(source, s.selectPlacement(p.voters))
+	isRelieved := source == p.leader && s.addUrgentMove(source, s.selectPlacement(p.voters), 0)
 	if !isRelieved && excess >= largeCopyTolerance*min(1, float64(p.SizeBytes)/largeCopyBytes) {
 		s.excluded = source
-		isRelieved = s.addUrgentMove(source, s.selectPlacement(removeStore(p.voters, source)))
+		isRelieved = s.addUrgentMove(source, s.selectPlacement(removeStore(p.voters, source)), 0)
 	}
 	if isRelieved {
 		source.history.delayRefill(r.now)
@@ -112,11 +134,11 @@ func (r *round) relieveStore(source *store, p *partition) {
 }
 
 // addUrgentMove adds the move to target if it is safe and has a gain.
-func (s selector) addUrgentMove(busiest *store, target placement) bool {
+func (s selector) addUrgentMove(busiest *store, target placement, interimLeaderID uint64) bool {
 	if !isSafeMove(s.partition, target) || s.getMoveGain(s.objective, s.partition, target) <= 0 {
 		return false
 	}
-	s.addMove(s.partition, target, Operator{IsUrgent: true,
+	s.addMove(s.partition, target, Operator{IsUrgent: true, InterimLeaderStoreID: interimLeaderID,
 		Reason: fmt.Sprintf("piece of a hot value; store %d has %.1f times the mean load", busiest.ID, s.getLoadRatio(busiest))})
 	return true
 }
