@@ -1,0 +1,6 @@
+package osutil
+
+import "unsafe"
+
+//go:noescape
+func prefetchBytes(start unsafe.Pointer, byteCount uintptr)
