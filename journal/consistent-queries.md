@@ -64,3 +64,15 @@ A table of 300 to 1,600 rows on 4,096 partitions and 3 stores, beside about 250 
 | `COUNT(*)`, which every insert conflicts with | 1.18, 1.22, 1.37 | 0.96 s |
 
 No statement failed. The last row is the price of a snapshot without row versions: on a slower machine such a query can end with 1213.
+
+## Elections during a wide query
+
+`SELECT COUNT(*)` on an empty table of many partitions failed with 1213 while leaders moved. A new leader has no log of changes, and the
+fallback compared applied indexes, which the empty entry of an election raises. After two partial commits the query then tried to commit on every
+partition. A read now reports the index of the last write, split or merge step. It is stored with the applied index; a record without it
+means the applied index, so replicas and versions that disagree only report a change that did not happen.
+
+| 10,000 partitions on 5 stores, after a pause of one store; one run each on busy CPUs | Leader moves | Queries | Failed | Longest |
+|---|---|---|---|---|
+| Applied index | 1,259 | 15 | 5 | 4.9 s |
+| Index of the last change | 892 | 25 | 0 | 1.5 s |

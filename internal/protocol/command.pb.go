@@ -1723,6 +1723,7 @@ type ReadResponse struct {
 	// The number of keys that the scan visited.
 	ExaminedCount uint64 `protobuf:"varint,8,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
 	// Identify the state that was read: equal values mean equal rows and locks.
+	// The index is that of the last entry that may have changed them.
 	PartitionId  uint64        `protobuf:"varint,9,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	AppliedIndex uint64        `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	ChangeCursor *ChangeCursor `protobuf:"bytes,11,opt,name=change_cursor,json=changeCursor,proto3" json:"change_cursor,omitempty"`

@@ -369,7 +369,9 @@ type AppliedState struct {
 	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// An estimate; replicas may disagree after a split.
-	SizeBytes     int64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes int64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// No later entry has changed the rows, locks, schemas or span. Zero means index.
+	ChangeIndex   uint64 `protobuf:"varint,5,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *AppliedState) GetTerm() uint64 {
 func (x *AppliedState) GetSizeBytes() int64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *AppliedState) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
 	}
 	return 0
 }
@@ -772,14 +781,15 @@ const file_replica_proto_rawDesc = "" +
 	"mergeRight\x12#\n" +
 	"\rmerge_aborted\x18\x03 \x01(\bR\fmergeAborted\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"v\n" +
+	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\x99\x01\n" +
 	"\fAppliedState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\"\x84\x02\n" +
+	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12!\n" +
+	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\"\x84\x02\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +

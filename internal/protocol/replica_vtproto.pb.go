@@ -152,6 +152,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.SizeBytes = m.SizeBytes
+	r.ChangeIndex = m.ChangeIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -523,6 +524,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.SizeBytes != that.SizeBytes {
+		return false
+	}
+	if this.ChangeIndex != that.ChangeIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -961,6 +965,11 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
@@ -1416,6 +1425,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
+	if m.ChangeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2111,6 +2123,25 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizeBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
+			}
+			m.ChangeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3404,6 +3435,25 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizeBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
+			}
+			m.ChangeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

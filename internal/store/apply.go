@@ -131,6 +131,7 @@ func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]multiraft.Entry, 
 }
 
 func (r *replica) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+	r.changeIndex = entry.Index
 	if request.RequiredTerm != 0 && request.RequiredTerm != entry.Term {
 		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_STALE_GENERATION,
 			"the write requires term %d and was proposed in term %d", request.RequiredTerm, entry.Term)}, nil
@@ -154,8 +155,11 @@ func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) err
 	defer r.commitMu.Unlock()
 	r.mu.Lock()
 	err := evaluate()
+	if entry.Control != nil && entry.Control.GetMembership() == nil {
+		r.changeIndex = entry.Index
+	}
 	if err == nil {
-		applied := protocol.AppliedState{ReplicaId: r.replicaID, Index: entry.Index, Term: entry.Term, SizeBytes: r.sizeBytes.Load()}
+		applied := protocol.AppliedState{ReplicaId: r.replicaID, Index: entry.Index, Term: entry.Term, SizeBytes: r.sizeBytes.Load(), ChangeIndex: r.changeIndex}
 		err = putRecord(applier.Batch(), r.appliedKey, &applied)
 	}
 	if err == nil && entry.Control == nil {

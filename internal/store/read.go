@@ -32,6 +32,7 @@ type read struct {
 	request      protocol.ReadRequest
 	confirmation multiraft.Read
 	readIndex    uint64
+	changeIndex  uint64
 	call         transport.Call
 	local        chan *protocol.ReadResponse // Replaces call for a caller in this process.
 }
@@ -170,13 +171,13 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 		return
 	}
 	if response.Failure == nil {
-		response.PartitionId, response.AppliedIndex = q.replica.id, q.readIndex
+		response.PartitionId, response.AppliedIndex = q.replica.id, q.changeIndex
 	}
 	q.finish(response)
 }
 
 // plan returns either a response, or a plan and an iterator at the applied state
-// against which the plan was checked. It raises readIndex to that state's index.
+// against which the plan was checked. It sets changeIndex to that of the state.
 func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	r := q.replica
 	r.mu.RLock()
@@ -187,7 +188,7 @@ func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, re
 	if failure := r.checkServing(q.request.Key); failure != nil {
 		return plan, nil, &protocol.ReadResponse{Failure: failure}, nil
 	}
-	q.readIndex = max(r.appliedIndex.Load(), r.committingIndex)
+	q.changeIndex = r.changeIndex
 	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
 		return plan, nil, response, nil
 	}

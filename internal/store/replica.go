@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -62,6 +63,10 @@ type replica struct {
 	readWaiters     []*read
 	recountCount    int // Corrections of sizeBytes.
 	checksums       []*checksumTask
+	// Invariant: every applied entry after changeIndex is empty or a membership change.
+	// Reads report it as the partition's version, so an election does not invalidate a
+	// query. A change that did not raise it could let a query show part of a transaction.
+	changeIndex uint64 // Guarded by mu.
 
 	tracker atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues  queues
@@ -104,7 +109,7 @@ func (r *replica) getRoute() *protocol.Route {
 }
 
 func (r *replica) getAppliedState() *protocol.AppliedState {
-	return &protocol.AppliedState{ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load()}
+	return &protocol.AppliedState{ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load(), ChangeIndex: r.changeIndex}
 }
 
 func (r *replica) recordLoad(key []byte, isWrite bool, byteCount int) {
@@ -145,6 +150,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r = &replica{
 		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,
 		appliedKey: getRecordKey(partition.PartitionId, kindApplied), machine: machine, appliedTerm: applied.Term,
+		changeIndex: cmp.Or(applied.ChangeIndex, applied.Index),
 	}
 	stored, _ := s.log.GetState(r.id)
 	r.replayIndex = stored.LastIndex
