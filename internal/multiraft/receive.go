@@ -123,7 +123,12 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	if wire.AppliedTerm != 0 && len(g.pendingPartitions) > 0 {
 		g.learnCommit(entryID{wire.AppliedTerm, wire.Applied})
 	}
-	switch raftpb.MessageType(wire.Type) {
+	messageType := raftpb.MessageType(wire.Type)
+	// A stalled or half-connected leader keeps sending, which would end each pre-vote.
+	if (messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat) && g.state == raft.StatePreCandidate && !sender.isLive() {
+		return false
+	}
+	switch messageType {
 	case raftpb.MsgApp:
 		g.noDuplicates = indexRange{wire.DuplicateIndex, wire.Applied}
 		return !g.node.stalled.Load()

@@ -198,3 +198,20 @@ func TestIdleGroupsFailOver(t *testing.T) {
 		restore()
 	})
 }
+
+// The stalled leader keeps sending heartbeats, one of which arrives during every pre-vote.
+func TestStalledLeaderInterruptsNoElection(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.delayFrames(110*time.Millisecond, func(frame simnet.Frame) bool {
+			return hasMessage(frame, func(m *protocol.RaftMessage) bool { return m.Type == int32(raftpb.MsgPreVoteResp) })
+		})
+		s.getStore(1).setDiskFaults(simdisk.Faults{SyncDelay: 10 * time.Second})
+		start := time.Now()
+		go s.tryWriteWatchedRow() //nolint:errcheck // It only starts the stalled log write.
+		s.waitForLeader(s.parentID, 1)
+		if elapsed := time.Since(start); elapsed > failoverLimit {
+			failf("the failover took %v, expected at most %v", elapsed, failoverLimit)
+		}
+		s.getStore(1).setDiskFaults(simdisk.Faults{})
+	})
+}
