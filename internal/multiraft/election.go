@@ -59,7 +59,7 @@ func (g *Group) tickLeader() bool {
 // It reports whether all live followers have the whole log.
 func (g *Group) checkFollowers() bool {
 	g.liveMatch, g.allMatch = g.lastProposed, g.lastProposed
-	awaitsSnapshot := false
+	isUnconfirmed := false
 	g.visitFollowers(func(m *member, progress tracker.Progress) {
 		g.allMatch = min(g.allMatch, progress.Match)
 		m.lag.recordMatch(progress.Match, g.lastProposed, g.node.lastTick)
@@ -68,7 +68,8 @@ func (g *Group) checkFollowers() bool {
 			if progress.Next <= g.storage.baseIndex {
 				g.requestPull(m)
 			}
-			awaitsSnapshot = awaitsSnapshot || m.lag.needsSnapshot
+			// After a restart, only an answer to a heartbeat shows that the replica still exists.
+			isUnconfirmed = isUnconfirmed || m.applied == 0 || m.lag.needsSnapshot
 		}
 		// The log of a learner that copied a snapshot is kept until it is applied,
 		// because the size of that log is the measure of the learner's lag.
@@ -77,7 +78,7 @@ func (g *Group) checkFollowers() bool {
 		}
 	})
 	g.publishLaggingStores()
-	return g.liveMatch == g.lastProposed && !awaitsSnapshot
+	return g.liveMatch == g.lastProposed && !isUnconfirmed
 }
 
 func (g *Group) requestPull(m *member) {

@@ -238,3 +238,31 @@ func TestRolledBackAndForgottenDisksOfFiveServeNothing(t *testing.T) {
 		requireSuccess("forget store 1", s.control.ChangeStore(ctx, "1", protocol.StoreAction_STORE_ACTION_FORGET))
 	})
 }
+
+// rollBackThirdReplica stops store 3, and gives it a disk from before it had its replica.
+func (s *scenario) rollBackThirdReplica() {
+	third := s.getStore(3)
+	s.move(s.parentID, 1, 2)
+	time.Sleep(6 * time.Second) // Store 3 flushes the deletion.
+	oldDisk := third.disk.CloneAfterPowerLoss(0)
+	s.move(s.parentID, 1, 2, 3)
+	time.Sleep(time.Second)
+	third.kill()
+	third.replaceDisk(oldDisk)
+}
+
+// The leader's first heartbeats after the restart are lost, and no write wakes it again.
+func TestIdleLeaderRestoresAReplicaThatAnOldDiskLacks(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.rollBackThirdReplica()
+		s.dropMessages(func(frame simnet.Frame, _ *protocol.RaftMessage) bool { return frame.To == "store3" })
+		s.getStore(3).start()
+		time.Sleep(time.Second)
+		s.intercept = nil
+		waitFor("restore the replica", func() bool {
+			route, _ := s.getStore(3).getLocalRoute(s.parentID)
+			return route != nil
+		})
+	})
+}

@@ -73,15 +73,8 @@ func TestStatusShowsAVoterThatLacksEntries(t *testing.T) {
 // The partition is idle, so the leader's match index for store 3 is still the end of its log.
 func TestStatusShowsAVoterThatLostItsReplica(t *testing.T) {
 	runCatchUp(t, func(s *scenario) {
-		third := s.getStore(3)
-		s.move(s.parentID, 1, 2)
-		time.Sleep(6 * time.Second) // Store 3 flushes the deletion.
-		oldDisk := third.disk.CloneAfterPowerLoss(0)
-		s.move(s.parentID, 1, 2, 3)
-		time.Sleep(time.Second)
-		third.kill()
-		third.replaceDisk(oldDisk)
+		s.rollBackThirdReplica()
 		s.intercept = isSnapshotOpening
-		third.start()
+		s.getStore(3).start()
 	})
 }
