@@ -37,6 +37,8 @@ What broke replay or the harness:
 | 2,000 at 900e40a | 0 | |
 | 1,501 at 563bcd8 | 1 | 15 |
 | 10,000 at 0dad6f0 | 1 | 16 |
+| 15,000 at 9fd40e6 | 0 | |
+| 1,200 of the failover sweep at 9fd40e6 | 3 | 17, 18 |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -60,6 +62,13 @@ What broke replay or the harness:
     first. The joint configuration's old half still needed the forgotten voter, for which only a new half of two was answered.
 16. Seed 7940 at 0dad6f0. A voter kept the longest log but lost its replica, so nobody could be elected; see [old disks](old-disks.md).
     The controller still counted that store as the leader, because none of its reports mentioned the partition.
+17. Sweep seeds 100316 and 100864 at 9fd40e6. A store returned with an old disk that lacked an idle partition. The leader sent one heartbeat
+    at the restart, which was lost, and slept again. The replica stayed missing and unreported, and the next disk loss blocked the partition.
+    A leader now stays active until each live follower has answered since its start.
+18. Sweep seed 100854 at 9fd40e6. A leader with a stalled disk kept sending heartbeats, and each ended a follower's pre-vote, so a write
+    timed out. A pre-candidate now ignores the appends and heartbeats of a store that is not live.
+19. One of 120 sweep seeds. A requested merge moved a partition to the two voters of a neighbour that awaited repair, and the next failure
+    took its quorum. The merge now uses the larger set of voters.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
