@@ -194,6 +194,9 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	_ = runUntilError(len(parts), func(index int) error {
 		own := shared
+		if index >= maxParallelRequests {
+			own.extendDeadline(client.config.Timeout)
+		}
 		responses[index], errs[index] = client.writeOnce(&own, parts[index].fillRequest(&protocol.WriteRequest{}, step), &protocol.WriteResponse{}, schemas)
 		return errs[index]
 	})
@@ -201,6 +204,9 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		if responses[index] != nil || errs[index] != nil {
 			result = selectError(result, a.recordPrepare(op, part, responses[index], errs[index]))
 		}
+	}
+	if result == nil && len(parts) > maxParallelRequests {
+		op.extendDeadline(client.config.Timeout)
 	}
 	return result
 }

@@ -15,6 +15,8 @@ import (
 const (
 	minBackoff = 500 * time.Microsecond
 	maxBackoff = 50 * time.Millisecond
+	// maxExtension keeps the longest commit below statemachine.RetentionPeriod.
+	maxExtension = 6 * time.Second
 )
 
 // operation is the deadline and the retry state of one read or commit. It
@@ -22,6 +24,7 @@ const (
 type operation struct {
 	ctx         context.Context
 	deadline    time.Time
+	extension   time.Duration // What extendDeadline has added to deadline.
 	backoff     time.Duration
 	lockedSince time.Time // When the operation first met a lock.
 	// isSheddable ends the operation with error 1213 when a store reports sustained
@@ -41,6 +44,13 @@ func (c *Client) newSheddableOperation(ctx context.Context) operation {
 	op := c.newOperation(ctx)
 	op.isSheddable = true
 	return op
+}
+
+// extendDeadline gives the next step of a long commit a whole timeout. Otherwise, on busy
+// stores, every attempt would discard its finished steps, and the retries would keep them busy.
+func (o *operation) extendDeadline(timeout time.Duration) {
+	added := min(max(timeout-time.Until(o.deadline), 0), maxExtension-o.extension)
+	o.deadline, o.extension, o.isSheddable = o.deadline.Add(added), o.extension+added, false
 }
 
 // increaseBackoff returns the next delay, with jitter.

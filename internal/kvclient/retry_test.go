@@ -226,3 +226,26 @@ func TestSequentialWritesToOneSellerShareASlot(t *testing.T) {
 		t.Errorf("seller 0 was written from %d slots, expected 1", len(slotIDs))
 	}
 }
+
+// The store answers each prepare within the timeout, but not all of them.
+func TestCommitOverManyPartitionsOutlastsTheTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout, partCount = 2 * time.Second, 6 * maxParallelRequests
+	store := newFakeStore(t, 1)
+	var mutations []Mutation
+	for seller := range int64(partCount) {
+		store.split(getSellerPrefix(seller))
+		mutations = append(mutations, plainTable.newMutation(Insert, order{seller}))
+	}
+	client := store.newClient(Config{Timeout: timeout})
+	must(0, client.PushSchema(t.Context(), plainTable.Table))
+	store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		if request.Step.GetAction() == protocol.TransactionStep_PREPARE {
+			time.Sleep(timeout * 11 / 10 / partCount)
+		}
+		return faultNone
+	})
+	if result, err := client.Mutate(t.Context(), mutations...); err != nil || result.AffectedRows != partCount {
+		t.Fatalf("Mutate returned %v, %v; expected %d rows", result, err, partCount)
+	}
+}
