@@ -25,6 +25,9 @@ const (
 	cachePercent     = 38
 	rowCachePercent  = 8
 	keyFilterPercent = 4
+	// tableBlockBytes is large because copies, compactions and the garbage collector pay
+	// for each block. See journal/background-work.md.
+	tableBlockBytes = 32 << 10
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey       = 10
 	diskFullRetryInterval = 500 * time.Millisecond
@@ -73,6 +76,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.TargetFileSizes[0] = max(memTableBytes/8, 64<<10)
 	for index := range options.Levels {
+		options.Levels[index].BlockSize = tableBlockBytes
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
