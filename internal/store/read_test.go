@@ -30,7 +30,7 @@ func TestVersionChangesWithRowsAndSpanButNotLeader(t *testing.T) {
 		change()
 		require.Greater(t, c.readVersion(key), version)
 		version = c.readVersion(key)
-		c.move(key, 1, 0, 3)
+		c.move(key, 3, 1, 0)
 		require.Equal(t, version, c.readVersion(key))
 		c.move(key, 0, 1, 3)
 		require.Equal(t, version, c.readVersion(key))

@@ -163,7 +163,7 @@ func (p *snapshotPull) run(ctx context.Context) error {
 		return err
 	}
 	copyDuration := time.Since(start)
-	applied := &protocol.AppliedState{ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes}
+	applied := &protocol.AppliedState{ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes, ChangeIndex: header.Applied.ChangeIndex}
 	if err := s.installSnapshot(ctx, header.State, applied, spool); err != nil {
 		return err
 	}
