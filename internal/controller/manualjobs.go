@@ -58,7 +58,7 @@ func (s *service) runManualJob(current *job) error {
 			if awaited == nil {
 				next.Reason, next.Urgent, isOwn = "requested: "+record.Description, true, true
 				u.addOperator(next, func(started *operator) { awaited = started })
-			} else if len(awaited.record.Voters) > 0 && s.checkNoRepairDue(awaited.record.Partition.ListVoterStoreIDs()) == nil {
+			} else if len(awaited.record.Voters) > 0 && !s.isRepair(awaited.record) {
 				awaited.cancel(errCancelledByUser)
 			}
 			return nil
@@ -83,6 +83,12 @@ func (s *service) runManualJob(current *job) error {
 			_ = wait.Sleep(s.ctx, retryInterval<<(failureCount-1))
 		}
 	}
+}
+
+// isRepair reports whether a move adds a voter, or starts with a dead or lost one. The caller holds mu.
+func (s *service) isRepair(move *protocol.OperatorRecord) bool {
+	voters := move.Partition.ListVoterStoreIDs()
+	return len(move.Voters) > len(voters) || s.checkNoRepairDue(voters) != nil
 }
 
 // checkNoRepairDue fails if a voter is dead or lost. A manual change neither keeps

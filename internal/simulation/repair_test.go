@@ -88,3 +88,18 @@ func TestMergeKeepsTheLargerVoterCount(t *testing.T) {
 		waitUntil("merge", stepTimeout, func() error { return s.changePartitions(newMergeRequest(s.parentID, rightID), stepTimeout) })
 	})
 }
+
+// The partition has two voters, and its repair is still copying, when its leader is moved.
+func TestManualMoveWaitsForARepair(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.move(s.parentID, 1, 2)
+		held := s.holdFrames(isSnapshotOpening)
+		s.startControllers()
+		held.waitForFrame()
+		time.AfterFunc(time.Second, held.release)
+		requireSuccess("move the leader", s.changePartitions(newMoveRequest(s.parentID, s.getStore(2)), stepTimeout))
+		if route := s.waitForLeader(s.parentID); len(route.Partition.ListVoterStoreIDs()) != 3 {
+			failf("the move has cancelled the repair: %s", formatRoute(route))
+		}
+	})
+}
