@@ -39,6 +39,8 @@ What broke replay or the harness:
 | 10,000 at 0dad6f0 | 1 | 16 |
 | 15,000 at 9fd40e6 | 0 | |
 | 1,200 of the failover sweep at 9fd40e6 | 3 | 17, 18 |
+| 6,000 at 5a0a30a | 0 | |
+| 10,000 of the failover sweep at 5a0a30a | 7 | 20 to 23 |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -69,6 +71,14 @@ What broke replay or the harness:
     timed out. A pre-candidate now ignores the appends and heartbeats of a store that is not live.
 19. One of 120 sweep seeds. A requested merge moved a partition to the two voters of a neighbour that awaited repair, and the next failure
     took its quorum. The merge now uses the larger set of voters.
+20. Sweep seeds 202572 and 209640 at 5a0a30a. A requested move cancelled the addition of a third voter. The store completed it, and the move,
+    planned for two voters, then removed one. A manual job now waits for a move that adds a voter.
+21. Sweep seed 207778, and by its log 209098. One delayed frame of a dead store made it live again for 800 ms, and with it its leaderships, so
+    a follower refused pre-votes. A follower now forgets a leader whose store stops being live.
+22. Sweep seed 203552. Two followers whose ticks were 0.5 ms apart split the vote twice; their random delays fall on only six ticks. Of two
+    pre-candidates with equal logs, the higher id now yields.
+23. Sweep seeds 207058 and 209387. A write waited for a merge, and then 1.3 s for a stalled disk to be noticed, and timed out just after the
+    election. A log write now counts as stalled after 800 ms instead of 1 s, like a silent store.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.

@@ -113,19 +113,26 @@ func (g *Group) tickElection(now time.Time) bool {
 	if !now.Before(g.electionDeadline) && !g.isBoundByLease() {
 		g.electionCount = min(g.electionCount+1, maxElectionRetries)
 		interval := time.Duration(g.electionCount) * electionRetryInterval
-		g.electionDeadline = now.Add(interval + rand.N(interval))
+		g.electionDeadline, g.hasYielded = now.Add(interval+rand.N(interval)), false
 		g.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	return true
 }
 
-// hastenCampaign makes the replica campaign at the next tick if a candidate's log ends
-// before its own. That candidate cannot get its vote, but would give one. The replica
-// may have begun earlier, and be backing off from the time when the other still had a leader.
-func (g *Group) hastenCampaign(candidateEnd entryID) {
-	isLonger := cmp.Or(cmp.Compare(g.lastQueued.term, candidateEnd.term), cmp.Compare(g.lastQueued.index, candidateEnd.index)) > 0
-	if isLonger && g.state == raft.StatePreCandidate {
+// resolveConcurrentPreVote decides which of two pre-candidates continues.
+//
+// A candidate with a shorter log cannot get this replica's vote, but would give one. So this
+// replica campaigns at the next tick: it may be backing off from the time when the other still
+// had a leader. With equal logs both would pass and split the vote, so the higher id yields.
+func (g *Group) resolveConcurrentPreVote(request *protocol.RaftMessage) {
+	if g.state != raft.StatePreCandidate {
+		return
+	}
+	order := cmp.Or(cmp.Compare(g.lastQueued.term, request.LogTerm), cmp.Compare(g.lastQueued.index, request.Index))
+	if order > 0 {
 		g.electionDeadline = g.node.lastTick
+	} else if request.From < g.replicaID && request.Term > g.hardState.Term {
+		g.hasYielded = true
 	}
 }
 

@@ -139,6 +139,7 @@ type Group struct {
 	urgent           bool
 	electionDeadline time.Time
 	electionCount    int
+	hasYielded       bool // The current pre-vote is abandoned; see resolveConcurrentPreVote.
 	leaseGrantTime   time.Time
 	lastPing         time.Time
 

@@ -19,7 +19,7 @@ const (
 	unreachableTimeout = 300 * time.Millisecond
 	// stallTimeout is how long one log write may take before the store reports
 	// itself unhealthy, so that its followers elect other leaders.
-	stallTimeout = time.Second
+	stallTimeout = peerTimeout
 	// peerRetention is how long a store that shares no group is remembered.
 	peerRetention = 5 * time.Second
 )
@@ -225,6 +225,9 @@ func (n *Node) notifyGroups(p *peer, restarted bool) {
 			}
 			if restarted {
 				m.applied = 0
+			}
+			// A delayed heartbeat can make a dead store live again, but must not restore its leadership.
+			if restarted || !p.live {
 				g.forgetLeader(m.ReplicaId)
 			}
 			g.wake()

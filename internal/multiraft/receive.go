@@ -154,7 +154,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		if !isAhead && g.isLeaderStable(sender) {
 			return false
 		}
-		g.hastenCampaign(entryID{wire.LogTerm, wire.Index})
+		g.resolveConcurrentPreVote(wire)
 		return g.recovery.admitsVote(wire)
 	case raftpb.MsgVote:
 		// The candidate gets time to win before this replica campaigns. Without the
@@ -162,7 +162,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		g.electionDeadline = time.Now().Add(electionStagger + rand.N(firstElectionDelay))
 		return g.recovery.admitsVote(wire) && (isTransferVote(wire) || !g.isBoundByLease())
 	case raftpb.MsgPreVoteResp:
-		return !g.isBoundByLease()
+		return !g.isBoundByLease() && (wire.Reject || !g.hasYielded)
 	case raftpb.MsgVoteResp:
 		return true
 	case raftpb.MsgTimeoutNow:

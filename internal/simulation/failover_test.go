@@ -215,3 +215,53 @@ func TestStalledLeaderInterruptsNoElection(t *testing.T) {
 		s.getStore(1).setDiskFaults(simdisk.Faults{})
 	})
 }
+
+// A heartbeat of the dead leader's store arrives late, just after each follower's timeout.
+func TestDelayedHeartbeatRestoresNoLeader(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		time.Sleep(time.Second)
+		held := s.holdFrames(func(frame simnet.Frame) bool { return frame.From == "store1" && frame.Method == protocol.MethodRaft })
+		time.Sleep(400 * time.Millisecond)
+		heartbeats := held.frames
+		defer runInBackground(func() {
+			for _, n := range s.stores[1:3] {
+				if route, _ := n.getLocalRoute(s.parentID); route.LeaderStoreId == 0 {
+					heartbeats[slices.IndexFunc(heartbeats, isRaftTo(n.name))].Deliver()
+				}
+			}
+		})()
+		start := time.Now()
+		if s.waitForLeader(s.parentID, 1); time.Since(start) > failoverLimit {
+			failf("the failover took %v, expected at most %v", time.Since(start), failoverLimit)
+		}
+	})
+}
+
+// The pre-votes of the two followers always cross on the network.
+func TestSimultaneousPreVotesElectALeader(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.network.SetConditions(simnet.Conditions{Delay: 2 * time.Millisecond})
+		time.Sleep(time.Second)
+		var previous simnet.Frame
+		roundCount := 0
+		s.intercept = func(frame simnet.Frame) bool {
+			if !hasMessage(frame, func(m *protocol.RaftMessage) bool { return m.Type == int32(raftpb.MsgPreVote) }) {
+				return false
+			}
+			if previous.From == frame.To {
+				previous.Deliver()
+				frame.Deliver()
+				frame = simnet.Frame{}
+				roundCount++
+			}
+			previous = frame
+			return true
+		}
+		s.getStore(1).kill()
+		if s.waitForLeader(s.parentID, 1); roundCount != 1 {
+			failf("the election took %d rounds of pre-votes, expected 1", roundCount)
+		}
+	})
+}
