@@ -54,8 +54,10 @@ type fakeStore struct {
 	delayed           []*protocol.WriteRequest
 	chooseFault       func(*protocol.WriteRequest) writeFault
 	repartitionPeriod int
+	readDelay         time.Duration
+	maxDelayedReads   int64
 
-	clockOffset                        atomic.Int64
+	clockOffset, delayedReads          atomic.Int64
 	writeCount, readCount, lookupCount atomic.Int64
 	examinedCount                      atomic.Uint64
 }
@@ -221,7 +223,15 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	}
 	f.examinedCount.Add(response.ExaminedCount)
 	f.addRoute(response.Failure, request.Key)
-	call.Reply(response)
+	if f.readDelay == 0 {
+		call.Reply(response)
+		return
+	}
+	f.maxDelayedReads = max(f.maxDelayedReads, f.delayedReads.Add(1))
+	time.AfterFunc(f.readDelay, func() {
+		f.delayedReads.Add(-1)
+		call.Reply(response)
+	})
 }
 
 // split cuts the partition that owns boundary, unless it starts there.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -173,5 +174,24 @@ func TestBackfillReportsUniqueViolationAndPurgeRemovesKeys(t *testing.T) {
 	}
 	if keys, _ := store.dumpKeys(0, isUserKey); !slices.Equal(keys, otherKeys) {
 		t.Errorf("%d keys remain, expected the other table's %d", len(keys), len(otherKeys))
+	}
+}
+
+func TestScanReadsFurtherAheadOverSmallPartitions(t *testing.T) {
+	t.Parallel()
+	const partitionCount = 600
+	store := newFakeStore(t, 1)
+	plainTable.insertOrders(t, store.newClient(Config{}), partitionCount, func(seller int64) order { return order{seller} })
+	for seller := range int64(partitionCount) {
+		store.split(getSellerPrefix(seller))
+	}
+	store.mu.Lock()
+	store.readDelay = 50 * time.Millisecond
+	store.mu.Unlock()
+	orders := must(plainTable.collectOrders(store.newClient(Config{}).Scan(t.Context(), plainTable.newScan(plainTable.Primary))))
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	if len(orders) != partitionCount || store.maxDelayedReads <= maxPrefetchedBatches || store.maxDelayedReads > maxSparseBatches {
+		t.Errorf("got %d rows with %d reads at a time, expected %d rows with %d to %d", len(orders), store.maxDelayedReads, partitionCount, maxPrefetchedBatches+1, maxSparseBatches)
 	}
 }
