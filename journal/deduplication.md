@@ -25,3 +25,23 @@ Records expire through a floor that follows the leader's timestamps 20 s behind.
 - **A record keeps the highest timestamp of its slot.** After a router's clock steps back, the record would otherwise expire while an
   earlier request is still above the floor.
 - **A silent store is not sent the request again.** The router asks the other replicas and keeps listening, so a slow leader gets no duplicates.
+
+## What a split copies
+
+A record does not name its key, so each piece of a split gets all of them, and deletes them 20 s later. `BenchmarkSplit` cuts a partition
+with the records of 1,200 routers into 32 pieces; the store applies nothing else meanwhile.
+
+| Records for each router | Split | Expiry, over all pieces |
+|---|---|---|
+| 16 | 370-440 ms | 610-740 ms |
+| 2 | 60-77 ms | 53-109 ms |
+
+| Option | Result |
+|---|---|
+| Store the key with the record, or share the parent's records | Not built. Replicas of two releases would differ |
+| Delete expired records in key order | 20% faster with 16 records, nothing with 2. Dropped |
+| A slot id serves only keys with one first hash byte | Chosen. It changes only the router |
+
+All reads and writes shared one stack of slots, so a warm seller met nearly every slot. With eight real routers at 1,000 requests/s each
+and a seller at 2%, its partition had 218 and 152 records at the split, and now has 32 and 25. That is 3 or 4 for each router instead of 19 to 27.
+The cost still grows with routers times pieces.

@@ -72,5 +72,48 @@ and a store sends its full report only after an answer. The four changes were no
 | Before (300 stores) | 24 s | Over 20 s, the timeout |
 | After (295 stores) | 1.7 s | 15 s, while 40 routers started on two cores |
 
-Two findings remain unexplained. After a machine was lost in the second run, some requests waited up to 13 s. On 96 saturated one-core
-stores, a preload through 384 routers made almost no progress for a minute, and leadership transfers took 14 s.
+After a machine was lost in the second run, some requests waited up to 13 s.
+
+## A preload that never ended
+
+On 96 one-core stores, a preload through 384 routers made almost no progress for a minute. The guess was a cost for each connection or
+deduplication session. A profile of 24 stores behind 96 routers showed neither: a third of the time was in system calls, since a router
+rarely has two requests for one store. That only lowers the capacity. The stall is a congestion collapse: a preload transaction spans up to
+128 partitions, prepares 32 at a time, and had 1.9 s for all. Past that point every attempt is aborted after most of its work, and repeated.
+
+Now each later prepare renews the timeout. On one busy machine, with 24 stores on two CPUs, 392 transactions, and a limit of 35 to 40 s:
+
+| Build | Routers | Runs that ended | Commits in the others |
+|---|---|---|---|
+| One timeout | 4 | 1 of 1, in 10 s | |
+| One timeout | 96 | 0 of 3 | 93, 4, 7 |
+| Renewed timeout (chosen) | 96 | 2 of 5, in 18 and 27 s | 86, 24, 38 |
+| Also wait for the locks' release after a slow commit | 96 | 1 of 2, in 23 s | 134 |
+| Also double each prepare's timeout | 96 | 0 of 2 | 308, 45 |
+
+So the collapse starts later but still exists. In the failed runs with a renewed timeout the stores were so starved that they logged 200 to 500 changes of a
+peer's liveness. With four CPUs both builds take 4 to 6 s, where the second release took 20 s; that gain is not from this change.
+The 96 machines were not measured again.
+
+One cost did grow with the routers: both ends sent TCP keepalives every 15 s on each idle connection, a million within two minutes of load on
+130,000 connections. The transport probes active connections and closes idle ones, so only the server now sends them, after 132 s.
+
+## The whole deployment on one machine
+
+`TestDeployment` took five attempts on 16 CPUs.
+
+| Finding | Cause | Change | Gain alone |
+|---|---|---|---|
+| `CREATE TABLE` had not ended after 95 s, 6,400 snapshots and 10 restarts of the controller's service | In key order each store had 15 creations in progress, and flushed for each few | Runs of 96 partitions on the same stores | 15,000 partitions on 150 stores: 12.5-14.2 s to 5.8-5.9 s |
+| One of those restarts | An `OVERLOADED` leadership check ended the service | Retry | Not measured |
+| The planner moved about 160 empty partitions during `CREATE TABLE` | Schema pushes counted as load | They no longer do | No moves |
+| `SHOW TOPOLOGY FOR VALUE` timed out | It listed all 60,000 partitions | It lists the value's | Not measured |
+| The final scan took 63 s | 16 nearly empty partitions at a time, on saturated CPUs | Up to 128 | 600 partitions at 50 ms a read: 1.98 s to 0.39 s; none on loopback |
+| A split could queue behind other routes (from the code) | A batch holds 250 routes for 1,200 routers, in random order | Splits and merges go first; a move's inner steps are not sent | Not measured |
+| Requests failed at 2,000 and 1,000 requests/s, and a split took 6.9 s (p99) to arrive | Saturated CPUs: nearly every request opens a connection and wakes four cold processes | The test has 800 requests/s, uniform sellers, fewer extra splits and one thread for each router | |
+
+The batch interval stays at 0.3 ms for each router. Without other changes a split does not wait for it, and with them it adds at most 370 ms.
+Serving before the map is loaded was not tried again: a router starts in 0.3 s, and the SQL engine's package initialization costs more than the map.
+
+Twice the controllers lost each other for 2 to 3 s while the test started routers. Their traffic passes through a proxy in the test's
+process, which probably stalls while it forks. After the second time, heartbeats of 130 stores still timed out 10 to 20 s later.
