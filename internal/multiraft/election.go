@@ -73,7 +73,7 @@ func (g *Group) checkFollowers() bool {
 		}
 		// The log of a learner that copied a snapshot is kept until it is applied,
 		// because the size of that log is the measure of the learner's lag.
-		if m.Role == protocol.ReplicaRole_ROLE_LEARNER && max(m.copiedBytes, m.totalBytes) > 0 && g.node.lastTick.Sub(m.peer.lastHealthy) < copyResumeTimeout {
+		if m.Role == protocol.ReplicaRole_ROLE_LEARNER && m.hasStartedPull && g.node.lastTick.Sub(m.peer.lastHealthy) < copyResumeTimeout {
 			g.liveMatch = min(g.liveMatch, progress.Match, m.applied)
 		}
 	})

@@ -79,6 +79,8 @@ type member struct {
 	copiedBytes uint64
 	totalBytes  uint64
 	lag         lagTracker
+	// hasStartedPull is set by the first progress report, which precedes the first chunk.
+	hasStartedPull bool
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.live }

@@ -263,7 +263,7 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 			g.wake()
 		}
 	case protocol.NoticeKind_NOTICE_PROGRESS:
-		sender.copiedBytes, sender.totalBytes = notice.CopiedBytes, notice.TotalBytes
+		sender.copiedBytes, sender.totalBytes, sender.hasStartedPull = notice.CopiedBytes, notice.TotalBytes, true
 	}
 }
 

@@ -108,16 +108,16 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 	})
 }
 
-// runInterruptedCopy calls interrupt at the third chunk of a slow copy, while writes
+// runInterruptedCopy calls interrupt at interruptedChunk of a slow copy, while writes
 // make the leader truncate its log. The move must end with the snapshot that it began.
-func runInterruptedCopy(t *testing.T, interrupt func(*scenario)) {
+func runInterruptedCopy(t *testing.T, interruptedChunk int, interrupt func(*scenario)) {
 	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.CatchUpRetentionBytes = 16 << 20 }, func(s *scenario) {
 		s.insertOrders(250)
 		s.delayFrames(100*time.Millisecond, isSnapshotChunk)
 		delayChunk, chunkCount, sessionCount := s.intercept, 0, 0
 		s.intercept = func(frame simnet.Frame) bool {
 			if isSnapshotChunk(frame) {
-				if chunkCount++; chunkCount == 3 {
+				if chunkCount++; chunkCount == interruptedChunk {
 					go interrupt(s)
 				}
 			} else if isResponse(frame, protocol.MethodSnapshot) && decodePayload[protocol.SnapshotResponse](frame).SessionId != 0 {
@@ -135,7 +135,7 @@ func runInterruptedCopy(t *testing.T, interrupt func(*scenario)) {
 }
 
 func TestCopyResumesAfterBrokenConnections(t *testing.T) {
-	runInterruptedCopy(t, func(s *scenario) {
+	runInterruptedCopy(t, 3, func(s *scenario) {
 		for range 3 {
 			s.network.ResetConnections("store4")
 			time.Sleep(600 * time.Millisecond)
@@ -145,7 +145,15 @@ func TestCopyResumesAfterBrokenConnections(t *testing.T) {
 
 // The cut outlasts the peers' liveness timeout, but not the connection timeout.
 func TestCopyResumesAfterItsTargetWasCutOff(t *testing.T) {
-	runInterruptedCopy(t, func(s *scenario) { time.AfterFunc(2800*time.Millisecond, s.cut(s.stores[3:4], s.stores[:3])) })
+	runInterruptedCopy(t, 3, cutOffTarget)
+}
+
+func TestCopyResumesAfterACutBeforeItsFirstProgressReport(t *testing.T) {
+	runInterruptedCopy(t, 1, cutOffTarget)
+}
+
+func cutOffTarget(s *scenario) {
+	time.AfterFunc(2800*time.Millisecond, s.cut(s.stores[3:4], s.stores[:3]))
 }
 
 // limitApplyRate makes store 4 report to the leader that it applies the entries from
