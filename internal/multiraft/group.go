@@ -241,6 +241,7 @@ func (g *Group) remove() {
 		g.broadcastNotice(protocol.NoticeKind_NOTICE_NOT_LEADER, g.hardState.Term)
 	}
 	g.removed = true
+	g.storage.evict(math.MaxUint64)
 	g.term.Store(math.MaxUint64)
 	g.status.Store(&Status{Term: g.hardState.Term})
 	g.refuseProposals()

@@ -47,6 +47,8 @@ type Config struct {
 	Host     Host
 	Now      func() time.Time
 	Logger   *slog.Logger
+	// EntryCacheBytes bounds the log entries that all groups keep in memory.
+	EntryCacheBytes int64
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
@@ -78,21 +80,22 @@ type Node struct {
 	groupsMu sync.RWMutex
 	groups   map[uint64]*Group
 
-	mu             sync.Mutex // Guards the fields below and the Raft state of all groups.
-	peers          map[uint64]*peer
-	forgotten      map[uint64]bool // Stores that the operator declared gone for good.
-	activeGroups   []*Group        // Need ticks.
-	dirtyGroups    []*Group        // May have a Ready.
-	proposerGroups []*Group        // Have proposals that are not in the log.
-	dirtyPeers     []*peer         // Have output.
-	earlyMessages  []earlyMessage
-	logQueue       *logQueue
-	logWriteStart  time.Time // Zero unless a log write is in progress.
-	applyQueue     []applyTask
-	callbacks      []func() // Run after mu is released.
-	lastTick       time.Time
-	draining       bool
-	halted         bool // Closed or failed.
+	mu              sync.Mutex // Guards the fields below and the Raft state of all groups.
+	peers           map[uint64]*peer
+	forgotten       map[uint64]bool // Stores that the operator declared gone for good.
+	activeGroups    []*Group        // Need ticks.
+	dirtyGroups     []*Group        // May have a Ready.
+	proposerGroups  []*Group        // Have proposals that are not in the log.
+	dirtyPeers      []*peer         // Have output.
+	earlyMessages   []earlyMessage
+	logQueue        *logQueue
+	entryCacheBytes int64
+	logWriteStart   time.Time // Zero unless a log write is in progress.
+	applyQueue      []applyTask
+	callbacks       []func() // Run after mu is released.
+	lastTick        time.Time
+	draining        bool
+	halted          bool // Closed or failed.
 }
 
 // NewNode returns a Node without groups. Call Start after adding the stored ones.

@@ -12,8 +12,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 )
 
-// maxCacheBytes bounds the entries that one group keeps in memory.
-const maxCacheBytes = 4 << 20
+// A group keeps at most maxCacheBytes of entries in memory, or minCacheBytes while all
+// groups together exceed Config.EntryCacheBytes.
+const (
+	minCacheBytes = 32 << 10
+	maxCacheBytes = 4 << 20
+)
 
 // storageError is the panic value of a failed log read; Node.unlock recovers it.
 type storageError struct{ err error }
@@ -70,13 +74,14 @@ func (s *storage) append(entries []*raftpb.Entry) {
 		return
 	}
 	if entries[0].GetIndex() != s.lastIndex+1 {
-		s.cache, s.cacheBytes, s.lastTerm = nil, 0, 0
+		s.evict(s.lastIndex)
+		s.lastTerm = 0
 	}
 	for _, entry := range entries {
 		if entry.GetTerm() != s.lastTerm {
 			s.lastTerm, s.lastTermIndex = entry.GetTerm(), entry.GetIndex()
 		}
-		s.cacheBytes += len(entry.Data)
+		s.addCacheBytes(len(entry.Data))
 	}
 	s.cache = append(s.cache, entries...)
 	s.lastIndex = entries[len(entries)-1].GetIndex()
@@ -86,14 +91,24 @@ func (s *storage) append(entries []*raftpb.Entry) {
 // evict removes the entries up to index, and any above the size bound, from the cache.
 func (s *storage) evict(index uint64) {
 	count := 0
-	for count < len(s.cache) && (s.cache[count].GetIndex() <= index || s.cacheBytes > maxCacheBytes) {
-		s.cacheBytes -= len(s.cache[count].Data)
+	for count < len(s.cache) && (s.cache[count].GetIndex() <= index || s.isCacheFull()) {
+		s.addCacheBytes(-len(s.cache[count].Data))
 		count++
 	}
 	// Slices returned by Entries may still refer to the array, so it is not cleared.
 	if s.cache = s.cache[count:]; len(s.cache) == 0 {
 		s.cache = nil
 	}
+}
+
+func (s *storage) addCacheBytes(byteCount int) {
+	s.cacheBytes += byteCount
+	s.group.node.entryCacheBytes += int64(byteCount)
+}
+
+func (s *storage) isCacheFull() bool {
+	n := s.group.node
+	return s.cacheBytes > maxCacheBytes || s.cacheBytes > minCacheBytes && n.entryCacheBytes > n.config.EntryCacheBytes
 }
 
 func (s *storage) getCacheStart() uint64 { return s.lastIndex + 1 - uint64(len(s.cache)) }

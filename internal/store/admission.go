@@ -31,10 +31,11 @@ type gates struct {
 // queues holds a replica's state in the gates.
 type queues struct{ writes, reads, scans admission.Queue }
 
-func newGates(cpuCount int) gates {
+func newGates(cpuCount int, memoryBytes int64) gates {
+	runningBytes := min(max(int(memoryBytes/15), 2*partitionLimit.ByteCount), 64<<20)
 	limits := admission.Limits{
-		Running:       admission.Usage{Count: partitionLimit.Count * min(1+cpuCount, 8), ByteCount: 64 << 20},
-		Waiting:       admission.Usage{Count: 16384, ByteCount: 32 << 20},
+		Running:       admission.Usage{Count: partitionLimit.Count * min(1+cpuCount, 8), ByteCount: runningBytes},
+		Waiting:       admission.Usage{Count: 16384, ByteCount: runningBytes / 2},
 		ReservedCount: 8, UnshedCount: 128,
 	}
 	// Each running scan is a runnable goroutine, for which Raft's goroutines wait.

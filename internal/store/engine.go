@@ -22,9 +22,10 @@ const (
 	maxMemTableBytes = 64 << 20
 	// cachePercent of the memory budget goes to the block cache, from which Pebble
 	// also takes the memtables.
-	cachePercent     = 38
-	rowCachePercent  = 8
-	keyFilterPercent = 4
+	cachePercent      = 38
+	rowCachePercent   = 8
+	keyFilterPercent  = 4
+	entryCachePercent = 4
 	// tableBlockBytes is large because copies, compactions and the garbage collector pay
 	// for each block. See journal/background-work.md.
 	tableBlockBytes = 32 << 10
@@ -38,7 +39,7 @@ const (
 // getMemTableBytes differs from store to store, so that the replicas of a partition
 // do not all flush at the same moment.
 func (c *Config) getMemTableBytes() int64 {
-	return min(c.MemoryBytes/12, maxMemTableBytes) / 16 * int64(16-c.Identity.StoreId%5)
+	return min(c.MemoryBytes/15, maxMemTableBytes) / 16 * int64(16-c.Identity.StoreId%5)
 }
 
 func (s *Store) buildPebbleOptions() *pebble.Options {

@@ -90,7 +90,7 @@ func Open(config Config) (*Store, error) {
 		maintenanceWakeup: make(chan struct{}, 1),
 		failed:            make(chan error, 1),
 		start:             time.Now(),
-		gates:             newGates(config.CPUCount),
+		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.replicas.initialize()
@@ -109,6 +109,7 @@ func Open(config Config) (*Store, error) {
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
+		EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
