@@ -1,0 +1,54 @@
+# Overload
+
+## Problem
+
+A store refused more than 1,024 requests in progress for one partition, and the router retried for 1.9 s before it answered 1213. With
+`--no-retry` and one-CPU stores (the method is in docs/overload.md), that did far worse than "late refusals":
+
+- The waiting requests held all of the application's connections, so half of the other sellers' requests failed too.
+- A request that took over 200 ms marked its store as silent and asked both followers, from a backoff of 0.5 ms: about 15 more requests in
+  the next 100 ms, and 40 a second after that. A slow cluster thus multiplied its own load.
+- 1,024 scans of 4 ms are 1,024 runnable goroutines. Raft's goroutines waited behind them, peers counted the store as dead, and thousands of
+  writes ended in 1180.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Outcome |
+|---|---|
+| A retry budget or adaptive throttling in each router | One of 1,200 routers sends a partition a few requests a second, too few to judge it. Refusing in the router also hides the offered load from the planner. |
+| The store marks refusals as final once it has refused for a while; routers keep the backlog | 1,100 clients that each wait for their answer would be refused, though they wait only milliseconds. Backoff is unfair, so a request's own age is no measure of the backlog either. |
+| An adaptive concurrency limit that aims at a latency | Where the round trip alone exceeds the aim, the limit falls to its floor and stays there. |
+| A FIFO queue at the store with a timeout | A finite pool of connections caps the wait below any timeout that lets a burst pass. The backlog moves into the application, and nothing is ever refused. |
+| A FIFO queue at the store that sheds once it has been standing, as in CoDel | Chosen. Routers stay stateless, each request is sent once, and the planner sees the true offered load. |
+
+Two rules were added to CoDel's. A queue that is shrinking does not shed, because 300 ms at four times the capacity take three seconds to drain at
+70% load. And a store with few waiters never sheds, because sixteen bulk loaders would otherwise get 1213 for being slow.
+
+## Results
+
+Before is cb24ed3. Runs alternated, and the figures exclude the first 2 s, except for the count of 1180. In the runs before, most refusals are the
+generator's own, after 3 s without a connection.
+
+| Load | Build, runs | Served/s | Refusal p50 ms | Hot writes p99 ms | Other sellers failed | 1180 |
+|---|---|---|---|---|---|---|
+| 80,000 updates/s | Before, 3 | 33,900-40,700 | 3,015 | 4,325-4,653 | 49-57% | 413-1,488 |
+| | After, 3 | 39,600-45,100 | 4-9 | 56-92 | 0.6% | 0 |
+| 600 lists/s and 1,800 updates/s | Before, 3 | 530-900 | 1,917 | 1,933 | 4-8% | 4,358-6,748 |
+| | After, 3 | 1,960-2,080 | 26-50 | 137-152 | 0-0.2% | 0 |
+| 50,000 updates/s of 8 KB rows, four times the capacity | Before, 1 | 13,200 | 3,015 | 4,915 | 69% | 10,364 |
+| | After, 1 | 9,600 | 15 | 319 | 1.2% | 0 |
+
+The changes were not measured apart. The updates exercise the queue, and the lists the limit on scans. With 3,000 lists/s and 3,000 updates/s, 243 requests/s
+were served before and 3,055 after, over the whole run.
+
+At four times the capacity the store served a quarter less than before (a sixth less over the whole run). Reading and refusing 40,000 requests a second took
+15% of its CPU in a profile, although a refusal is a shared message without routes. Throttling in busy routers could recover that, and was not built.
+
+## Wrong guesses
+
+- **Three stores on one CPU would give a capacity that the generator can exceed four times.** The wait then moves to the operating system's run queue
+  and the sockets, where admission cannot see it. Wide rows and long lists lower the capacity without that.
+- **Refusals took 500 ms in the first runs.** The generator was saturated at about 100,000 requests/s, and never worked off the backlog of the
+  first second. For the same reason point reads could not be overloaded on this machine; they use the same code as writes.
