@@ -60,3 +60,31 @@ other runs.
 
 The run needs five CPUs and had four. An outage of 8 s queues 8,000 requests in the generator, and without spare CPU time they drain
 slowly. Nothing was changed in the system or in the allowance. A violation now says how long its request waited for a connection.
+
+## The 13 s after a lost machine
+
+After a machine was destroyed among 295 stores and 1,200 routers, at the peak of a sale, some requests took 13 s and 0.3% failed. The logs were not kept, and a
+router logged nothing about a request that timed out. It now names the partition and its stores.
+
+| Guess | Check | Result |
+|---|---|---|
+| Dial, handshake and lookup timeouts add up | Reading | No: every request ends after 1.9 s, so 13 s are the benchmark's retries and its queue |
+| Two replicas were on the machine | Reading | Placement ranks that last |
+| A thousand elections at once | 30 stores with 600 replicas each on one machine; five stopped, and their packets dropped; a third of 24 routers cut off from the controllers | None failed; the longest took 0.98 s |
+| The loss needs the full size | The same cluster on 92 machines, with four destroyed in turn | Two logged timeouts in the minute after the first loss, apart from the three stores below |
+
+That last run collapsed 15 s **before** its first loss. Its ramp lasted 15 s, and a controller failover delayed the split until the seller had 14% of the load. From
+then on about 40% of the requests failed, for a minute, and nearly all of 53,576 logged timeouts named the seller's three stores. Each had 0.2 to 0.3 of a core. One logged 945 changes
+of a peer's liveness, many peers at a time and about 2 s apart, while three other stores on its machine logged none. Pieces of the seller were still on them at the end.
+
+1. **Raft's sockets got one turn among 1,200.** A saturated process serves its connections in turn, so a message waits for a whole round, and a commit for two.
+   The moves that would have ended the overload need many rounds. Client reads now pass 32 to a round. In `TestBusyClientConnectionsDoNotStarvePeer`, a peer's round
+   trip waits for 65 client requests instead of 1,000. That this is what delayed the heartbeats is inferred from the logs; no profile was taken.
+2. **Routers multiplied the load of a slow store** by [polling its followers](overload.md#problem). They now wait up to 1.2 s for a store that answers other
+   requests. Otherwise they ask one follower every 200 ms while it still hears from the leader.
+3. **A write that had never left the router ended in 1180** if the dial was still pending at the deadline. It is now withdrawn, and ends in 1213.
+
+So the loss of a machine does not by itself cause such delays, and saturated stores of the hot seller do. That the original run had this cause is likely, not proven.
+
+The second change can slow a failover by up to 200 ms. The run on one machine took 1.04 s afterwards. In 119 of 120 simulated seeds, the longest write was 1.01 s at the median and
+1.58 s at most. The other failed because a merge had left a partition with two voters.

@@ -39,6 +39,8 @@ generator's own, after 3 s without a connection.
 | | After, 3 | 1,960-2,080 | 26-50 | 137-152 | 0-0.2% | 0 |
 | 50,000 updates/s of 8 KB rows, four times the capacity | Before, 1 | 13,200 | 3,015 | 4,915 | 69% | 10,364 |
 | | After, 1 | 9,600 | 15 | 319 | 1.2% | 0 |
+| 80,000 such updates/s over all 96 partitions, seven times the capacity | Before, 1 | 8,300 | 3,015 | 4,981 for all | 90% | 15,380 |
+| | After, 1 | 10,800 | 46 | 1,933 for all | 86% | 3 |
 
 The changes were not measured apart. The updates exercise the queue, and the lists the limit on scans. With 3,000 lists/s and 3,000 updates/s, 243 requests/s
 were served before and 3,055 after, over the whole run.

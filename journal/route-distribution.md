@@ -56,6 +56,15 @@ the restart. It found four other defects.
 Forty routers on four cores took 3 to 5 s to start, all of it CPU time. Decoding into two arrays and appending in place cut the
 map's share from 91 to 58 ms in a microbenchmark.
 
+## A large new table during a failover
+
+1,200 routers first used a table of 60,000 partitions three seconds before the controller's leader was killed. For the remaining 70 s of the run, most
+had no routes, and the new leader answered no `status` and few heartbeats. Each router asked it for a first page of 50 KB, abandoned the call after 1.9 s and asked
+again. The relays gave up after 750 ms, so the later pages went to the controller too. That cause comes from the code and the routers' errors.
+
+A router now takes 256 routes from the controller, and every full page through the stores that those name. A page that has been requested is awaited for 7 s.
+In `TestRoutersLoadNewGroupFromSlowController`, none of 40 routers had the map after 20 s before these changes, and all do now. They were not measured apart.
+
 ## A failover under 1,500 clients
 
 With 1,200 routers, the controller's leader was killed ten seconds before all routers restarted. Running routers noticed nothing, but
