@@ -51,8 +51,8 @@ On Linux the sockets now leave Go's poller for an edge-triggered epoll instance 
 - A short read proves that the socket is drained, so no read is spent on finding nothing. That fails if the end of the stream, an error
   or urgent data is pending. The event reports those, and such a socket reads until `EAGAIN` again.
 - Between commands a connection gives up its goroutine and its buffers. The next command takes those that were used last.
-- A TLS connection keeps its goroutine, because `crypto/tls` buffers input that the poller cannot see. Other systems keep
-  the standard connection. All run the same protocol code.
+- `crypto/tls` buffers input that the poller cannot see. So a connection first reads without blocking, and leaves only after
+  `EAGAIN`, which TLS treats as temporary. Other systems keep the standard connection. All run the same protocol code.
 
 The guess was a gain of 15% of the router's CPU time. [It is 2%](router-cpu.md). The poller was kept for its memory: each of 5,000
 idle connections takes 2.4 KiB of anonymous memory instead of 8.6, and has no stack for a collection to scan.

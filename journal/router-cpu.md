@@ -80,26 +80,73 @@ fell from 4.5 and 2.6 ms to 1.6 and 2.1; p99 went from 33 and 15 to 10 and 26. T
 
 - **Goroutines and the empty read were the router's main cost.** Removing both gained 2%. A router on one thread, with 1 ms batches,
   still spent 46% of its time in user code. So event loops with asynchronous calls were not built: they would repeat the retry logic
-  as state machines, for the scheduler's 5% and `select`'s 4%.
+  as state machines, for the scheduler's 5% and `select`'s 4%. That underestimated their cost [at saturation](#at-saturation).
 - **Cold connections were.** A generator that reuses the most recent connection, as `database/sql` does, changed nothing: 88 and
   85 µs against 89 and 91.
 - **Congestion control delayed the frames.** See the first table.
 
+## At saturation
+
+`scripts/measure-saturation.sh` offers more than the servers can take, on 2,048 connections. A point read cost the router 41 µs, 24 of
+them in user code, and no user function had over 2.1% of its own. Each statement had a blocked goroutine with a stack, an execution,
+buffers, a slot and channels. With thousands in flight, all of that was cold when the statement started, and again when its reply came.
+
+Two clusters on separate CPUs differed by up to 20% from noise alone. Two clusters that **share** eight CPUs are far steadier: builds
+that did the same work differed by under 1%. The first three rows used four CPUs for each cluster; the others used shared CPUs. Each cell has both runs, of 3 to 4 s of offered load, in
+router µs for each request unless it says otherwise.
+
+| Change | Point reads, before | After | Mix, before | After |
+|---|---|---|---|---|
+| A store times only reads that reach Pebble (store µs) | 8.8, 9.4 | 8.4, 8.0 | | |
+| One queue of ready connections | | | 74.3, 66.5 | 58.8, 54.7 |
+| Pending statements | 34.1, 30.0 | 26.1, 27.0 | 62.0, 62.0 | 46.9, 53.3 |
+| Arrays instead of maps for a connection's statements and grants | 32.3, 35.2 | 30.6, 32.2 | 61.7, 65.7 | 59.6, 64.0 |
+| TLS connections are suspended too (clients with TLS) | 46.3, 48.0 | 36.5, 34.3 | 83.1, 82.0 | 67.6, 65.8 |
+| The same, plaintext clients | 32.0, 30.3 | 31.8, 30.3 | | |
+| Prefetching a resumed connection's state | 29.4, 27.4 | 27.5, 26.0 | 51.4, 54.9 | 49.0, 50.1 |
+
+- **Cold reads.** A store took any read of 150 µs for a disk wait, and gave each read of the next 20 ms a goroutine. A preemption
+  or an inline write was enough to trigger that.
+- **The queue.** A worker takes ready connections until none is left, and keeps one spare worker runnable in case it blocks. Statements
+  that need no store, which is 0.9 of the mix's 1.9, then follow each other on a warm stack. No code has to declare that it may block.
+- **Pending statements.** A point read, an autocommit write or a one-partition `COMMIT` sends its first attempt and returns its goroutine
+  and buffers. The reply, or the attempt's timeout, queues the connection again. The blocking retry loop then adopts that attempt, so
+  there is no second retry logic. A stale schema restarts the command from a copy. Commands over 1 KiB, multi-statements, long data,
+  generated AUTO_INCREMENT values, scans and a transaction's validated reads still block.
+
+Not built:
+
+| Option | Bound on its gain |
+|---|---|
+| A sweep instead of the attempt's timer, and a sharded latency histogram | Deleting both outright: 31.4, 29.0 µs before and 30.0, 27.9 after |
+| Many requests in one frame | Frames already share system calls; writing them is 2% of the router's profile |
+| `io_uring` | System call entry, descriptor lookup and `epoll` are about 7% of the profile, and TCP's work would remain |
+| Replying from the goroutine that reads the store's frames | The queue is under 3% of the profile, and one slow client would stall that store's replies |
+
 ## What is left
 
-At 45,000 to 46,000 requests/s the router takes 65 to 79 µs a request, depending on the machine's other load, against a roofline of 25.
+Eight server CPUs, eight for the generator, 10 s of offered load, alternating, while the machine's other CPUs were overloaded. "After"
+also includes the stores' new admission control. The machine's speed drifts: the router's system time for a request of the mix ranged from 22 to 30 µs.
 
-| Part | Share |
+| Load | Roofline µs | Before, µs over all servers | After | Router, user + system | Stores |
+|---|---|---|---|---|---|
+| Point reads | 23 | 43.8, 53.0, 50.5 | 30.4, 34.2, 33.1 | 11 + 14 | 7 |
+| Mix | 63 | 86.9, 125.5, 115.3 | 92.4, 109.0, 104.6 | 23 + 28 | 53 |
+| Inserts | 53 | | 72.2, 77.9, 84.0 | 15 + 16 | 46 |
+
+The last two columns are of the median run. The mix's first "before" run was offered only 2% more than it served, and is better than
+its "after". Side by side on shared CPUs, the mix took 129 and 126 µs before and 96 and 97 after. At 45,000 requests/s its read p99 was
+11.8, 19.2 and 12.4 ms before, and 9.0, 6.3 and 9.2 after.
+
+| Part of the saturated mix | µs of 99 |
 |---|---|
-| Writing to clients, which on loopback includes their receive path, and 6% for waking them | 30% |
-| Running statements, the key-value client included; no function has more than 1.5% of its own | 38% |
-| Reading from clients | 6% |
-| Frames to and from stores | 8% |
-| Poller; scheduler | 6%; 5% |
-| Allocation and collection, partly counted above | 2% |
+| Router: writing to clients, which on loopback includes their receive path and waking them | 19 |
+| Router: reading from clients; other system time | 4.5; 4 |
+| Router: user code, mostly cache misses | 21 |
+| Stores: memtable inserts; the rest of applying entries | 10; 13 |
+| Stores: flushes and compactions; reads that reach Pebble; the log; the rest | 5; 4; 2.5; 14 |
 
-At this machine's 11 µs a message, the 1.9 statements of a request cost 21 µs before any of our code runs. The rest is mostly cache misses.
-
+A loopback message costs 11 to 15 µs without any of our code, so the 1.9 statements of a request use up the router's whole roofline of 25.
 At 2,000 requests/s a request takes 6.3 TCP segments between nodes: 2 between router and store, 1.9 for Raft, 1 to confirm reads,
 and 1.4 pure acknowledgements, of which 0.9 are on the Raft connections. One connection for each pair of stores could therefore save
 at most 15% of them. It needs a new wire format and was not built.
