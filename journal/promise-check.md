@@ -109,7 +109,8 @@ Another model, which wrote no product code, checked these changes and the two fi
 | The list of one row; the row with two table versions | Each fix reverted | Correct, and each test fails without its fix. |
 | A long scan reopens its iterator | A skipped key; no reopening; reopening on the live database; a plain Pebble snapshot, which an excise empties | Correct. Checksums, copies and split keys read a snapshot that survives an excise, and backups do not use this scan. The key filter reads the live database, and gets later keys from the applier. The new `TestSlowScan*` tests catch all four. |
 
-Reading found nothing in statements that wait without a goroutine, in the withdrawal of unsent requests, or in the store's use of its admission queues.
+Reading found nothing in statements that wait without a goroutine, in the withdrawal of unsent requests, in the store's use of its admission queues,
+in the index of a partition's last change, or in the new count of recovery reports.
 
 | Commit | Seed | Setup | Faults | Operations | Outcome |
 |---|---|---|---|---|---|
@@ -120,6 +121,15 @@ Reading found nothing in statements that wait without a goroutine, in the withdr
 | `1f8237b` | 842010 | 12 separate machines: power losses of a store, a zone, all stores and all nodes; two-way and one-way cuts; a pause | 11 | 657,682 | Passed |
 | `e5789d1` | 842020 | Built with `-race` | 15 | 39,168 | Passed; no race |
 | | 842021 | TLS, text protocol, string keys; routers built with `-race`; stores killed and paused | 8 | 60,900 | Passed; no race |
+| `ef915a1` | 842025 | Defaults; delay | 25 | 332,314 | Passed |
+| | 842026 | Built with `-race` | 6 | 37,475 | Passed; no race. One restart took 60 s to recover, until the load ended |
+| | 842027 | 4 stores, 2 MiB partitions | 17 | 98,323 | Passed |
+| | 842028 | As 842004 | 11 | 75,099 | Passed |
+| | 842029 | 5 replicas, 5 controllers | 18 | 99,379 | No wrong answer; **two cuts of one store delayed requests by 3.8 and 5.9 s** |
+
+**The delays of 842029 are probably a lack of CPU time.** Seven more runs of that setup, on 16 CPUs shared with other work, had no wrong answer. Two that ran
+one at a time kept all 13 cuts of one store within 1.02 s. Of five that ran three at a time, four missed the 2 s, by up to 3.5 s. Most of their timeouts came
+in the same seconds in separate clusters, and stores that were not cut off also lost each other. On 16 idle CPUs, 13 cuts stayed within 1.01 s.
 
 These had been tested only in one process or against a model. Each ran once on real processes, at `cb24ed3`, and ended with a clean `hotsplit check`.
 
