@@ -71,3 +71,17 @@ With the median as reference, one run each:
 
 The second row shows the noise between runs, so a gain on real machines is not established. In the model, where four of 24 stores are 40% slower,
 the busiest store falls from 99% to under 86% within 90 s, and balancing then stops.
+
+## The time of a round
+
+At 1,000 stores and 200,000 partitions, half of the planner's time was cache misses: each round followed every route to its descriptor and
+replicas, and looked up its history in a map. A history now caches those fields while the route's pointer is unchanged, and points to its
+right neighbour. `getTransferGain` also skips empty dimensions; it was 8% of the time, and was not timed alone. The 25,753 operators of 150 rounds are the same.
+
+| Three runs each | Quiet round | Slowest round | Slowest round on oversubscribed CPUs |
+|---|---|---|---|
+| Before | 157-216 ms | 515-581 ms | 542, 981 and 1,505 ms |
+| After | 74-80 ms | 406-440 ms | 465, 641 and 910 ms |
+
+So the earlier round of 1,080 ms was probably a wait for a CPU. A busy round now takes about 200 ms, two thirds of it in the search for moves.
+A time limit on that search would make the decisions depend on the machine.

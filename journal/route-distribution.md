@@ -104,8 +104,8 @@ So the collapse starts later but still exists. In the failed runs with a renewed
 peer's liveness. With four CPUs both builds take 4 to 6 s, where the second release took 20 s; that gain is not from this change.
 The 96 machines were not measured again.
 
-One cost did grow with the routers: both ends sent TCP keepalives every 15 s on each idle connection, a million within two minutes of load on
-130,000 connections. The transport probes active connections and closes idle ones, so only the server now sends them, after 132 s.
+One cost did grow with the routers: both ends sent TCP keepalives every 15 s on each idle connection. The machine had counted a million after
+one short run with 130,000 connections. The transport probes active connections and closes idle ones, so only the server now sends them, after 132 s.
 
 ## The whole deployment on one machine
 
@@ -113,9 +113,9 @@ One cost did grow with the routers: both ends sent TCP keepalives every 15 s on 
 
 | Finding | Cause | Change | Gain alone |
 |---|---|---|---|
-| `CREATE TABLE` had not ended after 95 s, 6,400 snapshots and 10 restarts of the controller's service | In key order each store had 15 creations in progress, and flushed for each few | Runs of 96 partitions on the same stores | 15,000 partitions on 150 stores: 12.5-14.2 s to 5.8-5.9 s |
+| `CREATE TABLE` had not ended after 95 s, 6,400 snapshots and 9 restarts of the controller's service | In key order each store had 15 creations in progress, and flushed for each few | Runs of 96 partitions on the same stores | 15,000 partitions on 150 stores: 12.5-14.2 s to 5.8-5.9 s |
 | One of those restarts | An `OVERLOADED` leadership check ended the service | Retry | Not measured |
-| The planner moved about 160 empty partitions during `CREATE TABLE` | Schema pushes counted as load | They no longer do | No moves |
+| The planner moved about 160 empty partitions during `CREATE TABLE` | Schema pushes counted as load | They no longer do | None for load; one run of two still moved 127 for the leader count |
 | `SHOW TOPOLOGY FOR VALUE` timed out | It listed all 60,000 partitions | It lists the value's | Not measured |
 | The final scan took 63 s | 16 nearly empty partitions at a time, on saturated CPUs | Up to 128 | 600 partitions at 50 ms a read: 1.98 s to 0.39 s; none on loopback |
 | A split could queue behind other routes (from the code) | A batch holds 250 routes for 1,200 routers, in random order | Splits and merges go first; a move's inner steps are not sent | Not measured |
