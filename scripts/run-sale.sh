@@ -10,7 +10,6 @@
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
 # EVICT_PAGES=1                keep evicting the stores' tables from the page cache during the load
 # CPU_TIMES=1                  print each role's user and system seconds during the load
-# STORE_CPU_PERCENT            limits each store to this much of a CPU with a control group; needs root
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
@@ -25,29 +24,11 @@ done
 
 directory=$(mktemp -d)
 manifest=$directory/data/cluster.json
-cgroup_prefix=$(findmnt -n -o TARGET -t cgroup -O cpu || findmnt -n -o TARGET -t cgroup2)/hotsplit-$$-
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"; rmdir "$cgroup_prefix"* 2>/dev/null || true' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 list_nodes() { jq -r ".nodes[] | select(.role | test(\"$1\")) | $2" "$manifest"; }
 
 wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.05; done; }
-
-# The period is short, so that a store at its limit resembles a slower one.
-limit_stores() {
-	local period_microseconds=${PERIOD:-4000} pid
-	local quota_microseconds=$((period_microseconds * STORE_CPU_PERCENT / 100))
-	for pid in $(list_nodes store .pid); do
-		local cgroup=$cgroup_prefix$pid
-		mkdir "$cgroup"
-		if [ -e "$cgroup/cpu.max" ]; then
-			echo "$quota_microseconds $period_microseconds" >"$cgroup/cpu.max"
-		else
-			echo "$period_microseconds" >"$cgroup/cpu.cfs_period_us"
-			echo "$quota_microseconds" >"$cgroup/cpu.cfs_quota_us"
-		fi
-		echo "$pid" >"$cgroup/cgroup.procs"
-	done
-}
 
 enable_splits() {
 	wait_for_load
@@ -118,7 +99,6 @@ if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
 	"$hotsplit" settings --dir "$directory/data" --auto-split=false >/dev/null
 	enable_splits &
 fi
-[ -z "${STORE_CPU_PERCENT:-}" ] || limit_stores
 [ -z "${STEP_SECOND:-}" ] || sample_balance &
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
