@@ -47,7 +47,42 @@ reached 350 MiB, and over 310 in a second run, whose heap had 169 MB of memtable
 
 A spike of 20 to 40 ms at the same second of every sale was the generator's own garbage collection. `scripts/run-sale.sh` now defers it.
 
+## The first seconds of a step
+
+`perf` on the stores' CPUs, in half-second bins, showed what the hot seller's leader does between the step and the last move. Each figure is
+the worst window's read p99 in one run, and runs of one build differ by up to a factor of three.
+
+| Cause | Change | Load | Before, ms | After, ms |
+|---|---|---|---|---|
+| Page faults took up to 44% of the leader. With `GOGC=200` the heap was still growing, so every allocation touched a new page. | `GOGC=25` | `step`, 30,000/s | 672 | 23, 8.4 |
+| | | `changing`, 30,000/s | 126, 24 | 22 |
+| All pieces kept one leader until their copies ended. | The three old replicas share the leaderships at once. | `changing`, 30,000/s | 34 | 128, 15 |
+| The recount after a split took 14 to 21% of the leader; a list scanned for milliseconds without yielding; copies made a quarter of all allocations, and encoded 2 MiB at a time. | A 10 s delay; bursts; reused buffers; 256 KiB for each CPU | Not measured alone | | |
+| Copies, compactions and the collector pay for each table block. | Blocks of 16 KiB instead of 4 | `large-seller`, 12,000/s | 45 | 42, 79, 14 |
+| | Blocks of 32 KiB (chosen) | The same | 45 | 8.8, 12 |
+| | 16 KiB; 32 KiB | `data-5x`, 5,000/s | 6.7 | 5.3; 4.4 |
+
+The shared leaderships have no gain outside the noise; they stay because they take two thirds of the seller's requests off one store in milliseconds.
+The large seller balanced after 8.2 s with 4 KiB blocks, and after 3.7 and 4.8 s with 32 KiB. The mix at 56,000/s cost the stores 59 µs with `GOGC=200`,
+58 with 25, and 55 with large blocks too; resident memory fell from 875 to 411 MiB. `GOMAXPROCS=1` again saved 5 to 18% of store CPU, and again made
+ordinary seconds worse.
+
+The measuring script used to leave splitting on during the preload, except for steps. A preload can split its seller, so it is now off in all scenarios.
+
+## Memory in a bulk load
+
+With a budget of 256 MiB, `data-10x` peaked at 257, 267 and 249 MiB. A heap profile at 257 MiB had 78 MB of memtables and 40 MB of frames. Admitted writes
+were limited to 96 MiB whatever the budget, and cached log entries to 4 MiB for each partition without a total. Both now follow the budget, and a memtable
+is a fifteenth of it instead of a twelfth. The three were not measured apart.
+
+## 24 stores on one machine
+
+To fit 24 stores on 32 CPUs, each got a quota of half a CPU. Stores did not count a quota in their utilization, so in a container they would neither batch nor split
+early; they now do. Without splitting the cluster held 15,000 requests/s, and under uniform load 30,000, the highest rates tried. A sale at 24,000 missed the read
+gate in four runs (16 to 35 ms). A yield does not save quota, so copies spend what requests need, and a store this small spends most of its time on packets.
+The setup was dropped.
+
 ## What is left
 
-A step, or a change of the hot seller, overloads three stores for the second before pieces leave. One large-seller run in four had
-a read p99 of 231 ms, unexplained. A third of a copy's CPU time here is the first touch of new memory pages.
+When the hot seller changes at once, its leader is saturated for about 400 ms: the split comes after 250 ms, and a collection of 15 ms usually falls in that time.
+A p99 over 10 s allows 100 ms.

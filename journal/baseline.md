@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit faad8b1, from before the speed work.
+The baseline is commit faad8b1, from before the speed work.
 
 **No rate that was tried passed the gates in a 35% sale** on 12 stores of one CPU, with a 15 s ramp:
 
