@@ -145,6 +145,10 @@ These had been tested only in one process or against a model. Each ran once on r
 kept. It caught up 50 s after the load. Two shorter loads with a store killed at their end did not reproduce the lag, so neither its cause nor the outage
 that it would allow was measured. Promise 5 now states this limit.
 
+One way to fall behind is a slow applier, because a follower acknowledges entries before it applies them. With a blocked applier and the leader stopped, that
+follower won the election and no write succeeded for 60 s (`TestFailoverDoesNotWaitForASlowApplier`). A new leader with a backlog now hands over to a voter that has none.
+Throttling writes to the slowest voter would bound the lag too, but would let one slow disk slow every partition on it, so it was not built.
+
 ## From the previous check
 
 | Fault | Found by | Test |

@@ -46,6 +46,7 @@ func (g *Group) tickLeader() bool {
 	} else {
 		g.settledTicks = 0
 	}
+	g.handOverIfBacklogged()
 	g.raw.Tick()
 	g.markDirty()
 	if len(g.pending) > 0 {

@@ -117,6 +117,7 @@ type Group struct {
 	// lastAcknowledged is the leader's term and the index of the last acknowledgement.
 	lastAcknowledged entryID
 	readIndex        uint64
+	termStart        termStart
 	lastQueued       entryID // The last entry of the log, written or not.
 	applied          uint64
 	release          release

@@ -183,9 +183,12 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 func (g *Group) TransferLeadership(replicaID uint64) {
 	g.node.mu.Lock()
 	defer g.node.unlock()
-	if g.removed || g.state != raft.StateLeader {
-		return
+	if !g.removed && g.state == raft.StateLeader {
+		g.startTransfer(replicaID)
 	}
+}
+
+func (g *Group) startTransfer(replicaID uint64) {
 	g.transferTerm.Store(g.hardState.Term)
 	g.raw.TransferLeader(replicaID)
 	g.sendEmptyAppends = true

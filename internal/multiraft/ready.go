@@ -58,7 +58,7 @@ func (g *Group) processReady() {
 func (g *Group) startLeading(entries []*raftpb.Entry) {
 	g.readIndex = entries[len(entries)-1].GetIndex()
 	g.announceIndex, g.lastProposed = g.readIndex, g.readIndex
-	g.electionCount = 0
+	g.electionCount, g.termStart = 0, termStart{g.readIndex, g.node.lastTick}
 	for _, m := range g.members {
 		m.applied, m.lag = 0, lagTracker{}
 	}
