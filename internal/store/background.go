@@ -2,6 +2,7 @@ package store
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,12 @@ const (
 	maxBurst      = 2 * time.Millisecond
 	saturatedWait = 2 * time.Millisecond
 	burstDivisor  = 3
+	// For overloadPeriod after a wait of overloadedWait, a burst may last maxOverloadedBurst,
+	// and new work starts with the latest burst's duration. Requests are slow then
+	// anyway, and short bursts would starve compactions, copies and scans.
+	overloadedWait     = 20 * time.Millisecond
+	overloadPeriod     = time.Second
+	maxOverloadedBurst = 20 * time.Millisecond
 	// keysPerClockCheck keeps the clock out of the cost of a key.
 	keysPerClockCheck = 32
 	// seeksPerClockCheck applies to keys that may each take a seek.
@@ -28,23 +35,48 @@ const (
 	maxPacedSublevels = 40
 )
 
+// burstSizer chooses the duration of a store's bursts. It is safe for concurrent use.
+// Its times count from Store.start.
+type burstSizer struct {
+	overloadedUntil, latestDuration atomic.Int64
+}
+
+func (z *burstSizer) getFirstDuration(now time.Duration) time.Duration {
+	if int64(now) < z.overloadedUntil.Load() {
+		return time.Duration(z.latestDuration.Load())
+	}
+	return minBurst
+}
+
+// recordWait returns the duration of the burst after a yield that took waitDuration.
+func (z *burstSizer) recordWait(now, waitDuration time.Duration) time.Duration {
+	duration := min(max((waitDuration-saturatedWait)/burstDivisor, minBurst), maxOverloadedBurst)
+	if z.latestDuration.Store(int64(duration)); waitDuration >= overloadedWait {
+		z.overloadedUntil.Store(int64(now + overloadPeriod))
+	} else if int64(now) >= z.overloadedUntil.Load() {
+		return min(duration, maxBurst)
+	}
+	return duration
+}
+
 // burst paces one goroutine's background work.
 type burst struct {
-	yield    func()
-	end      time.Time
+	store    *Store
+	end      time.Duration // Since Store.start.
 	keyCount int
 }
 
 func (s *Store) newBurst() burst {
-	return burst{yield: s.config.Yield, end: time.Now().Add(minBurst)}
+	now := time.Since(s.start)
+	return burst{store: s, end: now + s.bursts.getFirstDuration(now)}
 }
 
 // yieldIfDue lets requests run once the burst is over.
 func (b *burst) yieldIfDue() {
-	if start := time.Now(); start.After(b.end) {
-		b.yield()
-		now := time.Now()
-		b.end = now.Add(min(max((now.Sub(start)-saturatedWait)/burstDivisor, minBurst), maxBurst))
+	if start := time.Since(b.store.start); start > b.end {
+		b.store.config.Yield()
+		now := time.Since(b.store.start)
+		b.end = now + b.store.bursts.recordWait(now, now-start)
 	}
 }
 

@@ -62,6 +62,7 @@ type Store struct {
 	exports   exports
 	destroyer destroyer
 	gates     gates
+	bursts    burstSizer
 	metrics   metrics
 
 	maintenanceWakeup chan struct{}
