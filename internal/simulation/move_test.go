@@ -371,3 +371,18 @@ func TestLeaderThatMissedAMoveGrantsItsVote(t *testing.T) {
 		restore()
 	})
 }
+
+// A saturated leader receives every member's progress late, although none of them lags.
+func TestMoveEndsAlthoughTheLeaderReceivesReportsLate(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.CatchUpRetentionBytes = 1 << 30 }, func(s *scenario) {
+		s.delayFrames(250*time.Millisecond, isRaftTo("store1"))
+		var stops []func()
+		for range 25 {
+			stops = append(stops, runInBackground(func() { s.router.overwriteRows(1) }))
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.move(s.parentID, 1, 2, 4)
+		s.move(s.parentID, 4, 1, 2)
+		combineFunctions(stops...)()
+	})
+}

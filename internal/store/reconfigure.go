@@ -28,6 +28,8 @@ const (
 	// 1/urgentLagDivisor of the time that it has waited, at most maxUrgentLag.
 	urgentLagDivisor = 4
 	maxUrgentLag     = 800 * time.Millisecond
+	// maxReportLagBytes is the most log that late reports can explain.
+	maxReportLagBytes = 1 << 20
 	// throttlePeriod is the interval at which a member's lag must shrink.
 	throttlePeriod = 3 * time.Second
 	// A lag that would be gone in finalPeriodCount periods is near its end.
@@ -262,7 +264,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		} else {
 			state.settleDuration = max(state.settleDuration-elapsed, 0)
 		}
-		state.targetIndex, state.targetTime = s.commitIndex, now
+		state.targetIndex, state.targetTime = s.getCatchUpTarget(member, lagBytes), now
 	}
 	// The throttle lasts until the member has settled. One that applies slower than
 	// the clients write would otherwise fall behind again first, for ever.
@@ -271,6 +273,21 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	s.throttledUntil.Store(0)
 	return true
+}
+
+// getCatchUpTarget returns the index that member must apply next. A saturated leader
+// receives every report late, so a member with a small lag need only match another follower.
+func (s *reconfigureStep) getCatchUpTarget(member multiraft.MemberProgress, lagBytes uint64) uint64 {
+	var index uint64
+	for _, other := range s.members {
+		if other.Live && other.IsOldVoter() && other.ReplicaId != s.replicaID && other.ReplicaId != member.ReplicaId {
+			index = max(index, other.AppliedIndex)
+		}
+	}
+	if index == 0 || lagBytes > maxReportLagBytes {
+		return s.commitIndex
+	}
+	return index
 }
 
 // adjustThrottle halves the admission limit of writes after a period in which the
