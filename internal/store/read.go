@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
@@ -208,10 +210,25 @@ func (q *read) finish(response *protocol.ReadResponse) {
 	q.reply(response)
 }
 
+// getLoadKey returns the key under which request counts as load: for a scan, the hashes that all
+// its keys share. Otherwise the lists of a split value would make each piece's first key hot.
+func getLoadKey(layout *protocol.KeyLayout, request *protocol.ReadRequest) []byte {
+	if request.Scan == nil {
+		return request.Key
+	}
+	for columnCount := int(layout.GetColumnCount()); columnCount > 0; columnCount-- {
+		length := hashvector.GetPrefixLength(layout, columnCount)
+		if length <= len(request.Key) && bytes.Compare(request.Scan.Selection.GetEnd(), hashvector.GetPrefixEnd(request.Key[:length])) <= 0 {
+			return request.Key[:length]
+		}
+	}
+	return nil
+}
+
 func (q *read) reply(response *protocol.ReadResponse) {
 	if r := q.replica; r != nil {
 		q.release()
-		r.recordLoad(q.request.Key, false, response.SizeVT())
+		r.recordLoad(getLoadKey(r.getPartition().Layout, &q.request), false, response.SizeVT())
 	}
 	q.store.metrics.readCount.Add(1)
 	if q.local != nil {

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
 )
 
@@ -34,5 +37,20 @@ func TestVersionChangesWithRowsAndSpanButNotLeader(t *testing.T) {
 		require.Equal(t, version, c.readVersion(key))
 		c.move(key, 0, 1, 3)
 		require.Equal(t, version, c.readVersion(key))
+	}
+}
+
+func TestScanCountsAsLoadOnThePrefixThatItCovers(t *testing.T) {
+	layout := hashvector.NewLayout(2)
+	seller := hashvector.AppendHash(hashvector.AppendGroupPrefix(nil, hashvector.FirstUserGroupID), layout, 0, 0x11223344556677ff)
+	vector := append(slices.Clone(seller), 0x20)
+	for name, test := range map[string]struct{ end, expected []byte }{
+		"one hash vector":   {hashvector.GetPrefixEnd(vector), vector},
+		"piece of a seller": {append(slices.Clone(seller), 0x40), seller},
+		"last piece":        {hashvector.GetPrefixEnd(seller), seller},
+		"several sellers":   {hashvector.GetPrefixEnd(seller[:hashvector.GroupPrefixLength]), nil},
+	} {
+		request := &protocol.ReadRequest{Key: vector, Scan: &protocol.ScanRequest{Selection: &protocol.Selection{Start: vector, End: test.end}}}
+		require.Equal(t, test.expected, getLoadKey(layout, request), name)
 	}
 }
