@@ -103,7 +103,7 @@ router µs for each request unless it says otherwise.
 | Arrays instead of maps for a connection's statements and grants | 32.3, 35.2 | 30.6, 32.2 | 61.7, 65.7 | 59.6, 64.0 |
 | TLS connections are suspended too (clients with TLS) | 46.3, 48.0 | 36.5, 34.3 | 83.1, 82.0 | 67.6, 65.8 |
 | The same, plaintext clients | 32.0, 30.3 | 31.8, 30.3 | | |
-| Prefetching a resumed connection's state | 29.4, 27.4 | 27.5, 26.0 | 51.4, 54.9 | 49.0, 50.1 |
+| Prefetching a resumed connection's state (removed) | 29.4, 27.4 | 27.5, 26.0 | 51.4, 54.9 | 49.0, 50.1 |
 
 - **Cold reads.** A store took any read of 150 µs for a disk wait, and gave each read of the next 20 ms a goroutine. A preemption
   or an inline write was enough to trigger that.
@@ -113,6 +113,9 @@ router µs for each request unless it says otherwise.
   and buffers. The reply, or the attempt's timeout, queues the connection again. The blocking retry loop then adopts that attempt, so
   there is no second retry logic. A stale schema restarts the command from a copy. Commands over 1 KiB, multi-statements, long data,
   generated AUTO_INCREMENT values, scans and a transaction's validated reads still block.
+- **Prefetching** saved 5 to 9% of the router's CPU time with a `PREFETCHT0` loop. It was removed because that needs assembly, and the
+  project is written in Go. Go exports no prefetch intrinsic. Plain loads were not measured: they must complete before the socket read
+  that the prefetch overlapped, and they would race with the goroutines that write the timer and the socket's state.
 
 Not built:
 
@@ -126,7 +129,7 @@ Not built:
 ## What is left
 
 Eight server CPUs, eight for the generator, 10 s of offered load, alternating, while the machine's other CPUs were overloaded. "After"
-also includes the stores' new admission control. The machine's speed drifts: the router's system time for a request of the mix ranged from 22 to 30 µs.
+also includes the stores' new admission control and the removed prefetch. The machine's speed drifts: the router's system time for a request of the mix ranged from 22 to 30 µs.
 
 | Load | Roofline µs | Before, µs over all servers | After | Router, user + system | Stores |
 |---|---|---|---|---|---|

@@ -3,11 +3,9 @@ package fastpath
 import (
 	"context"
 	"errors"
-	"unsafe"
 
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/mysqlserver"
-	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -38,13 +36,6 @@ type tableGrant struct {
 func (s *Session) Initialize(cache *Cache, session *sqlengine.Session, client mysqlserver.Client) {
 	s.cache, s.session, s.countsFoundRows = cache, session, client.CountsFoundRows
 	s.pending.call.Initialize(cache.kv, client.Wake)
-}
-
-// Prefetch starts to load the memory outside s that a statement uses.
-func (s *Session) Prefetch() {
-	osutil.Prefetch(s.session)
-	osutil.Prefetch(unsafe.SliceData(s.pending.buffer))
-	s.pending.call.Prefetch()
 }
 
 // Query runs a text statement or returns ErrUnsupported.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -56,15 +55,6 @@ func (p *PendingCall) Initialize(client *Client, notify func()) {
 	p.client, p.notify, p.onReply = client, notify, p.newCallback(0)
 	p.timer = time.AfterFunc(time.Hour, p.reportTimeout)
 	p.timer.Stop()
-}
-
-// Prefetch starts to load the memory outside p that a Start or Finish method uses.
-func (p *PendingCall) Prefetch() {
-	osutil.Prefetch(p.timer)
-	if p.buffers != nil {
-		osutil.Prefetch(p.buffers)
-		osutil.Prefetch(p.slot)
-	}
 }
 
 // StartGet starts Client.Get.

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/poller"
 )
 
@@ -93,31 +92,9 @@ func (c *connection) closeSession() {
 
 // Run serves the connection until it is suspended or ends.
 func (c *connection) Run() {
-	c.prefetchState()
 	if isSuspended := c.serve(); !isSuspended {
 		c.closeSession()
 		c.server.removeConnection(c)
-	}
-}
-
-// prefetchState overlaps the cache misses of a connection, which is cold whenever it is resumed.
-func (c *connection) prefetchState() {
-	osutil.Prefetch(c)
-	osutil.Prefetch(c.polled)
-	var statements []*preparedStatement
-	if !c.pending.isActive {
-		statements = c.statements.recent[:]
-	}
-	for _, prepared := range statements {
-		osutil.Prefetch(prepared)
-	}
-	if c.session != nil {
-		c.session.Prefetch()
-	}
-	for _, prepared := range statements {
-		if prepared != nil {
-			prepared.statement.Prefetch()
-		}
 	}
 }
 

@@ -46,8 +46,6 @@ type Session interface {
 	Prepare(ctx context.Context, statement string) (Statement, error)
 	// Resume finishes the statement that returned ErrPending.
 	Resume(ctx context.Context, writer *ResultWriter) (Result, error)
-	// Prefetch is a hint that a command follows; see osutil.Prefetch.
-	Prefetch()
 	GetStatus() Status
 	// Reset restores the state of a new session, except for the current database.
 	Reset(ctx context.Context) error
@@ -59,8 +57,6 @@ type Statement interface {
 	GetParameterCount() int
 	// GetColumns returns the result columns, if they are known before execution.
 	GetColumns() []Column
-	// Prefetch is a hint that Execute may follow.
-	Prefetch()
 	Execute(ctx context.Context, parameters []rowcodec.Value, writer *ResultWriter) (Result, error)
 }
 

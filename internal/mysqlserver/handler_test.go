@@ -69,8 +69,6 @@ func (s *testSession) Reset(context.Context) error {
 
 func (s *testSession) Close() {}
 
-func (s *testSession) Prefetch() {}
-
 var textColumn = Column{Name: "text", Type: TypeVarString, CollationID: greetingCollationID}
 
 func writeText(writer *ResultWriter, text string) (Result, error) {
@@ -194,8 +192,6 @@ type testStatement struct {
 }
 
 func (s *testStatement) GetParameterCount() int { return strings.Count(s.text, "?") }
-
-func (s *testStatement) Prefetch() {}
 
 func (s *testStatement) GetColumns() []Column { return []Column{textColumn} }
 

@@ -76,7 +76,6 @@ func startOwnListener(b *testing.B, listener net.Listener) {
 func (s *fixedRowSession) OpenSession(context.Context, Client) (Session, error) { return s, nil }
 func (s *fixedRowSession) UseDatabase(context.Context, string) error            { return nil }
 func (s *fixedRowSession) Prepare(context.Context, string) (Statement, error)   { return s, nil }
-func (s *fixedRowSession) Prefetch()                                            {}
 func (s *fixedRowSession) GetParameterCount() int                               { return 1 }
 func (s *fixedRowSession) GetColumns() []Column                                 { return s.columns.columns }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/fastpath"
 	"github.com/hotsplit/hotsplit/internal/mysqlserver"
-	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
 )
@@ -68,11 +67,6 @@ func (s *session) GetStatus() (status mysqlserver.Status) {
 func (s *session) Reset(context.Context) error {
 	s.engine.Reset()
 	return nil
-}
-
-func (s *session) Prefetch() {
-	osutil.Prefetch(s)
-	s.fastPath.Prefetch()
 }
 
 func (s *session) Close() {
@@ -160,8 +154,6 @@ func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.State
 }
 
 func (s *statement) GetParameterCount() int { return s.parameterCount }
-
-func (s *statement) Prefetch() { osutil.Prefetch(s) }
 
 func (s *statement) GetColumns() []mysqlserver.Column { return s.columns }
 
