@@ -74,15 +74,27 @@ router logged nothing about a request that timed out. It now names the partition
 | The loss needs the full size | The same cluster on 92 machines, with four destroyed in turn | Two logged timeouts in the minute after the first loss, apart from the three stores below |
 
 That last run collapsed 15 s **before** its first loss. Its ramp lasted 15 s, and a controller failover delayed the split until the seller had 14% of the load. From
-then on about 40% of the requests failed, for a minute, and nearly all of 53,576 logged timeouts named the seller's three stores. Each had 0.2 to 0.3 of a core. One logged 945 changes
+then on a third of the requests failed, for a minute, and nearly all of 53,576 logged timeouts named the seller's three stores. Each had 0.2 to 0.3 of a core. One logged 945 changes
 of a peer's liveness, many peers at a time and about 2 s apart, while three other stores on its machine logged none. Pieces of the seller were still on them at the end.
 
 1. **Raft's sockets got one turn among 1,200.** A saturated process serves its connections in turn, so a message waits for a whole round, and a commit for two.
    The moves that would have ended the overload need many rounds. Client reads now pass 32 to a round. In `TestBusyClientConnectionsDoNotStarvePeer`, a peer's round
-   trip waits for 65 client requests instead of 1,000. That this is what delayed the heartbeats is inferred from the logs; no profile was taken.
+   trip waits for 65 client requests instead of 1,000.
 2. **Routers multiplied the load of a slow store** by [polling its followers](overload.md#problem). They now wait up to 1.2 s for a store that answers other
    requests. Otherwise they ask one follower every 200 ms while it still hears from the leader.
 3. **A write that had never left the router ended in 1180** if the dial was still pending at the deadline. It is now withdrawn, and ends in 1213.
+
+**These changes did not end the collapse.** In the same scenario at b6a62ae, it began at second 20 instead of 12, again before the first loss and on the seller's three stores.
+
+| One run each, seconds 20 to 75 | Failed | Checks |
+|---|---|---|
+| cb24ed3 | 35% | Stopped |
+| b6a62ae | 41% | No wrong answer in any of 30 shards |
+
+This time one of the three stores was profiled. It got a quarter of a core; the virtual network and the host took most of the machine. 809 readers waited for their turn, as intended.
+But about 300 more waited for `Node.mu` in `CheckLeader`, which every "not leader" answer calls, and 113 Raft batches waited in the same queue. A reader that blocks on
+the mutex has used its turn, so the limit does not bound that queue. The store had over a hundred peers, probably because all pieces were moving at once. Not tried: a `CheckLeader` without the mutex, fewer simultaneous moves from a saturated store,
+and routers that send nothing more to a store that is silent.
 
 So the loss of a machine does not by itself cause such delays, and saturated stores of the hot seller do. That the original run had this cause is likely, not proven.
 

@@ -64,6 +64,7 @@ again. The relays gave up after 750 ms, so the later pages went to the controlle
 
 A router now takes 256 routes from the controller, and every full page through the stores that those name. A page that has been requested is awaited for 7 s.
 In `TestRoutersLoadNewGroupFromSlowController`, none of 40 routers had the map after 20 s before these changes, and all do now. They were not measured apart.
+On the same machines, retries then ended after 20 s, and 124 requests failed until then. A run of cb24ed3 had also recovered, in about 20 s, so one run does not prove the fix.
 
 ## A failover under 1,500 clients
 
