@@ -41,6 +41,8 @@ What broke replay or the harness:
 | 1,200 of the failover sweep at 9fd40e6 | 3 | 17, 18 |
 | 6,000 at 5a0a30a | 0 | |
 | 10,000 of the failover sweep at 5a0a30a | 7 | 20 to 23 |
+| 10,000 at 0d0505d | 1 | 24 |
+| 10,000 of the failover sweep at 0d0505d | 1 | 25 |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -79,6 +81,11 @@ What broke replay or the harness:
     pre-candidates with equal logs, the higher id now yields.
 23. Sweep seeds 207058 and 209387. A write waited for a merge, and then 1.3 s for a stalled disk to be noticed, and timed out just after the
     election. A log write now counts as stalled after 800 ms instead of 1 s, like a silent store.
+24. Seed 307470 at 0d0505d. A disk was lost and another voter restarted 0.2 s later, inside a joint configuration. That needs the operator, but
+    the status counted only the new voters and showed no unavailable partition, so the simulated operator never acted. It now counts both halves.
+25. Sweep seed 306454 at 0d0505d, not fixed. A leader lost power and its disk, and its peers noticed only 800 ms after the network was restored,
+    1.6 s in all. The write had also waited for a merge. Probably the dead process's last frames arrived when the cut ended, as in 21. The sweep
+    means to discard those, so its `ResetConnections` may miss the sockets of a killed host.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.

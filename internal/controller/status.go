@@ -121,7 +121,7 @@ func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
 // addPartitionStatus counts one partition in status and in its stores. The caller holds mu.
 func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
 	partition, load := entry.route.Partition, entry.getLoad(now)
-	var voterCount, laggingCount int
+	var voterCount, laggingCount, oldVoterCount, workingOldVoterCount int
 	var leaderStoreID uint64
 	workingStoreIDs := make([]uint64, 0, 8) // Stays on the stack.
 	for _, replica := range partition.Replicas {
@@ -134,6 +134,12 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 		}
 		isRunning := storeStatus.State == protocol.StoreState_STORE_UP || storeStatus.State == protocol.StoreState_STORE_DRAINING
 		_, isRecovering := slices.BinarySearch(state.recoveringIDs, partition.PartitionId)
+		if replica.IsOldVoter() { // A joint configuration needs a majority of these too.
+			oldVoterCount++
+			if isRunning && !isRecovering {
+				workingOldVoterCount++
+			}
+		}
 		if replica.IsNewVoter() && isRunning && !isRecovering {
 			workingStoreIDs = append(workingStoreIDs, replica.StoreId)
 			if slices.Contains(entry.laggingStoreIDs, replica.StoreId) {
@@ -155,7 +161,7 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 	if len(workingStoreIDs)-laggingCount < int(status.Settings.ReplicationFactor) {
 		status.UnderReplicatedCount++
 	}
-	if leaderStoreID == 0 || 2*len(workingStoreIDs) <= voterCount {
+	if leaderStoreID == 0 || 2*len(workingStoreIDs) <= voterCount || 2*workingOldVoterCount <= oldVoterCount {
 		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
 			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
 		})
