@@ -37,11 +37,12 @@ func findFreeAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func startNode(t *testing.T, arguments ...string) {
+func startNode(t *testing.T, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
 	command.Env, command.Stderr = append(os.Environ(), "HOTSPLIT_ROOT_PASSWORD=secret"), t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The context kills it.
+	return command
 }
 
 // Each command must fail before it opens a socket.
@@ -65,36 +66,56 @@ func TestAddressesOffLoopbackAreRefusedByDefault(t *testing.T) {
 	}
 }
 
-func TestClusterWithMutualTLS(t *testing.T) {
-	dataDirectory, certificateDirectory := t.TempDir(), issueCertificate(t)
-	controllerAddress, sqlAddress := findFreeAddress(t), findFreeAddress(t)
-	common := []string{"--cert-dir", certificateDirectory, "--join", controllerAddress}
-	startNode(t, append([]string{"controller", "--listen", controllerAddress, "--data-dir", filepath.Join(dataDirectory, "controller")}, common...)...)
-	for index := range 3 {
-		startNode(t, append([]string{"store", "--listen", findFreeAddress(t), "--memory", "128MiB", "--data-dir", filepath.Join(dataDirectory, fmt.Sprint(index))}, common...)...)
-	}
-	startNode(t, append([]string{"router", "--listen", sqlAddress}, common...)...)
+// secureCluster is one controller, three stores and one router with mutual TLS.
+type secureCluster struct {
+	certificateDirectory, controllerAddress, sqlAddress string
 
-	trusted, err := certificates.LoadConfig(certificateDirectory, "")
-	require.NoError(t, err)
-	openDatabase := func(password string) *sql.DB {
-		config := mysql.NewConfig()
-		config.User, config.Passwd, config.Addr = "root", password, sqlAddress
-		config.TLS = &tls.Config{RootCAs: trusted.RootCAs, ServerName: "127.0.0.1"}
-		connector, err := mysql.NewConnector(config)
-		require.NoError(t, err)
-		db := sql.OpenDB(connector)
-		t.Cleanup(func() { db.Close() })
-		return db
+	stores    []*exec.Cmd
+	router    *exec.Cmd
+	clientTLS *tls.Config
+	db        *sql.DB // Logs in as root.
+}
+
+// startSecureCluster returns once the table shop.orders has two rows.
+func startSecureCluster(t *testing.T) *secureCluster {
+	dataDirectory := t.TempDir()
+	c := &secureCluster{certificateDirectory: issueCertificate(t), controllerAddress: findFreeAddress(t), sqlAddress: findFreeAddress(t)}
+	startMember := func(arguments ...string) *exec.Cmd {
+		return startNode(t, append(arguments, "--cert-dir", c.certificateDirectory, "--join", c.controllerAddress)...)
 	}
-	db := openDatabase("secret")
+	startMember("controller", "--listen", c.controllerAddress, "--data-dir", filepath.Join(dataDirectory, "controller"))
+	for index := range 3 {
+		c.stores = append(c.stores, startMember("store", "--listen", findFreeAddress(t), "--memory", "128MiB", "--data-dir", filepath.Join(dataDirectory, fmt.Sprint(index))))
+	}
+	c.router = startMember("router", "--listen", c.sqlAddress)
+
+	trusted, err := certificates.LoadConfig(c.certificateDirectory, "")
+	require.NoError(t, err)
+	c.clientTLS = &tls.Config{RootCAs: trusted.RootCAs, ServerName: "127.0.0.1"}
+	c.db = c.openDatabase(t, "secret")
 	for _, statement := range []string{"CREATE DATABASE IF NOT EXISTS shop", "CREATE TABLE IF NOT EXISTS shop.orders (id BIGINT PRIMARY KEY)", "REPLACE INTO shop.orders VALUES (1), (2)"} {
 		clustertest.WaitUntil(t, waitTimeout, func() error {
-			_, err := db.Exec(statement)
+			_, err := c.db.Exec(statement)
 			return err
 		})
 	}
-	require.ErrorContains(t, openDatabase("").Ping(), "Access denied")
+	return c
+}
+
+func (c *secureCluster) openDatabase(t *testing.T, password string) *sql.DB {
+	config := mysql.NewConfig()
+	config.User, config.Passwd, config.Addr, config.TLS = "root", password, c.sqlAddress, c.clientTLS
+	connector, err := mysql.NewConnector(config)
+	require.NoError(t, err)
+	db := sql.OpenDB(connector)
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func TestClusterWithMutualTLS(t *testing.T) {
+	c := startSecureCluster(t)
+	controllerAddress, certificateDirectory := c.controllerAddress, c.certificateDirectory
+	require.ErrorContains(t, c.openDatabase(t, "").Ping(), "Access denied")
 
 	output, err := clustertest.RunCommand(t, "check", "--controllers", controllerAddress, "--cert-dir", certificateDirectory)
 	require.NoError(t, err, output)
