@@ -336,6 +336,15 @@ func TestPartitionsWithoutALeaderAreUnavailable(t *testing.T) {
 	})
 }
 
+func TestPiecesOfASplitAreAvailableBeforeTheirFirstReport(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 3)
+		c.waitForStatus("all have a leader", func(status *protocol.ClusterStatus) bool { return status.UnavailableCount == 0 })
+		require.NoError(c.t, c.client.ChangePartitions(c.ctx, newHotSplit(orders, 88, 16)))
+		require.Zero(c.t, c.getStatus().UnavailableCount)
+	})
+}
+
 func TestEmptyDiskSupersedesAStoreUntilTheOriginalReturns(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.fillTable(c.createTable("orders", "", 3))

@@ -161,7 +161,9 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 	if len(workingStoreIDs)-laggingCount < int(status.Settings.ReplicationFactor) {
 		status.UnderReplicatedCount++
 	}
-	if leaderStoreID == 0 || 2*len(workingStoreIDs) <= voterCount || 2*workingOldVoterCount <= oldVoterCount {
+	// The piece of a split has no leader hint until its first report.
+	isNewPiece := entry.route.LeaderStoreId == 0 && partition.Generation > 1 && entry.isSizeEstimated && now.Sub(entry.hintTime) < leaderChangeTimeout
+	if leaderStoreID == 0 && !isNewPiece || 2*len(workingStoreIDs) <= voterCount || 2*workingOldVoterCount <= oldVoterCount {
 		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
 			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
 		})
