@@ -54,6 +54,8 @@ type partition struct {
 	isStable bool
 	// isHot is set for a piece of a hot value, and isSurging if its load has just risen.
 	isHot, isSurging bool
+	// isCrowded is set for a piece that overloads a store together with many of its siblings.
+	isCrowded bool
 	// isSalePiece is set for a piece of a value that is or was recently hot.
 	isSalePiece bool
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -83,6 +84,44 @@ func TestStepIsSpreadWithinThreeSeconds(t *testing.T) {
 				t.Logf("%d splits, %d moves, %d transfers", countOperators(operators, Split), countOperators(operators, Move), countOperators(operators, TransferLeader))
 			})
 		}
+	}
+}
+
+// runUntilHotSplit starts a sale at its full share, and returns before the planner has seen its pieces.
+func runUntilHotSplit(t *testing.T) *model {
+	w := &workload{writesPerSecond: 40_000, readsPerSecond: 20_000, saleSellers: []uint64{saleSeller}}
+	m := startSteadyModel(t, modelOptions{storeCount: 96, zoneCount: 3}, w)
+	w.saleWriteShare, w.saleReadShare = 0.35, 0.35
+	m.runUntil(3*time.Second, "a split", func() bool { return countOperators(m.lastPlan.Operators, Split) > 0 })
+	m.takeOperators()
+	return m
+}
+
+func TestNewPiecesLeaveInWavesUnderThreeLeaders(t *testing.T) {
+	m := runUntilHotSplit(t)
+	m.runRound()
+	moveCounts := map[uint64]int{}
+	for _, operator := range m.takeOperators() {
+		if operator.IsUrgent && operator.Kind == Move {
+			moveCounts[operator.InterimLeaderStoreID]++
+		}
+	}
+	if counts := slices.Sorted(maps.Values(moveCounts)); !slices.Equal(counts, []int{5, 5, 6}) {
+		t.Errorf("the first moves by interim leader are %v, expected 16 shared by three", moveCounts)
+	}
+}
+
+func TestNewControllerSpreadsPiecesInsteadOfCuttingThem(t *testing.T) {
+	m := runUntilHotSplit(t)
+	m.planner = NewPlanner(Config{})
+	m.runFor(3 * time.Second)
+	if count, _ := countStores(m.listValuePartitions(saleSeller)); count < 64 {
+		t.Errorf("seller is on %d stores, expected at least 64", count)
+	}
+	m.runFor(7 * time.Second)
+	checkLoadRatio(m, 3*time.Second)
+	if count := countOperators(m.takeOperators(), Split); count > 0 {
+		t.Errorf("%d further splits, expected none", count)
 	}
 }
 

@@ -118,7 +118,8 @@ func (r *round) needsCut(v *value, index int) bool {
 	if history.isHotPiece {
 		maxFraction = maxHotPieceFraction
 	}
-	return r.now-history.creationTime >= 2*settlingTime && cost > max(minHotCost, maxFraction*r.meanUsage[currentLoadDimension])
+	return r.now-history.creationTime >= 2*settlingTime && cost > max(minHotCost, maxFraction*r.meanUsage[currentLoadDimension]) &&
+		!v.partitions[index].isCrowded
 }
 
 func (r *round) canSplit(p *partition, class operatorClass) bool {
@@ -144,7 +145,7 @@ func (r *round) planCut(v *value, index int, currentLoad load, growthFactor, tar
 	// A power of two divides a narrow last hash evenly.
 	pieceCost := max(minPieceCost, targetFraction*r.meanUsage[currentLoadDimension])
 	neededCount := uint(min(maxPieceCount, math.Ceil(c.projectedLoad.getLeaderCost()/pieceCost)))
-	neededCount = min(neededCount, max(maxLightPieceCount, uint(c.projectedLoad.getLeaderCost()/minHotCost)))
+	neededCount = min(neededCount, max(maxLightPieceCount/uint(len(v.partitions)), uint(c.projectedLoad.getLeaderCost()/minHotCost)))
 	// A scan of the value reads all its pieces, so their total stays near the store
 	// count. Otherwise each cut adds the load that justifies the next.
 	allowedCount := 1 << max(1, bits.Len(uint(len(r.activeStores)))-bits.Len(uint(len(v.partitions)-1)))

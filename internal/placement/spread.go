@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 const (
@@ -22,6 +24,12 @@ const (
 	// largeCopyTolerance is added for a copy of largeCopyBytes or more.
 	largeCopyTolerance = 0.1
 	largeCopyBytes     = 32 << 20
+	// A store is crowded if it has more than maxUncrowdedPieceCount pieces of a hot value,
+	// and they give it more than crowdedLoadFactor times the mean load.
+	maxUncrowdedPieceCount = 8
+	crowdedLoadFactor      = 2
+	// maxUrgentMovesPerStore bounds the learners, and so the new peers, of a store that may be saturated.
+	maxUrgentMovesPerStore = 16
 )
 
 // expectPinnedLoad gives the new pieces of a manually split value the load that
@@ -46,23 +54,61 @@ func (r *round) expectPinnedLoad() {
 	}
 }
 
+// markCrowdedPieces finds the pieces of a hot value that have not been spread, because their
+// moves wait or failed, or another controller planned the split. See journal/failover.md.
+func (r *round) markCrowdedPieces(v *value) {
+	if len(v.partitions) <= maxUncrowdedPieceCount {
+		return
+	}
+	pieceCounts, costs := map[*store]int{}, map[*store]float64{}
+	for index := range v.partitions {
+		for _, voter := range v.partitions[index].voters {
+			pieceCounts[voter]++
+			costs[voter] += v.loads[index].getTotal()
+		}
+	}
+	for index := range v.partitions {
+		p := &v.partitions[index]
+		p.isCrowded = v.span.containsPartition(p.descriptor) && slices.ContainsFunc(p.voters, func(s *store) bool {
+			return pieceCounts[s] > maxUncrowdedPieceCount && min(costs[s], s.usage[currentLoadDimension]) > crowdedLoadFactor*r.meanUsage[currentLoadDimension]
+		})
+	}
+}
+
+// countUrgentMoves returns the number of running urgent moves from each store, by id.
+func (r *round) countUrgentMoves() map[uint64]int {
+	counts := map[uint64]int{}
+	for _, operator := range r.cluster.Operators {
+		if operator.IsUrgent && operator.Kind == Move {
+			addMoveCounts(counts, operator.Partition)
+		}
+	}
+	return counts
+}
+
+func addMoveCounts(counts map[uint64]int, moved *protocol.Descriptor) {
+	for _, replica := range moved.Replicas {
+		counts[replica.StoreId]++
+	}
+}
+
 // spreadSurgingPartitions moves the pieces of hot values to the stores with the
-// least current load, all at once and without the limit on copies.
+// least current load, without the limit on routine copies.
 func (r *round) spreadSurgingPartitions() {
 	var partitions []*partition
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if r.now-p.history.creationTime > surgeDuration {
+		if r.now-p.history.creationTime > surgeDuration && !p.isHot {
 			p.history.needsSpreading = false
 		}
-		if p.history.needsSpreading || p.isSurging {
+		if p.history.needsSpreading || p.isCrowded || p.isSurging {
 			partitions = append(partitions, p)
 		}
 	}
 	slices.SortStableFunc(partitions, func(a, b *partition) int {
 		return cmp.Compare(b.plannedLoad.getLeaderCost(), a.plannedLoad.getLeaderCost())
 	})
-	interimCosts := map[*store]float64{}
+	interimCosts, moveCounts := map[*store]float64{}, r.countUrgentMoves()
 	for _, p := range partitions {
 		if !r.canStartOperator(p, urgentClass) || len(p.voters) != p.group.ReplicaCount || r.isManuallyPlaced(p) {
 			continue
@@ -70,10 +116,17 @@ func (r *round) spreadSurgingPartitions() {
 		busiest := slices.MaxFunc(p.voters, func(a, b *store) int {
 			return cmp.Compare(a.usage[currentLoadDimension], b.usage[currentLoadDimension])
 		})
-		if p.history.needsSpreading {
+		if moveCounts[busiest.ID] >= maxUrgentMovesPerStore {
+			continue
+		}
+		if p.history.needsSpreading || p.isCrowded {
 			s := r.newUrgentSelector(p, firstSpreadMargin)
 			target := s.selectPlacement(nil)
-			p.history.needsSpreading = s.addUrgentMove(busiest, target, selectInterimLeader(p, target, interimCosts))
+			if s.addUrgentMove(busiest, target, selectInterimLeader(p, target, interimCosts)) {
+				addMoveCounts(moveCounts, p.descriptor)
+			} else {
+				p.history.needsSpreading = false
+			}
 		} else if r.now >= p.history.lastOperatorEndTime+urgentCooldown {
 			r.relieveStore(busiest, p)
 		}

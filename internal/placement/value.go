@@ -211,6 +211,9 @@ func (r *round) updateValueHistory(v *value, hotCost float64) {
 		}
 		p.isSurging = p.isSurging || (r.now < history.surgeEndTime && v.span.containsPartition(p.descriptor))
 	}
+	if history.isHot {
+		r.markCrowdedPieces(v)
+	}
 	if r.now < history.surgeEndTime || (history.isHot && len(v.partitions) > 1) {
 		r.rescaleAverages(v)
 	}
