@@ -168,6 +168,11 @@ func (g *Group) forgetLeader(replicaID uint64) {
 // CheckLeader asks the presumed leader to confirm that it still leads. Call it
 // when a client's request reaches a follower: an idle group has no heartbeats.
 func (g *Group) CheckLeader() {
+	// Refused requests must not queue for the mutex ahead of the Raft messages that would elect a leader.
+	now, last := int64(time.Since(g.node.ticks.startTime)), g.lastLeaderCheck.Load()
+	if now-last < int64(tickInterval) || !g.lastLeaderCheck.CompareAndSwap(last, now) {
+		return
+	}
 	g.node.mu.Lock()
 	defer g.node.unlock()
 	if !g.removed {

@@ -97,8 +97,10 @@ type Group struct {
 	status       atomic.Pointer[Status]
 	// term is the Raft term. It is published before any vote or acknowledgement in
 	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
-	term            atomic.Uint64
-	lease           atomic.Pointer[lease]
+	term  atomic.Uint64
+	lease atomic.Pointer[lease]
+	// lastLeaderCheck is when CheckLeader last locked, in nanoseconds since the node started.
+	lastLeaderCheck atomic.Int64
 	transferTerm    atomic.Uint64 // The last term in which this leader began a transfer.
 	laggingStoreIDs atomic.Pointer[[]uint64]
 

@@ -156,6 +156,13 @@ type MemberProgress struct {
 	TotalBytes   uint64
 }
 
+// A node answers at most maxPollRate calls of PollProgress a second with heartbeats of their own.
+// Dozens of simultaneous moves would otherwise send more packets than the hot value's clients.
+const (
+	maxPollRate  = 200
+	maxPollBurst = 100
+)
+
 // PollProgress returns the commit index and what the members last reported, and
 // asks them to report again. urgent marks the snapshots that the leader requests.
 func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberProgress) {
@@ -165,7 +172,11 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 		return 0, nil
 	}
 	g.urgent = urgent
-	g.sendHeartbeats()
+	if g.node.polls.Allow() {
+		g.sendHeartbeats()
+	} else {
+		g.wake() // Its ticks send heartbeats too, in one frame for all groups.
+	}
 	for _, m := range g.members {
 		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes}
 		if m.peer == nil && m.ReplicaId != g.replicaID {

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 	"github.com/hotsplit/hotsplit/internal/transport"
@@ -68,6 +70,7 @@ type Node struct {
 	reads  readConfirmer
 	pacer  pacer
 	ticks  tickTimer
+	polls  *rate.Limiter
 
 	logWakeup    chan struct{}
 	urgentWakeup chan struct{}
@@ -102,6 +105,7 @@ type Node struct {
 func NewNode(config Config) *Node {
 	n := &Node{
 		config:       config,
+		polls:        rate.NewLimiter(maxPollRate, maxPollBurst),
 		pacer:        pacer{getUtilization: config.GetCPUUtilization},
 		ticks:        tickTimer{timer: time.NewTimer(tickInterval), startTime: time.Now()},
 		bootID:       rand.Uint64() | 1,
