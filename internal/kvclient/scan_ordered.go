@@ -14,6 +14,10 @@ const (
 	firstRoundRows = 512
 	maxRoundRows   = 4096
 	maxRoundBytes  = 4 << 20
+	// Busy pieces apply their inserts in batches, so one may have all the newest rows.
+	// Asking for this many rows, in all and from one piece, costs less than a second round.
+	cheapRoundRows = 320
+	cheapPieceRows = 24
 )
 
 // suffixOrderSource merges the partitions of a scan in index order.
@@ -81,7 +85,7 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 // deviations above the mean of a piece that is half as wide again as the average.
 func estimatePieceRows(rowCount, pieceCount int) int {
 	mean := 1.5 * float64(rowCount) / float64(pieceCount)
-	return min(rowCount, int(mean+3*math.Sqrt(mean))+2)
+	return min(rowCount, max(int(mean+3*math.Sqrt(mean))+2, min(cheapPieceRows, cheapRoundRows/pieceCount)))
 }
 
 // readFirstPages reads a page of all scans at once and returns those that are unfinished.
