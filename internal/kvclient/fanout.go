@@ -11,6 +11,10 @@ import (
 // maxRequestsAtOnce limits the unanswered requests of tryReads.
 const maxRequestsAtOnce = 64
 
+// fanOutTimeout is how long tryReads waits. It is longer than a saturated store's latency,
+// since a repeated request adds to its load, and shorter than the election of a new leader.
+const fanOutTimeout = 3 * attemptTimeout
+
 // tryReads makes one attempt at each request, at its presumed leader unless that is silent.
 // It needs no goroutines, and the requests for one store share a write. A response is nil
 // unless it succeeded; the caller passes such a request to read, which retries.
@@ -24,7 +28,7 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 		return responses
 	}
 	replies := make(chan indexedReply, maxRequestsAtOnce)
-	op, timer := c.newOperation(ctx), time.NewTimer(attemptTimeout)
+	op, timer := c.newOperation(ctx), time.NewTimer(fanOutTimeout)
 	defer timer.Stop()
 	for sentCount, answeredCount := 0, 0; answeredCount < len(requests); answeredCount++ {
 		for ; sentCount < min(len(requests), answeredCount+maxRequestsAtOnce); sentCount++ {
@@ -42,7 +46,7 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 				replies <- indexedReply{index, reply{payload: payload, err: err}}
 			})
 			if sentCount > maxRequestsAtOnce {
-				timer.Reset(attemptTimeout)
+				timer.Reset(fanOutTimeout)
 			}
 		}
 		select {

@@ -13,6 +13,13 @@ import (
 // maxPartialCommits limits the commits that check only some reads of a query.
 const maxPartialCommits = 2
 
+// A list that fails its validation is read again, without a commit or locks, maxListRetries
+// times, or maxMovingListRetries times while each attempt returns only new rows.
+const (
+	maxListRetries       = 2
+	maxMovingListRetries = 16
+)
+
 // RunQuery calls body, which reads through the Client under the context that it
 // is given, until those reads are serializable. body must hold its result back
 // unless reads.IsAbandoned; it is not called again after that, and the result is
@@ -24,6 +31,7 @@ const maxPartialCommits = 2
 func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) (isSnapshot bool, err error) {
 	var op operation
 	var locks []*commitAttempt
+	var previousList *descendingList
 	defer func() {
 		for _, lock := range locks {
 			lock.finish(errConflict)
@@ -43,7 +51,9 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 			return true, err
 		}
 		// A list checks single keys, so a change is real, and its next attempt probably returns other rows.
-		if isList && attemptCount <= 2 {
+		// Locks on rows that the next attempt does not return would only block writers.
+		if list := set.reads[0].list; isList && (attemptCount <= maxListRetries || attemptCount <= maxMovingListRetries && !list.sharesRow(previousList)) {
+			previousList = list
 			continue
 		}
 		if err := c.validateChangedReads(ctx, changed, unchanged); !errors.Is(err, errConflict) {
@@ -60,6 +70,16 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 }
 
 func (l *descendingList) isTruncated() bool { return l != nil && !l.isExhausted }
+
+// sharesRow reports whether l, which takeRows has sorted, has a key of other. other may be nil.
+func (l *descendingList) sharesRow(other *descendingList) bool {
+	return other != nil && slices.ContainsFunc(other.rows, func(row Row) bool {
+		_, found := slices.BinarySearchFunc(l.rows, row.Key, compareRowKey)
+		return found
+	})
+}
+
+func compareRowKey(row Row, key []byte) int { return bytes.Compare(row.Key, key) }
 
 // listValidatedReads replaces the pages of each truncated list by the rows that it
 // has returned from them. isList says that one such list made all the reads.
@@ -82,13 +102,12 @@ func (s *ReadSet) listValidatedReads() (reads []*recordedRead, isList bool) {
 // takeRows returns the list's rows in the span of page that no earlier page has
 // taken. A later round may have read them, so the page's cursor is early enough.
 func (l *descendingList) takeRows(page *recordedRead) (taken []Row) {
-	compareKey := func(row Row, key []byte) int { return bytes.Compare(row.Key, key) }
 	if l.isTaken == nil {
 		l.isTaken = make([]bool, len(l.rows))
-		slices.SortFunc(l.rows, func(left, right Row) int { return compareKey(left, right.Key) })
+		slices.SortFunc(l.rows, func(left, right Row) int { return compareRowKey(left, right.Key) })
 	}
-	index, _ := slices.BinarySearchFunc(l.rows, page.selection.Start, compareKey)
-	for ; index < len(l.rows) && compareKey(l.rows[index], page.selection.End) < 0; index++ {
+	index, _ := slices.BinarySearchFunc(l.rows, page.selection.Start, compareRowKey)
+	for ; index < len(l.rows) && compareRowKey(l.rows[index], page.selection.End) < 0; index++ {
 		if !l.isTaken[index] {
 			taken, l.isTaken[index] = append(taken, l.rows[index]), true
 		}

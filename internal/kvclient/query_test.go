@@ -103,3 +103,40 @@ func TestSnapshotLimitIgnoresPartitionCount(t *testing.T) {
 		}
 	}
 }
+
+// The newest row changes during each of the first attempts of a list.
+func TestListTakesLocksOnlyIfItReturnsTheSameRows(t *testing.T) {
+	t.Parallel()
+	const conflictCount = maxListRetries + 1
+	for _, isMoving := range []bool{false, true} {
+		store := newFakeStore(t, 1)
+		store.splitEvenly(2)
+		client := store.newClient(Config{})
+		for index := range int64(20) {
+			must(client.Mutate(t.Context(), plainTable.newMutation(Insert, order{index, index})))
+		}
+		newest := plainTable.newScan(plainTable.Primary)
+		newest.Order, newest.Limit = Descending, 1
+		attemptCount, lastID, expectedWriteCount := 0, int64(19), store.writeCount.Load()
+		mutate := func(m Mutation) {
+			previousCount := store.writeCount.Load()
+			must(client.Mutate(t.Context(), m))
+			expectedWriteCount += store.writeCount.Load() - previousCount
+		}
+		var orders []order
+		_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
+			orders, err = plainTable.collectOrders(client.Scan(ctx, newest))
+			if attemptCount++; attemptCount <= conflictCount {
+				if mutate(plainTable.newMutation(Update, order{lastID, lastID, 0, 0, 1})); isMoving {
+					lastID++
+					mutate(plainTable.newMutation(Insert, order{lastID, lastID}))
+				}
+			}
+			return err
+		})
+		require.NoError(t, err)
+		require.Equal(t, conflictCount+1, attemptCount)
+		require.Equal(t, !isMoving, store.writeCount.Load() > expectedWriteCount, "whether the query wrote, with isMoving %v", isMoving)
+		require.Equal(t, must(plainTable.collectOrders(client.Scan(t.Context(), newest))), orders)
+	}
+}

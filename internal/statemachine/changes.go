@@ -22,7 +22,7 @@ const (
 	// maxChangeComparisons limits the keys times the selections of one check.
 	maxChangeComparisons = 1 << 20
 	// maxInlineComparisons is that limit for a check under the replica's lock.
-	maxInlineComparisons = 1024
+	maxInlineComparisons = 16384
 )
 
 // changeLog holds the keys that a replica has written lately, so that a query can
