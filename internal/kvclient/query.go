@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -52,7 +53,7 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		}
 		// A list checks single keys, so a change is real, and its next attempt probably returns other rows.
 		// Locks on rows that the next attempt does not return would only block writers.
-		if list := set.reads[0].list; isList && (attemptCount <= maxListRetries || attemptCount <= maxMovingListRetries && !list.sharesRow(previousList)) {
+		if list := set.reads[0].list; isList && (attemptCount <= maxListRetries || attemptCount <= maxMovingListRetries && !list.sharesRow(previousList) && time.Until(op.deadline) > 0) {
 			previousList = list
 			continue
 		}
