@@ -38,11 +38,10 @@ func (r *round) applyCPUPenalties() {
 	if len(r.activeStores) == 0 {
 		return
 	}
-	var meanUtilization float64
 	for _, s := range r.activeStores {
 		history := s.history
 		history.averageUtilization += min(1, float64(r.interval)/float64(utilizationAveragingTime)) * (s.Statistics.GetCpuUtilization() - history.averageUtilization)
-		meanUtilization += history.averageUtilization / float64(len(r.activeStores))
+		r.meanUtilization += history.averageUtilization / float64(len(r.activeStores))
 	}
 
 	meanLoad := r.meanUsage[averageLoadDimension]
@@ -53,7 +52,7 @@ func (r *round) applyCPUPenalties() {
 	// A sale's own stores are busy because of its load, which has yet to show in the averages.
 	isSteady := meanLoad > minBalancedLoad && !r.hasUrgentOperator && math.Abs(r.totalLoad-r.averageTotalLoad) < r.averageTotalLoad/4
 	for _, s := range r.activeStores {
-		history, excessPressure := s.history, getPressure(s.history.averageUtilization)-getPressure(meanUtilization)
+		history, excessPressure := s.history, getPressure(s.history.averageUtilization)-getPressure(r.meanUtilization)
 		excessLoad := s.usage[averageLoadDimension]/r.meanUsage[averageLoadDimension] - 1
 		currentExcessLoad := s.usage[currentLoadDimension]/r.meanUsage[currentLoadDimension] - 1
 		switch {

@@ -14,6 +14,8 @@ const (
 	// saleLoadDimension is the part of the load that is on pieces of hot values.
 	// If it is even too, stores stay balanced when a sale grows, pauses or ends.
 	saleLoadDimension
+	// requestLoadDimension is the part of the load that only leaders carry.
+	requestLoadDimension
 	dimensionCount
 )
 
@@ -43,12 +45,13 @@ func (r *round) getReplicaOverhead() float64 {
 func (r *round) getReplicaUsage(p *partition) (follower, leader usage) {
 	size := float64(p.SizeBytes) + r.replicaOverheadBytes
 	average := p.history.averageLoad
-	var sale load
+	sale, served := load{}, average
 	if p.isSalePiece {
 		sale = p.plannedLoad.blend(average, min(1, float64(r.now-p.history.creationTime)/float64(averagingTime)))
+		served = sale
 	}
 	return usage{p.plannedLoad.write, average.write, size, 0, sale.write},
-		usage{p.plannedLoad.getLeaderCost(), average.getLeaderCost(), size, 1, sale.getLeaderCost()}
+		usage{p.plannedLoad.getLeaderCost(), average.getLeaderCost(), size, 1, sale.getLeaderCost(), served.getLeaderCost() - served.write}
 }
 
 // objective is the function that moves minimize: the weighted sum, over stores
@@ -74,7 +77,7 @@ type objective struct {
 // newObjective takes weights and margins that are relative to the mean usage.
 func (r *round) newObjective(weights, margins usage) *objective {
 	minScales := usage{minBalancedLoad, minBalancedLoad, float64(r.config.MaxPartitionBytes), minBalancedLeaderCount,
-		max(minBalancedLoad, r.meanUsage[currentLoadDimension])}
+		max(minBalancedLoad, r.meanUsage[currentLoadDimension]), minBalancedLoad}
 	o := objective{means: r.meanUsage}
 	for dimension := range weights {
 		scale := max(r.meanUsage[dimension], minScales[dimension])
@@ -87,7 +90,7 @@ func (r *round) newObjective(weights, margins usage) *objective {
 // newRoutineObjective balances average load first and then size. The leader count
 // stands in for the load of an idle cluster.
 func (r *round) newRoutineObjective() *objective {
-	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1}, usage{0, 0.06, 0.08, 0.1, 0.06})
+	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1, r.getRequestWeight()}, usage{0, 0.06, 0.08, 0.1, 0.06, 0.03})
 	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
 	// Sizes have no noise, so a store that is out of balance may take small gains.
 	o.tolerances, o.goals = o.margins, o.margins
@@ -102,7 +105,7 @@ func (r *round) newRoutineObjective() *objective {
 
 // newUrgentObjective balances the current load; size only breaks ties.
 func (r *round) newUrgentObjective(margin float64) *objective {
-	return r.newObjective(usage{1, 0, 0.001, 0, 1}, usage{margin, 0, 0.25, 0, margin})
+	return r.newObjective(usage{1, 0, 0.001, 0, 1, r.getRequestWeight()}, usage{margin, 0, 0.25, 0, margin, margin})
 }
 
 // getCost returns half the growth of the objective if a store with storeUsage

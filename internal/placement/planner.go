@@ -53,6 +53,7 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r.splitLargePartitions()
 	r.repairPartitions()
 	r.relieveFullStores()
+	r.balanceRequests()
 	if !r.hasUrgentOperator {
 		r.mergeColdPartitions()
 		r.balanceStores()

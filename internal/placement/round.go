@@ -26,6 +26,8 @@ type round struct {
 	// meanUsage is the cluster's usage divided by the number of active stores.
 	meanUsage            usage
 	replicaOverheadBytes float64
+	// meanUtilization is the mean CPU utilization of the active stores.
+	meanUtilization float64
 	// totalLoad counts each request once.
 	totalLoad float64
 	values    []*value
