@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/store"
@@ -134,7 +135,13 @@ func (c *Controller) createCluster(ctx context.Context) error {
 // joinGroup asks the leader to make this controller a voter. It runs at every
 // start, because a crash may have interrupted the previous attempt.
 func (c *Controller) joinGroup(ctx context.Context) error {
-	return c.client.JoinController(ctx, c.identity.Load())
+	// The controllers at the initial addresses may all have been replaced.
+	route, _ := c.getLeadership()
+	addresses := slices.Concat(c.config.InitialAddresses, listAddresses(route.GetPartition()))
+	slices.Sort(addresses)
+	err := controlclient.New(c.pool, slices.Compact(addresses)).JoinController(ctx, c.identity.Load())
+	c.hasJoined.Store(err == nil)
+	return err
 }
 
 func (c *Controller) answerProbe(request *protocol.ProbeControllerRequest) *protocol.ProbeControllerResponse {

@@ -65,6 +65,9 @@ type Controller struct {
 	identity atomic.Pointer[protocol.StoreIdentity] // Nil while the directory is empty.
 	store    atomic.Pointer[store.Store]            // Nil until identity is set.
 	service  atomic.Pointer[service]                // Nil unless this controller leads.
+	// hasJoined is set once a leader has confirmed that this controller votes. Until
+	// then the local descriptor may be from before a demotion.
+	hasJoined atomic.Bool
 
 	failed    chan error
 	cancel    context.CancelFunc
@@ -192,7 +195,7 @@ func (c *Controller) reportFailure(ctx context.Context, err error) {
 // IsReady reports whether this controller is a voter of a group with a leader.
 func (c *Controller) IsReady() bool {
 	route, _ := c.getLeadership()
-	return route.GetLeaderStoreId() != 0 && isVoterOn(route.Partition, c.identity.Load().StoreId) && c.store.Load().IsReady()
+	return c.hasJoined.Load() && route.GetLeaderStoreId() != 0 && isVoterOn(route.Partition, c.identity.Load().StoreId) && c.store.Load().IsReady()
 }
 
 // Failed delivers a fatal error, after which the process should exit.

@@ -163,6 +163,20 @@ func TestDeadControllerIsDemotedAndPromotedOnReturn(t *testing.T) {
 	})
 }
 
+// The descriptor on the disk of a demoted controller still lists it as a voter.
+func TestDemotedControllerIsReadyOnlyAfterItsPromotion(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		dead := c.controllers[2]
+		dead.kill()
+		c.waitForLearner(dead)
+		c.startController(dead)
+		require.Eventually(c.t, dead.controller.IsReady, 10*time.Second, 50*time.Microsecond)
+		for _, member := range c.getStatus().Controllers {
+			require.True(c.t, member.Voter, member.Address)
+		}
+	})
+}
+
 func TestSpareControllerReplacesADeadOne(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		c.startController(c.defineController())
