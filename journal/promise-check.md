@@ -149,6 +149,26 @@ One way to fall behind is a slow applier, because a follower acknowledges entrie
 follower won the election and no write succeeded for 60 s (`TestFailoverDoesNotWaitForASlowApplier`). A new leader with a backlog now hands over to a voter that has none.
 Throttling writes to the slowest voter would bound the lag too, but would let one slow disk slow every partition on it, so it was not built.
 
+## A second reading
+
+Another model read the changes to the router, the store client, admission, the transport and the store up to `a58b3e2`. It found no wrong
+answer and no lost or doubled write.
+
+**Suspended statements** had no fault test of their own, since the simulation has no poller. `TestSuspendedStatementsUnderFaults` pipelines
+commands on 32 connections, half with TLS, through disconnects, `KILL`, resets, a drain, `REVOKE`, added columns and paused stores. It passed
+27 runs on a `-race` binary without a report. It fails if a statement's buffer is returned early, or if grants outlive a revocation. At first it
+passed when a resent write got a new id: a paused leader rarely has applied the first attempt. Pausing both followers makes it fail in 24 of 24 runs.
+
+**Rolling upgrades from `cb24ed3`** ran four times on five stores at 2,000 requests/s, once with the routers first. Each had 226 to 262 requested
+splits, merges and moves while the nodes were being replaced. No request of the benchmark failed, all of its 185,000 operations a run were right, and so were
+13,592 sums over accounts during transfers. An old leader reports its applied index as the partition's version and a new one its last
+change. Both name a log index with the current rows, so equal versions still mean equal rows.
+
+| Defect | Found by | Test |
+|---|---|---|
+| A restarted controller that had been demoted was ready by its old descriptor, before it voted again | A controller test that failed 5 times in 150 | `TestDemotedControllerIsReadyOnlyAfterItsPromotion` |
+| `hotsplit status` listed all new pieces of a split as unavailable until their first report | The README's example | `TestPiecesOfASplitAreAvailableBeforeTheirFirstReport` |
+
 ## From the previous check
 
 | Fault | Found by | Test |
