@@ -82,7 +82,8 @@ func (r *round) findTransferChain(o *objective, source *store) *transferChain {
 			continue
 		}
 		for _, p := range sender.partitions {
-			if p.leader != sender || !r.canTransfer(p) {
+			// A transfer would delay the urgent move that a piece is waiting for.
+			if p.leader != sender || p.history.needsSpreading || p.isCrowded || !r.canTransfer(p) {
 				continue
 			}
 			moved, remaining := getLeadershipUsage(r.getReplicaUsage(p)), sender.usage

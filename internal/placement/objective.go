@@ -50,7 +50,7 @@ func (r *round) getReplicaUsage(p *partition) (follower, leader usage) {
 		sale = p.plannedLoad.blend(average, min(1, float64(r.now-p.history.creationTime)/float64(averagingTime)))
 		served = sale
 	}
-	return usage{p.plannedLoad.write, average.write, size, 0, sale.write},
+	return usage{p.plannedLoad.write, average.write, size, saleLoadDimension: sale.write},
 		usage{p.plannedLoad.getLeaderCost(), average.getLeaderCost(), size, 1, sale.getLeaderCost(), served.getLeaderCost() - served.write}
 }
 
