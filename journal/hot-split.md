@@ -64,6 +64,35 @@ at a share of 2 to 3%. Two things went wrong after it. [real-machines.md](real-m
 
 So the measured gain is that of the second change. No run shows that the first raises the sustained rate, and it does not end every stall.
 
+## What limited a sale on 24 stores
+
+We suspected placement: too few pieces, too many peers, or leaders that the cost model underrates. The model agreed, since a piece's leader served
+1.7 times the mean request rate, and 74,000 / 1.7 is about the measured limit. That was a coincidence. Balancing the requests made the first runs worse,
+and the causes were elsewhere. [real-machines.md](real-machines.md#the-third-measurement) has every run; most variants ran once, on noisy machines.
+
+| Cause | Evidence | Change | Gain |
+|---|---|---|---|
+| Background work ran for 2 ms between yields, however long those took. | Uniform load had begun to fail at 66,000 requests/s. | After a wait of 20 ms, bursts may last 20 ms. | With the next change, uniform load sustained 66,000, and 74,000 in 2 of 3 runs. None for the sale alone. |
+| A saturated leader receives progress reports late, so no member counted as caught up. | Moves waited 40 s with a lag of 2 to 13 entries; transfers failed after 16 s. | After a miss, a member within 1 MiB need only match another follower. | None for the sale alone. With the first change and without lists, 56,000 in 3 of 3 runs. |
+| A list that failed validation three times took locks on rows that its next attempt did not return. | Requests failed at about the rate of the hot seller's lists. | It retries without locks while it returns only new rows. | 2,271 failed against 43,965, at 56,000. |
+| Pieces apply inserts in batches, so one often has most of the newest rows, and was asked for only 11 of 20. | Most lists over 1 s took a second round, which is uncached, and up to 20 of their 20 rows then failed validation against the first round's cursors. | A short list asks each piece for all its rows. | 56,000 in 6 of 8 runs, against 0 of 6, over several placement variants. |
+| A piece's leader keeps its other leaderships. | The busiest store served 6,800 requests/s, and 3,700 with the change. | Request load is a dimension of the objective, and chains of transfers even it out. | None at 56,000. At 65,000: 0, 119 and 8,130 failed, against 2,375, 28,864 and 29,794. |
+| A scan counted as load on its first key. | The planner isolated "hot orders" at the peak, which we had taken for the benchmark's contended rows. | It counts under the prefix that it covers. | Not measured alone. |
+
+A fan-out now waits 600 ms instead of 200 before it repeats a request, and change checks of up to 16,384 comparisons skip the queue of scans. Neither was measured alone.
+
+Not kept: 16 pieces helped before the lists were fixed and showed no gain after; 24 were worse. A fourfold weight on leaderships tripled the moves in the model
+and left the ratio near 1.7. A fourfold weight on the sale's load, a larger limit on scans, and no later urgent moves showed no gain. Request balancing was not
+measured on 12 stores, so it applies only above 20.
+
+Open:
+
+- The first moves still take 2 to 15 s, and sometimes 25 s, on the three source stores. Then a piece is often cut again at the peak, and requests fail.
+- The final build sustained 4 of 9 runs at 50,000 and 56,000. The one before it, without request balancing and moves in waves, sustained 2 of 2 at 56,000.
+  The runs are too few to say whether either change harms.
+- The preload causes about 20 balancing operators within 5 s, which leave stores with up to 11 peers instead of 4.
+- A list's rows from a second round are still checked against the first round's cursors. That affects lists above 24 rows, or on more than 16 pieces.
+
 ## The cost model
 
 With one partition on three stores, the leader used 1.6 times the CPU of a follower, at 2,000 and at 10,000 offered

@@ -114,6 +114,90 @@ do not have. Figures are from the worst 10 s window, and no run had a wrong answ
   those splits took up to 1.4 s. A run without contended rows would show whether they are the cause.
 - **The final scan splits seller 88,** 32 ways, in the uniform runs from 68,000 requests/s up. That is after the measured load.
 
+### The third measurement
+
+[hot-split.md](hot-split.md#what-limited-a-sale-on-24-stores) explains the changes. Rounds 1 to 4 and 5 to 9 ran on two sets of machines, each divided
+into eight clusters. Five runs are missing because their preload outlasted the start time. Only rounds 1, 8 and 9 waited for the final checks, and not
+for every shard; the 87 shards that finished them had no wrong answer. "Requests" is the balancing of request load.
+
+| Rounds | Build |
+|---|---|
+| 1, 2 | 13282f2 |
+| 3, 4 | With long bursts and the relative catch-up |
+| 5 | With list retries, the longer fan-out timeout, larger inline change checks, and scans counted by prefix |
+| 6, 7 | With lists in one round |
+| 8, 9 | 102d983: with "requests", and the moves in waves of 29bfb28 |
+
+| Round | Cluster | Load and variant | Requests/s | Failed in the worst 10 s | Longest s |
+|---|---|---|---|---|---|
+| 1 | 2 | No splitting | 22,000 | 9,000 | 3.9 |
+| 1 | 3 | No splitting | 25,000 | 0 | 0.6 |
+| 1 | 4 | Sale | 56,000 | 26,444 | 4.9 |
+| 1 | 5 | Sale, requests | 56,000 | 25,872 | 5.4 |
+| 1 | 6 | Sale, 16 pieces | 56,000 | 2,376 | 3.3 |
+| 1 | 7 | Sale, 16 pieces, requests | 56,000 | 27,534 | 5.0 |
+| 1 | 8 | Sale, 24 pieces, requests | 56,000 | 162,361 | 6.0 |
+| 2 | 1 | Sale | 40,000 | 0 | 1.5 |
+| 2 | 2 | Uniform | 66,000 | 4,037 | 4.1 |
+| 2 | 4 | Sale | 48,000 | 21,682 | 4.9 |
+| 2 | 5 | Sale, 16 pieces | 48,000 | 1,124 | 3.1 |
+| 2 | 6 | Uniform | 74,000 | 28,888 | 5.0 |
+| 2 | 7 | No splitting | 25,000 | 16,279 | 4.0 |
+| 2 | 8 | No splitting | 22,000 | 0 | 0.7 |
+| 3 | 1 | Sale | 56,000 | 8,896 | 5.4 |
+| 3 | 2 | Uniform | 66,000 | 0 | 1.0 |
+| 3 | 3 | Sale, requests | 56,000 | 27,985 | 6.0 |
+| 3 | 4 | Sale, 16 pieces | 56,000 | 14,168 | 6.0 |
+| 3 | 5 | Sale, 16 pieces, requests | 56,000 | 36,174 | 6.0 |
+| 3 | 6 | Sale, no long bursts, 16 pieces | 56,000 | 2,047 | 3.5 |
+| 3 | 7 | Sale, no catch-up change, 16 pieces | 56,000 | 24,385 | 6.0 |
+| 3 | 8 | Sale, 16 pieces, requests, no later urgent moves, no routine balancing | 56,000 | 106,730 | 6.0 |
+| 4 | 1 | Sale, no lists | 56,000 | 0 | 0.7 |
+| 4 | 2 | Uniform | 74,000 | 0 | 1.4 |
+| 4 | 3 | Sale, requests, no later urgent moves, no lists | 56,000 | 0 | 0.7 |
+| 4 | 4 | Sale, 16 pieces, no lists | 56,000 | 0 | 1.7 |
+| 4 | 5 | Sale, 16 pieces, no later urgent moves | 48,000 | 4,708 | 4.8 |
+| 4 | 6 | Sale, no later urgent moves | 48,000 | 6,906 | 5.3 |
+| 4 | 7 | Sale, 16 pieces, no later urgent moves | 56,000 | 72,407 | 6.0 |
+| 4 | 8 | No splitting | 25,000 | 7,700 | 3.7 |
+| 5 | 1 | Sale | 56,000 | 2,271 | 3.6 |
+| 5 | 2 | Sale, no list retries | 56,000 | 43,965 | 4.9 |
+| 5 | 3 | Sale, requests, sale weight 4 | 56,000 | 10 | 3.0 |
+| 5 | 4 | Sale, sale weight 4 | 56,000 | 112,350 | 6.0 |
+| 5 | 6 | Sale, requests, sale weight 4, 8 times the scan limit, no later urgent moves | 56,000 | 32 | 3.3 |
+| 5 | 7 | Sale, 16 pieces, 8 times the scan limit | 56,000 | 4,173 | 4.6 |
+| 5 | 8 | Sale | 48,000 | 7,036 | 4.5 |
+| 6 | 1 | Sale, requests, sale weight 4 | 56,000 | 0 | 1.3 |
+| 6 | 2 | Sale, requests | 56,000 | 0 | 1.7 |
+| 6 | 3 | Sale | 56,000 | 0 | 1.2 |
+| 6 | 4 | Sale, requests, sale weight 4 | 56,000 | 0 | 2.4 |
+| 6 | 5 | Sale, requests, sale weight 4 | 56,000 | 11,701 | 4.1 |
+| 6 | 6 | Sale | 56,000 | 0 | 1.2 |
+| 6 | 7 | Sale, requests, sale weight 4, 16 pieces | 56,000 | 0 | 1.8 |
+| 6 | 8 | Sale, requests | 56,000 | 0 | 1.6 |
+| 7 | 1 | Sale | 65,000 | 29,794 | 5.0 |
+| 7 | 2 | Sale | 65,000 | 2,375 | 3.2 |
+| 7 | 3 | Sale, requests | 65,000 | 0 | 1.7 |
+| 7 | 4 | No splitting | 22,000 | 0 | 0.5 |
+| 7 | 5 | Uniform | 74,000 | 0 | 1.9 |
+| 7 | 6 | Sale, requests | 65,000 | 8,130 | 4.3 |
+| 7 | 7 | Sale, requests | 65,000 | 119 | 3.5 |
+| 7 | 8 | Sale | 65,000 | 28,864 | 5.0 |
+| 8 | 2 | Sale | 60,000 | 4,822 | 4.0 |
+| 8 | 3 | No splitting | 24,000 | 0 | 0.5 |
+| 8 | 4 | Sale | 56,000 | 0 | 1.3 |
+| 8 | 5 | Sale | 56,000 | 1,223 | 3.3 |
+| 8 | 7 | Uniform | 74,000 | 706 | 3.4 |
+| 8 | 8 | Sale | 60,000 | 6,635 | 3.9 |
+| 9 | 1 | Sale | 50,000 | 25,230 | 5.8 |
+| 9 | 2 | Sale | 56,000 | 0 | 2.5 |
+| 9 | 3 | Sale | 56,000 | 0 | 1.0 |
+| 9 | 4 | No splitting | 24,000 | 0 | 0.6 |
+| 9 | 5 | Sale | 50,000 | 28 | 2.6 |
+| 9 | 6 | Sale | 56,000 | 0 | 1.8 |
+| 9 | 7 | Sale | 50,000 | 3 | 3.0 |
+| 9 | 8 | Sale | 50,000 | 0 | 1.6 |
+
 ## Wrong guesses
 
 - **Throughput is limited by the store's CPU time.** On a saturated one-core machine the store had 25 to 35% of the core. The
