@@ -89,7 +89,8 @@ Open:
 
 - The first moves still take 2 to 15 s, and sometimes 25 s, on the three source stores. Then a piece is often cut again at the peak, and requests fail.
 - The final build sustained 4 of 9 runs at 50,000 and 56,000. The one before it, without request balancing and moves in waves, sustained 2 of 2 at 56,000.
-  The runs are too few to say whether either change harms.
+  The runs are too few to say whether either change harms. In the worst run, request balancing began a transfer of a surging piece, which stalled
+  for 16 s and kept it from moving. It now leaves surging and unplaced pieces alone; that was tested only in the model. Why that transfer stalled is not known.
 - The preload causes about 20 balancing operators within 5 s, which leave stores with up to 11 peers instead of 4.
 - A list's rows from a second round are still checked against the first round's cursors. That affects lists above 24 rows, or on more than 16 pieces.
 

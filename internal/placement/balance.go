@@ -55,12 +55,7 @@ func (r *round) balanceStores() {
 }
 
 func (r *round) canBalance(p *partition) bool {
-	return !p.isSurging && r.canTransfer(p)
-}
-
-// canTransfer is canBalance for a transfer of leadership that may serve a surge.
-func (r *round) canTransfer(p *partition) bool {
-	isHeld := r.now < p.history.cooldownEndTime || (r.now < p.history.holdEndTime && !p.isHot)
+	isHeld := p.isSurging || r.now < p.history.cooldownEndTime || (r.now < p.history.holdEndTime && !p.isHot)
 	return !isHeld && p.isStable && p.leader != nil && r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p)
 }
 

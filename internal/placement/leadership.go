@@ -83,7 +83,7 @@ func (r *round) findTransferChain(o *objective, source *store) *transferChain {
 		}
 		for _, p := range sender.partitions {
 			// A transfer would delay the urgent move that a piece is waiting for.
-			if p.leader != sender || p.history.needsSpreading || p.isCrowded || !r.canTransfer(p) {
+			if p.leader != sender || p.history.needsSpreading || p.isCrowded || !r.canBalance(p) {
 				continue
 			}
 			moved, remaining := getLeadershipUsage(r.getReplicaUsage(p)), sender.usage
