@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -35,7 +36,9 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (c
 	for index, group := range groups {
 		requests[index] = newChangeCheck(group)
 	}
+	start := time.Now()
 	responses := c.tryReads(ctx, requests)
+	spent := time.Since(start)
 	var failedIndexes []int
 	for index, response := range responses {
 		if response == nil {
@@ -44,7 +47,7 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (c
 	}
 	err = runUntilError(len(failedIndexes), func(position int) (err error) {
 		index := failedIndexes[position]
-		responses[index], err = c.read(ctx, groups[index][0].schema, requests[index])
+		responses[index], err = c.readInto(c.newRetryOperation(ctx, spent), groups[index][0].schema, requests[index], &protocol.ReadResponse{})
 		return err
 	})
 	if err != nil {

@@ -15,9 +15,16 @@ const maxRequestsAtOnce = 64
 // since a repeated request adds to its load, and shorter than the election of a new leader.
 const fanOutTimeout = 3 * attemptTimeout
 
+// newRetryOperation deducts the time that a request spent in tryReads from its timeout.
+func (c *Client) newRetryOperation(ctx context.Context, spent time.Duration) operation {
+	op := c.newOperation(ctx)
+	op.deadline = op.deadline.Add(-min(spent, fanOutTimeout))
+	return op
+}
+
 // tryReads makes one attempt at each request, at its presumed leader unless that is silent.
 // It needs no goroutines, and the requests for one store share a write. A response is nil
-// unless it succeeded; the caller passes such a request to read, which retries.
+// unless it succeeded; the caller repeats such a request under newRetryOperation.
 func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest) []*protocol.ReadResponse {
 	type indexedReply struct {
 		index int

@@ -127,6 +127,28 @@ func TestRequestPassesSilentLeader(t *testing.T) {
 	}
 }
 
+func TestFanOutCountsAgainstTheTimeout(t *testing.T) {
+	store := newFakeStore(t, 1)
+	store.splitEvenly(2)
+	var requestCount atomic.Int64
+	silent, address := startServer(t)
+	silent.Handle(protocol.MethodRead, func(transport.Call) { requestCount.Add(1) })
+	var routes []*protocol.Route
+	for _, partition := range store.partitions {
+		partition = partition.CloneVT()
+		partition.Replicas = []*protocol.Replica{{StoreId: 2, Address: address}}
+		routes = append(routes, &protocol.Route{Partition: partition, LeaderStoreId: 2, LeaderTerm: 1})
+	}
+	client := store.newClient(Config{Timeout: fanOutTimeout})
+	client.routes.Insert(routes)
+	newest := plainTable.newScan(plainTable.Primary)
+	newest.Order, newest.Limit = Descending, 1
+	_, err := plainTable.collectOrders(client.Scan(t.Context(), newest))
+	if count := int(requestCount.Load()); !sqlerror.HasCode(err, sqlerror.Retryable) || count > len(routes) {
+		t.Errorf("error %v after %d requests, expected 1213 after at most %d", err, count, len(routes))
+	}
+}
+
 func TestSilentStoreIsSkippedForItsOtherPartitions(t *testing.T) {
 	store := newFakeStore(t, 3)
 	for range 30 {

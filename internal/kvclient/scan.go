@@ -206,9 +206,9 @@ func (s *scanContext) newPageRequest(scan *protocol.ScanRequest) *protocol.ReadR
 }
 
 // readPage reads one page. It returns the response, appends its rows to rows and adds it to pages.
-func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protocol.ScanRequest) ([]scannedRow, *protocol.ReadResponse, error) {
+func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protocol.ScanRequest, spent time.Duration) ([]scannedRow, *protocol.ReadResponse, error) {
 	request := s.newPageRequest(scan)
-	op := s.client.newOperation(s.ctx)
+	op := s.client.newRetryOperation(s.ctx, spent)
 	op.isSheddable = time.Since(s.startTime) < maxSheddableScanAge
 	response, err := s.client.readInto(op, s.schema, request, &protocol.ReadResponse{})
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -59,12 +60,14 @@ func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 	for index, piece := range pieces {
 		scans[index] = &protocol.ScanRequest{Selection: s.selection.WithSpan(piece.Start, piece.End), Order: s.order, RowLimit: uint32(pieceLimit)}
 	}
+	start := time.Now()
 	if len(scans) > 1 && len(scans) <= maxRequestsAtOnce {
 		if scans, err = s.readFirstPages(r, scans); err != nil {
 			return nil, false, err
 		}
 	}
-	if err := runUntilError(len(scans), func(index int) error { return s.readPiece(r, scans[index]) }); err != nil {
+	spent := time.Since(start)
+	if err := runUntilError(len(scans), func(index int) error { return s.readPiece(r, scans[index], spent) }); err != nil {
 		return nil, false, err
 	}
 	r.trimRows()
@@ -115,16 +118,16 @@ func isFinished(scan *protocol.ScanRequest) bool {
 	return bytes.Compare(scan.Selection.Start, scan.Selection.End) >= 0
 }
 
-func (s *suffixOrderSource) readPiece(r *round, scan *protocol.ScanRequest) error {
+func (s *suffixOrderSource) readPiece(r *round, scan *protocol.ScanRequest, spent time.Duration) error {
 	var rows []scannedRow
-	for !isFinished(scan) {
+	for ; !isFinished(scan); spent = 0 {
 		if frontier := r.getFrontier(); frontier != nil {
 			scan.Selection.EndAtSuffix(s.order, frontier)
 		}
 		var response *protocol.ReadResponse
 		var err error
 		var pages pageReads
-		if rows, response, err = s.readPage(rows[:0], &pages, scan); err != nil {
+		if rows, response, err = s.readPage(rows[:0], &pages, scan, spent); err != nil {
 			return err
 		}
 		s.recordPages(&pages, 0, nil)

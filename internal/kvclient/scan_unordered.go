@@ -122,7 +122,7 @@ func (s *scanContext) readBatch(b *batch, neededCount int, countsOnly bool) {
 			scan.RowLimit = uint32(neededCount - len(b.rows))
 		}
 		var response *protocol.ReadResponse
-		if b.rows, response, b.err = s.readPage(b.rows, &b.pages, scan); b.err != nil {
+		if b.rows, response, b.err = s.readPage(b.rows, &b.pages, scan, 0); b.err != nil {
 			return
 		}
 		b.resumeKey = response.ResumeKey
