@@ -114,11 +114,12 @@ func (r *round) needsCut(v *value, index int) bool {
 	if history.isHotPiece || v.isBulk {
 		cost = min(cost, history.averageLoad.getCertainLeaderCost())
 	}
-	maxFraction := maxPieceFraction
+	maxFraction, minCost := maxPieceFraction, float64(minHotCost)
 	if history.isHotPiece {
-		maxFraction = maxHotPieceFraction
+		// Both halves receive every scan of the value, so a lighter piece would be halved again and again.
+		maxFraction, minCost = maxHotPieceFraction, 2*minHotCost
 	}
-	return r.now-history.creationTime >= 2*settlingTime && cost > max(minHotCost, maxFraction*r.meanUsage[currentLoadDimension]) &&
+	return r.now-history.creationTime >= 2*settlingTime && cost > max(minCost, maxFraction*r.meanUsage[currentLoadDimension]) &&
 		!v.partitions[index].isCrowded
 }
 
