@@ -93,8 +93,19 @@ of a peer's liveness, many peers at a time and about 2 s apart, while three othe
 
 This time one of the three stores was profiled. It got a quarter of a core; the virtual network and the host took most of the machine. 809 readers waited for their turn, as intended.
 But about 300 more waited for `Node.mu` in `CheckLeader`, which every "not leader" answer calls, and 113 Raft batches waited in the same queue. A reader that blocks on
-the mutex has used its turn, so the limit does not bound that queue. The store had over a hundred peers, probably because all pieces were moving at once. Not tried: a `CheckLeader` without the mutex, fewer simultaneous moves from a saturated store,
-and routers that send nothing more to a store that is silent.
+the mutex has used its turn, so the limit does not bound that queue. The store had over a hundred peers, probably because all pieces were moving at once. 
+
+The status output showed the planner's part. With the three stores at 27 to 48 times the mean load, it passed leaderships among them and cut the 32 pieces 8 ways each, and
+then started dozens of moves at once. It had probably lost its record of the split in a second change of controller. Four changes were made, and not measured apart:
+
+- Pieces that crowd a store are moved and not cut, whatever the planner remembers.
+- At most 16 urgent moves leave a store at a time.
+- A store sends at most 200 extra heartbeats a second to poll its moves.
+- `CheckLeader` takes the mutex once in 50 ms for each partition.
+
+In the same scenario at a58b3e2, which also has other work on saturated stores, the seller was split at second 15 with 18% of the load and was spread by second 23.
+One request failed in seconds 20 to 75, 3 s after a machine was destroyed. No shard had a wrong answer. The pieces were then halved 27 times, because each receives every
+list and so stayed above the least load for a split. That floor is now twice as high for a hot piece, which was not run at this size.
 
 So the loss of a machine does not by itself cause such delays, and saturated stores of the hot seller do. That the original run had this cause is likely, not proven.
 
