@@ -162,6 +162,44 @@ func TestSnapshotRestoresQuorumWhileAPeerIsDown(t *testing.T) {
 	})
 }
 
+// Store 3 misses a split and its removal from the parent, so no snapshot replaces its parent replica.
+func TestChildOfARemovedParentRestoresQuorum(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		heal := s.isolate(s.getStore(3))
+		s.splitAtWatchedRow()
+		s.move(s.parentID, 1, 2, 4)
+		restore := s.getStore(2).cutPower()
+		s.network.ResetConnections("store3") // The split must not arrive later.
+		heal()
+		s.writeWatchedRow()
+		restore()
+	})
+}
+
+// The old disk of store 3 precedes a split and its removal from the parent. Only stores 1 and 3
+// had the child's last write, so the child must wait for store 1.
+func TestChildOfARolledBackParentRecovers(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		third := s.getStore(3)
+		oldDisk := third.disk.CloneAfterPowerLoss(0)
+		childID := s.splitAtWatchedRow()
+		s.move(childID, 1, 2, 3)
+		s.move(s.parentID, 2, 1, 4)
+		s.dropMessages(isAppendTo("store2"))
+		s.writeWatchedRow()
+		s.getStore(1).kill()
+		third.kill()
+		s.intercept = nil
+		third.replaceDisk(oldDisk)
+		third.start()
+		waitFor("install the child on store 3", func() bool {
+			route, _ := third.getLocalRoute(childID)
+			return route != nil
+		})
+		s.readDirectly(5*time.Second, 2, 3)
+	})
+}
+
 // The old disk's descriptor does not name the leader, and no write wakes that leader.
 func TestOldDiskCatchesUpWithAnIdleLeaderThatItDoesNotKnow(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {

@@ -179,6 +179,10 @@ func (r *replica) putDeletion(batch *pebble.Batch, newer *protocol.Descriptor) e
 	r.store.logger.Info("destroying replica", "partition", r.id, "replica", r.replicaID)
 	r.stop()
 	r.isDestroyed = true
+	// The span of a merged partition may have been split by entries that are not in its log.
+	if newer.PartitionId == r.id {
+		r.store.recordMissedParent(r)
+	}
 	r.store.replicas.addDeparted(newer)
 	err := putTombstone(batch, r.id, newer)
 	for _, span := range getReplicatedSpans(r.getPartition()) {

@@ -79,6 +79,14 @@ func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor,
 	}
 }
 
+// recordMissedParent adds a stopped replica to missedParents, unless a split that it
+// has not applied may precede this process's start. It runs on the applier.
+func (s *Store) recordMissedParent(r *replica) {
+	if !r.group.MustChildRecover(r.appliedIndex.Load() + 1) {
+		s.missedParents = append(s.missedParents[max(0, len(s.missedParents)+1-maxMissedParents):], r.getPartition())
+	}
+}
+
 // isChildOfMissedSplit reports whether partition was created after this process
 // started, so that its replica need not recover. It runs on the applier.
 //
@@ -86,6 +94,9 @@ func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor,
 // start. A partition keeps its start key for life, so a newer one that starts
 // inside such a parent was split off afterwards.
 func (s *Store) isChildOfMissedSplit(partition *protocol.Descriptor) bool {
+	if partition.FindReplicaOnStore(s.config.Identity.StoreId).GetRole() == protocol.ReplicaRole_ROLE_LEARNER {
+		return false // Its recovery blocks no quorum, and the probes tell the leader that the copy has ended.
+	}
 	return slices.ContainsFunc(s.missedParents, func(parent *protocol.Descriptor) bool {
 		return partition.Generation > parent.Generation && parent.ContainsKey(partition.Start) && !bytes.Equal(parent.Start, partition.Start)
 	})
@@ -105,9 +116,7 @@ func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaStat
 			old.stop()
 			if end := old.getPartition().End; bytes.Compare(end, replaced.End) > 0 {
 				replaced.End = end
-				if !old.group.MustChildRecover(old.appliedIndex.Load() + 1) {
-					s.missedParents = append(s.missedParents[max(0, len(s.missedParents)+1-maxMissedParents):], old.getPartition())
-				}
+				s.recordMissedParent(old)
 			}
 		}
 		s.replicas.setReserved(partition.PartitionId, replaced)
