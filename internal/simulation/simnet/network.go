@@ -122,6 +122,9 @@ func (n *Network) ResetConnections(hostName string) {
 		if s.host.name == hostName {
 			s.outgoing.packets = nil
 			s.closeLocked()
+		} else if s.incoming.from == hostName {
+			// The sockets of a killed process are already closed, but their frames may be behind a cut.
+			s.incoming.packets = slices.DeleteFunc(s.incoming.packets, func(p packet) bool { return p.data != nil })
 		}
 	}
 }
