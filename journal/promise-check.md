@@ -169,6 +169,49 @@ change. Both name a log index with the current rows, so equal versions still mea
 | A restarted controller that had been demoted was ready by its old descriptor, before it voted again | A controller test that failed 5 times in 150 | `TestDemotedControllerIsReadyOnlyAfterItsPromotion` |
 | `hotsplit status` listed all new pieces of a split as unavailable until their first report | The README's example | `TestPiecesOfASplitAreAvailableBeforeTheirFirstReport` |
 
+## The final check of the changes since `cb24ed3`
+
+A further model, which wrote no product code, repeated the check. It found no wrong answer and no lost or doubled write.
+
+| Commit | Seed | Setup | Faults | Operations | Outcome |
+|---|---|---|---|---|---|
+| `bf816ef` | 953001 | Defaults; delay | 23 | 329,582 | Passed |
+| | 953002 | Built with `-race` | 15 | 35,388 | Passed; no race |
+| | 953003 | 4 stores, 2 MiB partitions | 20 | 96,977 | Passed |
+| | 953004 | As 842004 | 12 | 79,162 | Passed |
+| | 953005 | 5 replicas, 5 controllers | 19 | 92,116 | Passed |
+| | 953006 | The same on 16 CPUs of its own, only cuts of one store; delay | 18 | 87,903 | Passed; the longest request took 1.21 s |
+
+The first two of the following checks used a client and a checker that share no code with the project, and were not kept. All ran at `bf816ef`.
+
+**Lists of a split seller.** Three sellers started with 16, 8 and 3 pieces on five stores. 38 writers inserted rows, and updated and deleted their newest
+singly and in pairs. 12 readers listed the newest 1 to 50 rows by key and by index. Each list had to match one instant that agrees with real time and with each
+writer's order, and could lack only rows whose insert was not acknowledged before it began. Each run of 75 s killed every store once.
+
+| Run | Lists | Writes | Splits, merges, moves | Wrong lists | Longest list |
+|---|---|---|---|---|---|
+| On busy CPUs | 8,364 | 39,484 | 81, 82, 132 | 0 | 0.81 s |
+| Three of the stores paused for 3 s before their kill | 24,945 | 86,729 | 99, 109, 153 | 0 | 1.03 s |
+| Planted defect: no validation from a list's third attempt on | 21,608 | | | 619 | |
+
+No list or write failed in the first two. The third shows that the load reaches the further retries.
+
+**Sustained overload.** 8,000 connections wrote rows of 1.5 KB for one unsplit seller for 15 s, without retries, and 200 others wrote for sellers in other
+partitions. Three stores had one CPU each. The table omits the first 3 s.
+
+| Writes | A second | p50 / p99 / longest |
+|---|---|---|
+| The hot seller's, served | 19,000 | 89 / 189 / 249 ms |
+| The hot seller's, refused with 1213 | 53,800 | 33 / 111 / 193 ms |
+| On the hot partition and another one: served; refused | 430; 1,050 | 129 / 247 / 313 ms; 78 / 188 / 251 ms |
+| Other sellers', all served | 1,830 | 49 / 149 / 251 ms |
+
+There was no other error. The final scan had none of the 242,253 rows of refused inserts, and each of the other 104,747 rows counted exactly its acknowledged writes.
+
+**A store killed at the peak.** `TestStoreFailsAtThePeak` passed, while other work used the machine's other 16 CPUs. Writes to the dead store's partitions took
+at most 0.63 s, and the others had a p99 of 19 ms for writes and 7.9 ms for point reads. With the dead store's partitions included, the hot seller's
+point-read p99 in the worst window was 18 ms.
+
 ## From the previous check
 
 | Fault | Found by | Test |
