@@ -181,6 +181,17 @@ A further model, which wrote no product code, repeated the check. It found no wr
 | | 953004 | As 842004 | 12 | 79,162 | Passed |
 | | 953005 | 5 replicas, 5 controllers | 19 | 92,116 | Passed |
 | | 953006 | The same on 16 CPUs of its own, only cuts of one store; delay | 18 | 87,903 | Passed; the longest request took 1.21 s |
+| | 953010 | 12 separate machines, as 842010 | 11 | 666,683 | Passed |
+| `5b01838` | 953021 | Defaults; delay | 26 | 323,013 | Passed |
+| | 953022 | Built with `-race` | 13 | 35,026 | Passed; no race |
+| | 953023 | 4 stores, 2 MiB partitions | 20 | 98,501 | Passed |
+| | 953024 | As 842004 | 12 | 78,266 | Passed |
+| | 953025 | 5 replicas, 5 controllers | 21 | 96,960 | Passed |
+
+| Late change | Verdict |
+|---|---|
+| `7338d42`: the child of a removed parent votes without recovery | Reading found no gap. `TestChildOfARemovedParentRestoresQuorum` fails without it, and `TestChildOfARolledBackParentRecovers` gets a stale read without its `MustChildRecover` condition. |
+| `5b01838`: the simulation's `ResetConnections` discards a killed host's frames | As strict. The sweep's power loss always meant to discard them, no limit changed, and cuts still deliver late frames. |
 
 The first two of the following checks used a client and a checker that share no code with the project, and were not kept. All ran at `bf816ef`.
 
@@ -210,7 +221,8 @@ There was no other error. The final scan had none of the 242,253 rows of refused
 
 **A store killed at the peak.** `TestStoreFailsAtThePeak` passed, while other work used the machine's other 16 CPUs. Writes to the dead store's partitions took
 at most 0.63 s, and the others had a p99 of 19 ms for writes and 7.9 ms for point reads. With the dead store's partitions included, the hot seller's
-point-read p99 in the worst window was 18 ms.
+point-read p99 in the worst window was 18 ms. With 8,000 idle partitions these figures were 0.57 s, 12 ms, 6.6 ms and 14 ms.
+Three earlier runs of each, on 20 CPUs, had longest writes of 0.59 to 1.03 s, and a p99 elsewhere of 7 to 16 ms for writes and 2.9 to 5.4 ms for point reads.
 
 ## From the previous check
 
