@@ -99,4 +99,5 @@ have lost the whole replica.
 
 At first every snapshot started that wait. A store that had only been cut off then could not restore a quorum while another was
 down, although nothing had restarted. A snapshot that replaces a recovered replica now keeps its floors, and the children of a split
-that such a replica missed do not wait, unless the split may precede the store's start.
+that such a replica missed do not wait, unless the split may precede the store's start. The same holds if the replica was removed
+from the parent instead of replaced.

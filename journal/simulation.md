@@ -43,6 +43,10 @@ What broke replay or the harness:
 | 10,000 of the failover sweep at 5a0a30a | 7 | 20 to 23 |
 | 10,000 at 0d0505d | 1 | 24 |
 | 10,000 of the failover sweep at 0d0505d | 1 | 25 |
+| 10,000 at bf816ef | 1 | 26 |
+| 4,000 of the failover sweep at bf816ef | 0 | |
+| 10,000 at 5b01838 | 1 | 27 |
+| 4,000 of the failover sweep at 5b01838 | 0 | |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -83,9 +87,18 @@ What broke replay or the harness:
     election. A log write now counts as stalled after 800 ms instead of 1 s, like a silent store.
 24. Seed 307470 at 0d0505d. A disk was lost and another voter restarted 0.2 s later, inside a joint configuration. That needs the operator, but
     the status counted only the new voters and showed no unavailable partition, so the simulated operator never acted. It now counts both halves.
-25. Sweep seed 306454 at 0d0505d, not fixed. A leader lost power and its disk, and its peers noticed only 800 ms after the network was restored,
-    1.6 s in all. The write had also waited for a merge. Probably the dead process's last frames arrived when the cut ended, as in 21. The sweep
-    means to discard those, so its `ResetConnections` may miss the sockets of a killed host.
+25. Sweep seed 306454 at 0d0505d, a defect of the harness. A leader lost power and its disk, and its peers noticed only after 1.6 s. The write
+    had also waited for a merge. `ResetConnections` missed the killed process's closed sockets, so four Raft frames arrived 783 ms late and
+    restarted the 800 ms liveness timeout. A replay that discarded only those was identical up to then, noticed the failure after 840 ms, and had
+    a longest write of 1,162 ms. The reset now discards them. The product is unchanged: a store that is cut off and then killed can deliver such
+    frames, and its failover then starts that much later. `TestRandomFaults` still delivers them.
+26. Seed 401242 at bf816ef. An isolated store missed a split and its removal from the parent, and a second voter of the child lost its disk. Only a
+    parent that a snapshot replaced exempted its children from recovery, so the child waited for the lost voter, although nothing had restarted.
+    A removed parent now does too. A merged one does not, because its log cannot show when its span was split again; that case still needs the
+    operator. `TestChildOfARemovedParentRestoresQuorum` fails without the fix. With every removed parent exempting its children, even one from an
+    old disk, `TestChildOfARolledBackParentRecovers` read 1 after 2 was acknowledged.
+27. Seed 506483 at 5b01838, not fixed. A follower's descriptor was four generations old and did not name its leader, whose store was then lost.
+    The follower still reported that leader as live two minutes later, and ignored the other voter's pre-votes, so the partition stayed unavailable.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
