@@ -75,6 +75,10 @@ With a budget of 256 MiB, `data-10x` peaked at 257, 267 and 249 MiB. A heap prof
 were limited to 96 MiB whatever the budget, and cached log entries to 4 MiB for each partition without a total. Both now follow the budget, and a memtable
 is a fifteenth of it instead of a twelfth. The three were not measured apart.
 
+On one machine the host took 180 to 380 s of the vCPUs' time in each run. Four steps and a sale then had a read p99 of 42 to 655 ms; the small seller balanced after 2.6 s and the large
+one after 14 s. Later, without such waits, the mix missed the gate there at 56,000 and 62,000/s (14 and 11.5 ms). The large-seller run of 168 ms is the only quiet one since bursts
+can grow to 20 ms; whether they caused it was not tested.
+
 ## 24 stores on one machine
 
 To fit 24 stores on 32 CPUs, each got a quota of half a CPU. Stores did not count a quota in their utilization, so in a container they would neither batch nor split
