@@ -97,8 +97,9 @@ What broke replay or the harness:
     A removed parent now does too. A merged one does not, because its log cannot show when its span was split again; that case still needs the
     operator. `TestChildOfARemovedParentRestoresQuorum` fails without the fix. With every removed parent exempting its children, even one from an
     old disk, `TestChildOfARolledBackParentRecovers` read 1 after 2 was acknowledged.
-27. Seed 506483 at 5b01838, not fixed. A follower's descriptor was four generations old and did not name its leader, whose store was then lost.
+27. Seed 506483 at 5b01838. A follower's descriptor was four generations old and did not name its leader, whose store was then lost.
     The follower still reported that leader as live two minutes later, and ignored the other voter's pre-votes, so the partition stayed unavailable.
+    A change of liveness reached only the members in a descriptor, and now reaches a newer sender too. No large batch has run with this fix.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.

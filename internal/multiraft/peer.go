@@ -219,7 +219,11 @@ func (n *Node) notifyGroups(p *peer, restarted bool) {
 		n.config.Logger.Info("peer changed", "peer", p.storeID, "live", p.live, "restarted", restarted)
 	}
 	for _, g := range n.listGroups() {
-		for _, m := range g.members {
+		members := g.members
+		if g.newcomer != nil { // It may be the leader.
+			members = append(slices.Clip(members), g.newcomer)
+		}
+		for _, m := range members {
 			if m.peer != p {
 				continue
 			}

@@ -265,3 +265,24 @@ func TestSimultaneousPreVotesElectALeader(t *testing.T) {
 		}
 	})
 }
+
+// Store 3 has missed a move, so its descriptor does not name the leader that dies.
+func TestFollowerThatMissedAMoveForgetsItsDeadLeader(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		heal := s.isolate(s.getStore(3))
+		s.move(s.parentID, 4, 1, 3)
+		s.network.ResetConnections("store3")
+		s.intercept = func(frame simnet.Frame) bool {
+			return isSnapshotOpening(frame) || frame.To == "store3" && hasMessage(frame, func(m *protocol.RaftMessage) bool { return len(m.Entries) > 0 })
+		}
+		heal()
+		waitFor("follow store 4", func() bool {
+			route, _ := s.getStore(3).getLocalRoute(s.parentID)
+			return route.GetLeaderStoreId() == 4 && route.Partition.FindReplicaOnStore(4) == nil
+		})
+		s.getStore(4).kill()
+		s.intercept = nil
+		s.waitForLeader(s.parentID, 4)
+	})
+}
