@@ -47,6 +47,8 @@ What broke replay or the harness:
 | 4,000 of the failover sweep at bf816ef | 0 | |
 | 10,000 at 5b01838 | 1 | 27 |
 | 4,000 of the failover sweep at 5b01838 | 0 | |
+| 10,000 at 12de930 | 1 | 28 |
+| 4,000 of the failover sweep at 12de930 | 0 | |
 
 1. Pebble's `Fatalf` returned. After a failed manifest sync Pebble deleted live tables, and the store could not start again.
 2. A manual merge kept moving a replica to a lost store, and blocked the repair.
@@ -99,7 +101,8 @@ What broke replay or the harness:
     old disk, `TestChildOfARolledBackParentRecovers` read 1 after 2 was acknowledged.
 27. Seed 506483 at 5b01838. A follower's descriptor was four generations old and did not name its leader, whose store was then lost.
     The follower still reported that leader as live two minutes later, and ignored the other voter's pre-votes, so the partition stayed unavailable.
-    A change of liveness reached only the members in a descriptor, and now reaches a newer sender too. No large batch has run with this fix.
+    A change of liveness reached only the members in a descriptor, and now reaches a newer sender too.
+28. Seed 604403 at 12de930, not fixed. The controllers had no leader two minutes after the last fault.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.
