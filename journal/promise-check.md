@@ -238,3 +238,8 @@ Three earlier runs of each, on 20 CPUs, had longest writes of 0.59 to 1.03 s, an
 
 That check missed the 2 s limit in one round and met it in the next with nothing fixed. A seed does not fix the timing, so a later pass does not
 clear a delay. Most of those delays were the generator's backlog after an outage, on CPUs that were 80 to 95% busy.
+
+## After the last fix
+
+At 12de930 the five local runs (seeds 964001 to 964005, 89 faults) had no violation and no race. None of them takes a disk back to the
+cluster's first moments, which is what [seed 604403](simulation.md) did.
