@@ -187,11 +187,17 @@ A further model, which wrote no product code, repeated the check. It found no wr
 | | 953023 | 4 stores, 2 MiB partitions | 20 | 98,501 | Passed |
 | | 953024 | As 842004 | 12 | 78,266 | Passed |
 | | 953025 | 5 replicas, 5 controllers | 21 | 96,960 | Passed |
+| `12de930` | 964001 | Defaults; delay | 24 | 333,877 | Passed |
+| | 964002 | Built with `-race` | 14 | 39,658 | Passed; no race |
+| | 964003 | 4 stores, 2 MiB partitions | 20 | 97,893 | Passed |
+| | 964004 | As 842004 | 12 | 76,859 | Passed |
+| | 964005 | 5 replicas, 5 controllers | 19 | 97,179 | Passed |
 
 | Late change | Verdict |
 |---|---|
 | `7338d42`: the child of a removed parent votes without recovery | Reading found no gap. `TestChildOfARemovedParentRestoresQuorum` fails without it, and `TestChildOfARolledBackParentRecovers` gets a stale read without its `MustChildRecover` condition. |
 | `5b01838`: the simulation's `ResetConnections` discards a killed host's frames | As strict. The sweep's power loss always meant to discard them, no limit changed, and cuts still deliver late frames. |
+| `c304517`: a follower forgets a dead leader that its descriptor does not name | Reading found no safety gap: the term, vote and log are unchanged, and votes still pass the recovery and lease checks. `TestFollowerThatMissedAMoveForgetsItsDeadLeader` fails without it. |
 
 The first two of the following checks used a client and a checker that share no code with the project, and were not kept. All ran at `bf816ef`.
 
