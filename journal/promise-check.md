@@ -247,5 +247,7 @@ clear a delay. Most of those delays were the generator's backlog after an outage
 
 ## After the last fix
 
-At 12de930 the five local runs (seeds 964001 to 964005, 89 faults) had no violation and no race. None of them takes a disk back to the
-cluster's first moments, which is what [seed 604403](simulation.md) did.
+None of the runs at 12de930 takes a disk back to the cluster's first moments, which is what [seed 604403](simulation.md) did.
+
+By reading, c304517 leaves a liveness gap, which was not reproduced. A group remembers one sender that its descriptor does not name. If a second
+replaces the leader there before that leader is declared dead, the follower may still ignore pre-votes.
