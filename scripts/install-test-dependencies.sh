@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Installs what the tests need besides Go: MariaDB as the reference server, and
-# the MySQL clients that test/clients runs. It does nothing if all are present.
+# Installs what the tests need besides Go: MySQL 8.4 and MariaDB as reference servers,
+# and the MySQL clients that test/clients runs. It does nothing if all are present.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -33,6 +33,16 @@ if ((${#missing_packages[@]} > 0)); then
 	echo "installing Debian packages: ${missing_packages[*]}"
 	"${as_root[@]}" apt-get update
 	"${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
+fi
+
+# Debian has no MySQL. internal/testmysql looks for it in this directory.
+mysql_directory=${XDG_CACHE_HOME:-$HOME/.cache}/hotsplit/mysql-8.4
+if [[ ! -x $mysql_directory/bin/mysqld ]]; then
+	if command -v micromamba >/dev/null; then
+		micromamba create --yes --quiet --prefix "$mysql_directory" --channel conda-forge mysql-server=8.4
+	else
+		echo "micromamba is not on PATH, so MySQL 8.4 is not installed and the comparisons with it are skipped" >&2
+	fi
 fi
 
 node_directory=test/clients/testdata/node
