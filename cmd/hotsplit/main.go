@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
@@ -65,7 +66,7 @@ func getVersion() string {
 	if information, ok := debug.ReadBuildInfo(); ok {
 		version = information.Main.Version
 	}
-	return fmt.Sprintf("%s, format %d", version, protocol.FormatVersion)
+	return fmt.Sprintf("%s, format %d, cluster version %d", version, protocol.FormatVersion, clusterversion.Latest)
 }
 
 // newGroupCommand returns a command that only holds subcommands and refuses an

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -23,6 +24,8 @@ const (
 
 type statusView struct {
 	ClusterID            string           `json:"cluster_id"`
+	ClusterVersion       uint32           `json:"cluster_version"`
+	UpgradeBlockers      []string         `json:"upgrade_blockers"`
 	Settings             settingsView     `json:"settings"`
 	PartitionCount       uint32           `json:"partitions"`
 	UnderReplicatedCount uint32           `json:"under_replicated"`
@@ -98,6 +101,10 @@ func newStatusCommand() *cobra.Command {
 			return session.printJSON(view)
 		}
 		fmt.Fprintf(session.output, "cluster %s: %s\n", view.ClusterID, controller.FormatSettings(status.Settings))
+		if len(view.UpgradeBlockers) > 0 {
+			fmt.Fprintf(session.output, "cluster version %d; not upgraded or not running: %s\n",
+				view.ClusterVersion, strings.Join(view.UpgradeBlockers, ", "))
+		}
 		return view.printTables(session.output)
 	})
 }
@@ -122,6 +129,7 @@ func (s *adminSession) getSettledStatus(ctx context.Context) (*protocol.ClusterS
 func newStatusView(status *protocol.ClusterStatus) *statusView {
 	view := &statusView{
 		ClusterID: fmt.Sprintf("%016x", status.ClusterId), Settings: newSettingsView(status.Settings), RouterCount: status.RouterCount,
+		ClusterVersion: max(status.ClusterVersion, 1), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		PartitionCount: status.PartitionCount, UnderReplicatedCount: status.UnderReplicatedCount, UnavailableCount: status.UnavailableCount,
 		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...), UnavailablePartitions: []unavailableView{},
 	}

@@ -11,6 +11,7 @@ const partitionPageSize = 2000
 
 // RegisterStore obtains a store id for an empty data directory.
 func (c *Client) RegisterStore(ctx context.Context, request *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error) {
+	request.BinaryVersion = binaryVersion
 	return callLeader[protocol.RegisterStoreResponse](ctx, c, protocol.MethodRegisterStore, requestTimeout, request)
 }
 
@@ -34,7 +35,8 @@ func (c *Client) ListRoutes(ctx context.Context, start, end []byte, limit int) (
 
 // GetCatalog returns the current catalog. The read is linearizable.
 func (c *Client) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
-	response, err := callLeader[protocol.GetCatalogResponse](ctx, c, protocol.MethodGetCatalog, requestTimeout, &protocol.GetCatalogRequest{})
+	request := &protocol.GetCatalogRequest{BinaryVersion: binaryVersion}
+	response, err := callLeader[protocol.GetCatalogResponse](ctx, c, protocol.MethodGetCatalog, requestTimeout, request)
 	return response.GetCatalog(), err
 }
 

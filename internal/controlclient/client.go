@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/transport"
@@ -32,6 +33,8 @@ const (
 	heartbeatTimeout = 750 * time.Millisecond
 	requestTimeout   = 3 * time.Second
 	longPollTimeout  = 7 * time.Second
+
+	binaryVersion = uint32(clusterversion.Latest)
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 800 * time.Millisecond

@@ -55,7 +55,8 @@ func (c *Client) StartWatcher(ctx context.Context, config WatcherConfig) (*Watch
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	response, err := callLeader[protocol.GetCatalogResponse](ctx, c, protocol.MethodGetCatalog, requestTimeout, &protocol.GetCatalogRequest{})
+	request := &protocol.GetCatalogRequest{BinaryVersion: binaryVersion}
+	response, err := callLeader[protocol.GetCatalogResponse](ctx, c, protocol.MethodGetCatalog, requestTimeout, request)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +147,7 @@ func (w *Watcher) serveRefreshes(ctx context.Context) {
 func (w *Watcher) readCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
 	defer cancel()
-	request := &protocol.GetCatalogRequest{KnownVersion: w.Get().GetVersion()}
+	request := &protocol.GetCatalogRequest{KnownVersion: w.Get().GetVersion(), BinaryVersion: binaryVersion}
 	response, err := callLeader[protocol.GetCatalogResponse](ctx, w.client, protocol.MethodGetCatalog, requestTimeout, request)
 	if err != nil {
 		return err
@@ -155,7 +156,7 @@ func (w *Watcher) readCatalog(ctx context.Context) error {
 }
 
 func (w *Watcher) followChanges(ctx context.Context) {
-	request := &protocol.WatchRequest{}
+	request := &protocol.WatchRequest{BinaryVersion: binaryVersion}
 	for ctx.Err() == nil {
 		request.CatalogVersion = w.Get().GetVersion()
 		response, err := callLeader[protocol.WatchResponse](ctx, w.client, protocol.MethodWatch, longPollTimeout, request)

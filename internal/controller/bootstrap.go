@@ -67,7 +67,7 @@ func (c *Controller) probeControllers(ctx context.Context, addresses []string) [
 	var waitGroup sync.WaitGroup
 	for index, address := range addresses {
 		waitGroup.Go(func() {
-			if probe, err := c.client.ProbeController(ctx, address, &protocol.ProbeControllerRequest{}); err == nil {
+			if probe, err := c.client.ProbeController(ctx, address, c.newProbeRequest()); err == nil {
 				probes[index] = probe
 			}
 		})
@@ -108,7 +108,7 @@ func (c *Controller) ensureIdentity(clusterID, controllerID uint64) error {
 	if c.identity.Load() != nil {
 		return nil
 	}
-	identity := &protocol.StoreIdentity{FormatVersion: protocol.FormatVersion, ClusterId: clusterID, StoreId: controllerID, Address: c.config.Address}
+	identity := &protocol.StoreIdentity{ClusterId: clusterID, StoreId: controllerID, Address: c.config.Address}
 	if err := store.SaveIdentity(c.config.FS, c.config.Directory, identity); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ func (c *Controller) registerHandlers() {
 	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
 	transport.HandleUnary(c.config.Server, protocol.MethodProbeController,
 		func(_ context.Context, request *protocol.ProbeControllerRequest) (*protocol.ControllerReply, error) {
+			c.learnClusterVersion(request)
 			return c.newReply(c.answerProbe(request), nil), nil
 		})
 }
@@ -92,6 +93,9 @@ func (c *Controller) handleWatch(call transport.Call) {
 		return
 	}
 	s, err := c.getService(protocol.MethodWatch)
+	if err == nil {
+		err = s.checkRouterVersion(request.BinaryVersion)
+	}
 	if err == nil {
 		err = s.watchers.addWatch(call, request)
 	}

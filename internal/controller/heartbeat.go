@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -34,6 +35,9 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 	if err := s.checkClusterID(request.Identity); err != nil {
 		return nil, err
 	}
+	if err := s.checkNodeVersion("this store", request.Identity.FormatVersion); err != nil {
+		return nil, err
+	}
 	if err := s.updateStoreRecord(ctx, request); err != nil {
 		return nil, err
 	}
@@ -56,6 +60,7 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 		state.fullReportTime = time.Time{}
 	}
 	state.bootID, state.statistics, state.heartbeatTime = request.BootId, request.Statistics, now
+	state.version = clusterversion.Decode(request.Identity.FormatVersion)
 	state.recoveringIDs = slices.Sorted(slices.Values(request.RecoveringPartitionIds))
 
 	for _, report := range request.Partitions {
@@ -74,7 +79,7 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 	}
 	hasStaleReplicas := int(request.Statistics.GetReplicaCount()) != s.directory.replicaCounts[state.record.StoreId]
 	response.FullReportRequired = state.fullReportTime.IsZero() || hasStaleReplicas && now.Sub(state.fullReportTime) > staleReplicaCheckInterval
-	response.ForgottenStoreIds = s.forgottenStoreIDs
+	response.ForgottenStoreIds, response.ClusterVersion = s.forgottenStoreIDs, uint32(s.getClusterVersion())
 	return response, nil
 }
 

@@ -22,6 +22,9 @@ func (s *service) joinController(ctx context.Context, request *protocol.JoinCont
 	if err := s.checkClusterID(identity); err != nil {
 		return nil, err
 	}
+	if err := s.checkNodeVersion("controller "+identity.Address, identity.FormatVersion); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	isRemoved := slices.Contains(s.cluster.GetRemovedControllerIds(), identity.StoreId)
 	s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
@@ -218,7 +219,8 @@ func TestDeposedLeaderServesNoStaleCatalog(t *testing.T) {
 		defer c.network.Cut(otherNames, []string{leader.name})()
 		// It has not noticed the cut yet, and cannot know that it is still current.
 		reply := &protocol.ControllerReply{}
-		require.NoError(c.t, c.pool.Call(c.ctx, leader.address, protocol.MethodGetCatalog, &protocol.GetCatalogRequest{}, reply))
+		request := &protocol.GetCatalogRequest{BinaryVersion: uint32(clusterversion.Latest)}
+		require.NoError(c.t, c.pool.Call(c.ctx, leader.address, protocol.MethodGetCatalog, request, reply))
 		require.NotEmpty(c.t, reply.RetryReason)
 
 		require.NoError(c.t, controlclient.New(c.pool, otherAddresses).ChangeSchema(c.ctx, newCreateDatabase("shop")))

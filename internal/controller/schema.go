@@ -147,6 +147,9 @@ func (u *update) deleteGroupRecords(groupID uint32) {
 }
 
 func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRequest) (*protocol.GetCatalogResponse, error) {
+	if err := s.checkRouterVersion(request.BinaryVersion); err != nil {
+		return nil, err
+	}
 	if err := s.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/placement"
@@ -34,6 +35,7 @@ type service struct {
 	cancel    context.CancelCauseFunc
 	isServing atomic.Bool
 	watchers  *watchHub
+	upgrade   upgradeState
 
 	updateLock     semaphore // Held by commitUpdate.
 	membershipLock semaphore // Held while the controller group changes.
@@ -102,12 +104,14 @@ func (s *service) start() error {
 // startServing resumes the saved operators and jobs. The caller holds mu.
 func (s *service) startServing() {
 	s.observingSince = time.Now()
+	s.rows.UpdateClusterVersion(s.catalog)
 	s.updateForgottenStores()
 	s.watchers.publishCatalog(s.catalog.Catalog)
 	s.startGoroutine(func() { s.watchers.deliverChanges(s.ctx) })
 	s.startGoroutine(s.flushChanges)
 	s.startGoroutine(s.runPlanner)
 	s.startGoroutine(s.superviseMembers)
+	s.startGoroutine(s.runUpgrade)
 	for _, saved := range s.operators {
 		s.launchOperator(saved)
 	}
@@ -136,7 +140,7 @@ func (s *service) initializeCluster() {
 			Settings: config.Settings, NextStoreId: 1, NextGroupId: hashvector.FirstUserGroupID,
 			NextTableId: 1, NextPartitionId: protocol.ControllerPartitionID + 1, NextTaskId: 1,
 		}
-		u.editCatalog()
+		u.editCatalog().ClusterVersion = uint32(clusterversion.Latest)
 		u.afterCommit(s.startServing)
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -36,7 +37,7 @@ func (s *service) ListRoutes(_ context.Context, start, end []byte, limit int) ([
 
 // GetCatalog implements kvclient.Directory.
 func (s *service) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
-	response, err := s.getCatalog(ctx, &protocol.GetCatalogRequest{})
+	response, err := s.getCatalog(ctx, &protocol.GetCatalogRequest{BinaryVersion: uint32(clusterversion.Latest)})
 	return response.GetCatalog(), err
 }
 
@@ -69,6 +70,7 @@ func (s *service) getStatus(context.Context, *protocol.GetStatusRequest) (*proto
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status.Settings, status.CatalogVersion = s.cluster.Settings, s.catalog.GetVersion()
+	status.ClusterVersion, status.UpgradeBlockers = uint32(s.getClusterVersion()), s.upgrade.listBlockers()
 	s.addStoreStatus(status)
 	for _, running := range s.listOperators() {
 		record := running.record

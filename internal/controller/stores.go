@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -25,6 +26,7 @@ const (
 type storeState struct {
 	record           *protocol.StoreRecord
 	bootID           uint64
+	version          clusterversion.Version // Of its binary. Zero before the first heartbeat.
 	statistics       *protocol.StoreStatistics
 	recoveringIDs    []uint64  // Sorted partition ids.
 	registrationTime time.Time // Zero if that was before this term.
@@ -132,6 +134,10 @@ func (s *service) registerStore(ctx context.Context, request *protocol.RegisterS
 	}
 	response := &protocol.RegisterStoreResponse{ClusterId: s.clusterID}
 	return response, s.commitUpdate(ctx, func(u *update) error {
+		if err := s.checkNodeVersion("store "+request.Address, request.BinaryVersion); err != nil {
+			return err
+		}
+		response.ClusterVersion = s.catalog.Catalog.ClusterVersion
 		for _, state := range s.stores {
 			if state.record.Nonce == request.Nonce && state.record.Address == request.Address {
 				response.StoreId = state.record.StoreId

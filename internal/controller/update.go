@@ -73,6 +73,7 @@ func (s *service) commitUpdate(ctx context.Context, build func(u *update) error)
 	}
 	if snapshot != nil {
 		s.catalog = snapshot
+		s.rows.UpdateClusterVersion(snapshot)
 		s.watchers.publishCatalog(u.catalog)
 	}
 	s.events.appendEvents(u.events)

@@ -30,7 +30,8 @@ func (c *Client) SendBarrierStep(ctx context.Context, spans []*protocol.KeySpan,
 	for index, span := range spans {
 		group.Go(func() error {
 			for key := span.Start; bytes.Compare(key, span.End) < 0; {
-				response, err := c.writeIdempotent(new(c.newOperation(ctx)), &protocol.WriteRequest{Key: key, Barrier: step}, nil)
+				request := &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_Barrier{Barrier: step}}
+				response, err := c.writeIdempotent(new(c.newOperation(ctx)), request, nil)
 				if err != nil {
 					return err
 				}

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -96,6 +97,7 @@ type Client struct {
 	config      Config
 	session     uint64
 	routes      partitionmap.Map
+	version     clusterversion.Tracker
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 	writeCount  atomic.Uint64 // Gives each write its sequence number.
 	slotIDPools [256]slotIDPool

@@ -122,7 +122,7 @@ func (s schemaSet) add(schema *rowcodec.Schema) schemaSet {
 func (c *Client) pushMissingSchema(op *operation, key []byte, tableID uint32, schemas schemaSet) error {
 	for _, schema := range schemas {
 		if schema.Table.Id == tableID {
-			_, err := c.writeIdempotent(op, &protocol.WriteRequest{Key: key, SetSchema: schema.Table}, nil)
+			_, err := c.writeIdempotent(op, newSchemaRequest(key, schema.Table), nil)
 			return err
 		}
 	}

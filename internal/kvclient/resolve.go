@@ -57,7 +57,9 @@ func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.Trans
 }
 
 func (c *Client) sendStep(op *operation, action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte) (*protocol.WriteResponse, error) {
-	return c.writeIdempotent(op, &protocol.WriteRequest{Key: key, Step: &protocol.TransactionStep{Action: action, Transaction: transaction}}, nil)
+	step := &protocol.TransactionStep{Action: action, Transaction: transaction}
+	request := &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_Step{Step: step}}
+	return c.writeIdempotent(op, request, nil)
 }
 
 // finishTransaction sends resolution to all prepared spans of record, after

@@ -165,7 +165,7 @@ func TestSilentStoreIsSkippedForItsOtherPartitions(t *testing.T) {
 	}
 	client := store.newClient(Config{Directory: directoryFunc(func() ([]*protocol.Route, error) { return routes, nil })})
 	for _, route := range routes {
-		must(client.writeIdempotent(new(client.newOperation(t.Context())), &protocol.WriteRequest{Key: route.Partition.Start, SetSchema: plainTable.Table}, nil))
+		must(client.writeIdempotent(new(client.newOperation(t.Context())), newSchemaRequest(route.Partition.Start, plainTable.Table), nil))
 	}
 	// The working store can be slow enough to count as silent too, but not every time.
 	if count := int(silentCount.Load()); len(routes) < 3 || count >= len(routes) {
@@ -262,7 +262,7 @@ func TestCommitOverManyPartitionsOutlastsTheTimeout(t *testing.T) {
 	client := store.newClient(Config{Timeout: timeout})
 	must(0, client.PushSchema(t.Context(), plainTable.Table))
 	store.setFaults(func(request *protocol.WriteRequest) writeFault {
-		if request.Step.GetAction() == protocol.TransactionStep_PREPARE {
+		if request.GetStep().GetAction() == protocol.TransactionStep_PREPARE {
 			time.Sleep(timeout * 11 / 10 / partCount)
 		}
 		return faultNone

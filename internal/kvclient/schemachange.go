@@ -27,27 +27,34 @@ type Progress func(resumeKey []byte)
 
 // PushSchema installs table in every partition of its group.
 func (c *Client) PushSchema(ctx context.Context, table *protocol.Table) error {
-	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, &protocol.WriteRequest{SetSchema: table})
+	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, newSchemaRequest(nil, table))
+}
+
+func newSchemaRequest(key []byte, table *protocol.Table) *protocol.WriteRequest {
+	return &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_SetSchema{SetSchema: table}}
 }
 
 // DropTable makes every partition of the group refuse requests for table. It
 // also finishes the transactions whose primary key is in table: their records
 // disappear with the group, but they may have written to other groups.
 func (c *Client) DropTable(ctx context.Context, table *protocol.Table) error {
-	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, &protocol.WriteRequest{DropTableId: table.Id})
+	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_DropTableId{DropTableId: table.Id}}
+	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, request)
 }
 
 // BackfillIndex adds the index entries of the existing rows from resumeKey, or
 // from the start if that is nil. A violation of a unique index is error 1062.
 func (c *Client) BackfillIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
 	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
-	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, &protocol.WriteRequest{Backfill: step})
+	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_Backfill{Backfill: step}}
+	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, request)
 }
 
 // PurgeIndex deletes the entries of an index that table no longer has.
 func (c *Client) PurgeIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
 	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
-	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, &protocol.WriteRequest{Purge: step})
+	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_Purge{Purge: step}}
+	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, request)
 }
 
 // PurgeTable deletes the rows and index entries of a table after DropTable.
@@ -79,7 +86,7 @@ func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if template.SetSchema != nil || template.DropTableId != 0 {
+	if template.GetSetSchema() != nil || template.GetDropTableId() != 0 {
 		group.SetLimit(maxParallelSchemaWrites)
 	} else {
 		group.SetLimit(maxParallelRequests)
@@ -99,9 +106,9 @@ func (c *Client) walkSpan(ctx context.Context, tracker *progressTracker, index i
 			if err != nil {
 				return err
 			}
-			if request.DropTableId != 0 && len(response.AbandonedRecords)+len(response.AbandonedLocks) > 0 {
+			if request.GetDropTableId() != 0 && len(response.AbandonedRecords)+len(response.AbandonedLocks) > 0 {
 				// writeIdempotent has started to resolve them.
-				return sqlerror.New(sqlerror.Retryable, "table %d has unfinished transactions", request.DropTableId)
+				return sqlerror.New(sqlerror.Retryable, "table %d has unfinished transactions", request.GetDropTableId())
 			}
 			request.Key, err = getResumeKey(request.Key, response.ResumeKey)
 			return err

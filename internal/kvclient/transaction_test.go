@@ -148,7 +148,7 @@ func TestPreparedReadsBlockWriters(t *testing.T) {
 	for _, blocked := range []Mutation{plainTable.newMutation(Delete, second), plainTable.newMutation(Insert, phantom)} {
 		isPrepared, isReleased := make(chan struct{}, 1), &atomic.Bool{}
 		store.setFaults(func(request *protocol.WriteRequest) writeFault {
-			if request.Step.GetAction() != protocol.TransactionStep_COMMIT || isReleased.Load() {
+			if request.GetStep().GetAction() != protocol.TransactionStep_COMMIT || isReleased.Load() {
 				return faultNone
 			}
 			select {
@@ -188,9 +188,9 @@ func TestReadersResolveTransactionOfDeadRouter(t *testing.T) {
 			var lateRequests []*protocol.WriteRequest
 			dead := store.newClient(Config{Timeout: 500 * time.Millisecond})
 			store.setFaults(func(request *protocol.WriteRequest) writeFault {
-				if request.Step.GetAction() <= lastAction {
+				if request.GetStep().GetAction() <= lastAction {
 					return faultNone
-				} else if request.Step.Action == protocol.TransactionStep_COMMIT {
+				} else if request.GetStep().Action == protocol.TransactionStep_COMMIT {
 					lateRequests = append(lateRequests, request)
 				}
 				return faultDropRequest
@@ -232,7 +232,7 @@ func TestDropTableFinishesItsTransactions(t *testing.T) {
 	store, first, second := newSplitAccounts(t)
 	dropped, dead := newTestTable(30, 1), store.newClient(Config{})
 	store.setFaults(func(request *protocol.WriteRequest) writeFault {
-		if request.Step.GetAction() > protocol.TransactionStep_COMMIT {
+		if request.GetStep().GetAction() > protocol.TransactionStep_COMMIT {
 			return faultDropRequest
 		}
 		return faultNone
@@ -254,7 +254,7 @@ func TestLatePrepareIsFenced(t *testing.T) {
 	store, first, second := newSplitAccounts(t)
 	var late *protocol.WriteRequest
 	store.setFaults(func(request *protocol.WriteRequest) writeFault {
-		if request.Step.GetAction() != protocol.TransactionStep_PREPARE {
+		if request.GetStep().GetAction() != protocol.TransactionStep_PREPARE {
 			return faultNone
 		}
 		late = request

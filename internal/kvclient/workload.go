@@ -39,7 +39,10 @@ func (w *workload) getFirstKey() []byte {
 
 // fillRequest overwrites request and returns it.
 func (w *workload) fillRequest(request *protocol.WriteRequest, step *protocol.TransactionStep) *protocol.WriteRequest {
-	*request = protocol.WriteRequest{Key: w.getFirstKey(), Mutations: w.mutations, RowChecks: w.rowChecks, RangeChecks: w.rangeChecks, Step: step}
+	*request = protocol.WriteRequest{Key: w.getFirstKey(), Mutations: w.mutations, RowChecks: w.rowChecks, RangeChecks: w.rangeChecks}
+	if step != nil {
+		request.Command = &protocol.WriteRequest_Step{Step: step}
+	}
 	return request
 }
 

@@ -78,7 +78,7 @@ func (c *Client) writeIdempotent(op *operation, request *protocol.WriteRequest, 
 			c.resolveAbandoned(response)
 			return response, nil
 		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING && table != nil:
-			_, err = c.writeIdempotent(op, &protocol.WriteRequest{Key: request.Key, SetSchema: table}, nil)
+			_, err = c.writeIdempotent(op, newSchemaRequest(request.Key, table), nil)
 		case response.Failure.Code == protocol.FailureCode_LOCKED:
 			err = c.waitForLocks(op, response.Detail.GetHolders())
 		default:

@@ -685,11 +685,13 @@ func (x *Database) GetCollation() string {
 }
 
 type Catalog struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Databases []*Database            `protobuf:"bytes,2,rep,name=databases,proto3" json:"databases,omitempty"`
-	Groups    []*TableGroup          `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Tables    []*Table               `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// See package clusterversion. Zero means 1.
+	ClusterVersion uint32        `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Databases      []*Database   `protobuf:"bytes,2,rep,name=databases,proto3" json:"databases,omitempty"`
+	Groups         []*TableGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Tables         []*Table      `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty"`
 	// Users and grants, encoded by the router.
 	Privileges        []byte `protobuf:"bytes,5,opt,name=privileges,proto3" json:"privileges,omitempty"`
 	PrivilegesVersion uint64 `protobuf:"varint,6,opt,name=privileges_version,json=privilegesVersion,proto3" json:"privileges_version,omitempty"`
@@ -730,6 +732,13 @@ func (*Catalog) Descriptor() ([]byte, []int) {
 func (x *Catalog) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Catalog) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -826,9 +835,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\bimplicit\x18\x05 \x01(\bR\bimplicit\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xfb\x01\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xa4\x02\n" +
 	"\aCatalog\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
 	"\tdatabases\x18\x02 \x03(\v2\x12.hotsplit.DatabaseR\tdatabases\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.hotsplit.TableGroupR\x06groups\x12'\n" +
 	"\x06tables\x18\x04 \x03(\v2\x0f.hotsplit.TableR\x06tables\x12\x1e\n" +

@@ -863,17 +863,23 @@ type WriteRequest struct {
 	// UnixNano. Below the partition's expiry floor the request is never applied.
 	IssuedAt int64 `protobuf:"fixed64,6,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	// Applied atomically and in order, if all checks hold.
-	Mutations   []*Mutation      `protobuf:"bytes,7,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	RowChecks   []*RowCheck      `protobuf:"bytes,8,rep,name=row_checks,json=rowChecks,proto3" json:"row_checks,omitempty"`
-	RangeChecks []*RangeCheck    `protobuf:"bytes,9,rep,name=range_checks,json=rangeChecks,proto3" json:"range_checks,omitempty"`
-	Step        *TransactionStep `protobuf:"bytes,10,opt,name=step,proto3" json:"step,omitempty"`
-	// Installs a schema unless the partition has that version or a newer one.
-	SetSchema *Table `protobuf:"bytes,11,opt,name=set_schema,json=setSchema,proto3" json:"set_schema,omitempty"`
-	// Makes the partition refuse all requests for this table.
-	DropTableId uint32       `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3" json:"drop_table_id,omitempty"`
-	Backfill    *IndexStep   `protobuf:"bytes,13,opt,name=backfill,proto3" json:"backfill,omitempty"`
-	Purge       *IndexStep   `protobuf:"bytes,14,opt,name=purge,proto3" json:"purge,omitempty"`
-	Barrier     *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Mutations   []*Mutation   `protobuf:"bytes,7,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	RowChecks   []*RowCheck   `protobuf:"bytes,8,rep,name=row_checks,json=rowChecks,proto3" json:"row_checks,omitempty"`
+	RangeChecks []*RangeCheck `protobuf:"bytes,9,rep,name=range_checks,json=rangeChecks,proto3" json:"range_checks,omitempty"`
+	// Absent for a write that commits at once. Only step uses the checks and mutations.
+	//
+	// A replica halts on a command, field or enum value that it does not know. Send a new
+	// one only at a cluster version that has it; see package clusterversion.
+	//
+	// Types that are valid to be assigned to Command:
+	//
+	//	*WriteRequest_Step
+	//	*WriteRequest_SetSchema
+	//	*WriteRequest_DropTableId
+	//	*WriteRequest_Backfill
+	//	*WriteRequest_Purge
+	//	*WriteRequest_Barrier
+	Command isWriteRequest_Command `protobuf_oneof:"command"`
 	// If nonzero, shortens the wait for admission, so that the refusal arrives before the
 	// router's deadline. It has no effect on evaluation and can differ between attempts.
 	QueueTimeoutMs uint32 `protobuf:"varint,16,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
@@ -974,44 +980,63 @@ func (x *WriteRequest) GetRangeChecks() []*RangeCheck {
 	return nil
 }
 
+func (x *WriteRequest) GetCommand() isWriteRequest_Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetStep() *TransactionStep {
 	if x != nil {
-		return x.Step
+		if x, ok := x.Command.(*WriteRequest_Step); ok {
+			return x.Step
+		}
 	}
 	return nil
 }
 
 func (x *WriteRequest) GetSetSchema() *Table {
 	if x != nil {
-		return x.SetSchema
+		if x, ok := x.Command.(*WriteRequest_SetSchema); ok {
+			return x.SetSchema
+		}
 	}
 	return nil
 }
 
 func (x *WriteRequest) GetDropTableId() uint32 {
 	if x != nil {
-		return x.DropTableId
+		if x, ok := x.Command.(*WriteRequest_DropTableId); ok {
+			return x.DropTableId
+		}
 	}
 	return 0
 }
 
 func (x *WriteRequest) GetBackfill() *IndexStep {
 	if x != nil {
-		return x.Backfill
+		if x, ok := x.Command.(*WriteRequest_Backfill); ok {
+			return x.Backfill
+		}
 	}
 	return nil
 }
 
 func (x *WriteRequest) GetPurge() *IndexStep {
 	if x != nil {
-		return x.Purge
+		if x, ok := x.Command.(*WriteRequest_Purge); ok {
+			return x.Purge
+		}
 	}
 	return nil
 }
 
 func (x *WriteRequest) GetBarrier() *BarrierStep {
 	if x != nil {
-		return x.Barrier
+		if x, ok := x.Command.(*WriteRequest_Barrier); ok {
+			return x.Barrier
+		}
 	}
 	return nil
 }
@@ -1022,6 +1047,48 @@ func (x *WriteRequest) GetQueueTimeoutMs() uint32 {
 	}
 	return 0
 }
+
+type isWriteRequest_Command interface {
+	isWriteRequest_Command()
+}
+
+type WriteRequest_Step struct {
+	Step *TransactionStep `protobuf:"bytes,10,opt,name=step,proto3,oneof"`
+}
+
+type WriteRequest_SetSchema struct {
+	// Installs a schema unless the partition has that version or a newer one.
+	SetSchema *Table `protobuf:"bytes,11,opt,name=set_schema,json=setSchema,proto3,oneof"`
+}
+
+type WriteRequest_DropTableId struct {
+	// Makes the partition refuse all requests for this table.
+	DropTableId uint32 `protobuf:"varint,12,opt,name=drop_table_id,json=dropTableId,proto3,oneof"`
+}
+
+type WriteRequest_Backfill struct {
+	Backfill *IndexStep `protobuf:"bytes,13,opt,name=backfill,proto3,oneof"`
+}
+
+type WriteRequest_Purge struct {
+	Purge *IndexStep `protobuf:"bytes,14,opt,name=purge,proto3,oneof"`
+}
+
+type WriteRequest_Barrier struct {
+	Barrier *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
+}
+
+func (*WriteRequest_Step) isWriteRequest_Command() {}
+
+func (*WriteRequest_SetSchema) isWriteRequest_Command() {}
+
+func (*WriteRequest_DropTableId) isWriteRequest_Command() {}
+
+func (*WriteRequest_Backfill) isWriteRequest_Command() {}
+
+func (*WriteRequest_Purge) isWriteRequest_Command() {}
+
+func (*WriteRequest_Barrier) isWriteRequest_Command() {}
 
 // LockHolder is a prepared transaction that blocks a request.
 type LockHolder struct {
@@ -2058,7 +2125,7 @@ const file_command_proto_rawDesc = "" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\x84\x05\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\x9b\x05\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -2069,16 +2136,17 @@ const file_command_proto_rawDesc = "" +
 	"\tmutations\x18\a \x03(\v2\x12.hotsplit.MutationR\tmutations\x121\n" +
 	"\n" +
 	"row_checks\x18\b \x03(\v2\x12.hotsplit.RowCheckR\trowChecks\x127\n" +
-	"\frange_checks\x18\t \x03(\v2\x14.hotsplit.RangeCheckR\vrangeChecks\x12-\n" +
+	"\frange_checks\x18\t \x03(\v2\x14.hotsplit.RangeCheckR\vrangeChecks\x12/\n" +
 	"\x04step\x18\n" +
-	" \x01(\v2\x19.hotsplit.TransactionStepR\x04step\x12.\n" +
+	" \x01(\v2\x19.hotsplit.TransactionStepH\x00R\x04step\x120\n" +
 	"\n" +
-	"set_schema\x18\v \x01(\v2\x0f.hotsplit.TableR\tsetSchema\x12\"\n" +
-	"\rdrop_table_id\x18\f \x01(\rR\vdropTableId\x12/\n" +
-	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepR\bbackfill\x12)\n" +
-	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepR\x05purge\x12/\n" +
-	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepR\abarrier\x12(\n" +
-	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMs\"{\n" +
+	"set_schema\x18\v \x01(\v2\x0f.hotsplit.TableH\x00R\tsetSchema\x12$\n" +
+	"\rdrop_table_id\x18\f \x01(\rH\x00R\vdropTableId\x121\n" +
+	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
+	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
+	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12(\n" +
+	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMsB\t\n" +
+	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x10\n" +
@@ -2286,6 +2354,14 @@ func file_command_proto_init() {
 	file_backup_proto_init()
 	file_catalog_proto_init()
 	file_partition_proto_init()
+	file_command_proto_msgTypes[9].OneofWrappers = []any{
+		(*WriteRequest_Step)(nil),
+		(*WriteRequest_SetSchema)(nil),
+		(*WriteRequest_DropTableId)(nil),
+		(*WriteRequest_Backfill)(nil),
+		(*WriteRequest_Purge)(nil),
+		(*WriteRequest_Barrier)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -272,12 +272,6 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.Slot = m.Slot
 	r.Sequence = m.Sequence
 	r.IssuedAt = m.IssuedAt
-	r.Step = m.Step.CloneVT()
-	r.SetSchema = m.SetSchema.CloneVT()
-	r.DropTableId = m.DropTableId
-	r.Backfill = m.Backfill.CloneVT()
-	r.Purge = m.Purge.CloneVT()
-	r.Barrier = m.Barrier.CloneVT()
 	r.QueueTimeoutMs = m.QueueTimeoutMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -305,6 +299,9 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 		}
 		r.RangeChecks = tmpContainer
 	}
+	if m.Command != nil {
+		r.Command = m.Command.(interface{ CloneVT() isWriteRequest_Command }).CloneVT()
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +311,60 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 
 func (m *WriteRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
+}
+
+func (m *WriteRequest_Step) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_Step)(nil)
+	}
+	r := new(WriteRequest_Step)
+	r.Step = m.Step.CloneVT()
+	return r
+}
+
+func (m *WriteRequest_SetSchema) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_SetSchema)(nil)
+	}
+	r := new(WriteRequest_SetSchema)
+	r.SetSchema = m.SetSchema.CloneVT()
+	return r
+}
+
+func (m *WriteRequest_DropTableId) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_DropTableId)(nil)
+	}
+	r := new(WriteRequest_DropTableId)
+	r.DropTableId = m.DropTableId
+	return r
+}
+
+func (m *WriteRequest_Backfill) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_Backfill)(nil)
+	}
+	r := new(WriteRequest_Backfill)
+	r.Backfill = m.Backfill.CloneVT()
+	return r
+}
+
+func (m *WriteRequest_Purge) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_Purge)(nil)
+	}
+	r := new(WriteRequest_Purge)
+	r.Purge = m.Purge.CloneVT()
+	return r
+}
+
+func (m *WriteRequest_Barrier) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_Barrier)(nil)
+	}
+	r := new(WriteRequest_Barrier)
+	r.Barrier = m.Barrier.CloneVT()
+	return r
 }
 
 func (m *LockHolder) CloneVT() *LockHolder {
@@ -935,6 +986,18 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.Command == nil && that.Command != nil {
+		return false
+	} else if this.Command != nil {
+		if that.Command == nil {
+			return false
+		}
+		if !this.Command.(interface {
+			EqualVT(isWriteRequest_Command) bool
+		}).EqualVT(that.Command) {
+			return false
+		}
+	}
 	if string(this.Key) != string(that.Key) {
 		return false
 	}
@@ -1004,24 +1067,6 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 			}
 		}
 	}
-	if !this.Step.EqualVT(that.Step) {
-		return false
-	}
-	if !this.SetSchema.EqualVT(that.SetSchema) {
-		return false
-	}
-	if this.DropTableId != that.DropTableId {
-		return false
-	}
-	if !this.Backfill.EqualVT(that.Backfill) {
-		return false
-	}
-	if !this.Purge.EqualVT(that.Purge) {
-		return false
-	}
-	if !this.Barrier.EqualVT(that.Barrier) {
-		return false
-	}
 	if this.QueueTimeoutMs != that.QueueTimeoutMs {
 		return false
 	}
@@ -1035,6 +1080,148 @@ func (this *WriteRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *WriteRequest_Step) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_Step)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Step, that.Step; p != q {
+		if p == nil {
+			p = &TransactionStep{}
+		}
+		if q == nil {
+			q = &TransactionStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *WriteRequest_SetSchema) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_SetSchema)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetSchema, that.SetSchema; p != q {
+		if p == nil {
+			p = &Table{}
+		}
+		if q == nil {
+			q = &Table{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *WriteRequest_DropTableId) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_DropTableId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DropTableId != that.DropTableId {
+		return false
+	}
+	return true
+}
+
+func (this *WriteRequest_Backfill) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_Backfill)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Backfill, that.Backfill; p != q {
+		if p == nil {
+			p = &IndexStep{}
+		}
+		if q == nil {
+			q = &IndexStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *WriteRequest_Purge) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_Purge)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Purge, that.Purge; p != q {
+		if p == nil {
+			p = &IndexStep{}
+		}
+		if q == nil {
+			q = &IndexStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *WriteRequest_Barrier) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_Barrier)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Barrier, that.Barrier; p != q {
+		if p == nil {
+			p = &BarrierStep{}
+		}
+		if q == nil {
+			q = &BarrierStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *LockHolder) EqualVT(that *LockHolder) bool {
 	if this == that {
 		return true
@@ -2102,67 +2289,21 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if vtmsg, ok := m.Command.(interface {
+		MarshalToSizedBufferVT([]byte) (int, error)
+	}); ok {
+		size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+	}
 	if m.QueueTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueTimeoutMs))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.Barrier != nil {
-		size, err := m.Barrier.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7a
-	}
-	if m.Purge != nil {
-		size, err := m.Purge.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x72
-	}
-	if m.Backfill != nil {
-		size, err := m.Backfill.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6a
-	}
-	if m.DropTableId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropTableId))
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.SetSchema != nil {
-		size, err := m.SetSchema.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
-	}
-	if m.Step != nil {
-		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x52
 	}
 	if len(m.RangeChecks) > 0 {
 		for iNdEx := len(m.RangeChecks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2237,6 +2378,133 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *WriteRequest_Step) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Step != nil {
+		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
+func (m *WriteRequest_SetSchema) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_SetSchema) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetSchema != nil {
+		size, err := m.SetSchema.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *WriteRequest_DropTableId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_DropTableId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropTableId))
+	i--
+	dAtA[i] = 0x60
+	return len(dAtA) - i, nil
+}
+func (m *WriteRequest_Backfill) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_Backfill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Backfill != nil {
+		size, err := m.Backfill.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *WriteRequest_Purge) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_Purge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Purge != nil {
+		size, err := m.Purge.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x72
+	}
+	return len(dAtA) - i, nil
+}
+func (m *WriteRequest_Barrier) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_Barrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Barrier != nil {
+		size, err := m.Barrier.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x7a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *LockHolder) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3439,28 +3707,8 @@ func (m *WriteRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Step != nil {
-		l = m.Step.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SetSchema != nil {
-		l = m.SetSchema.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.DropTableId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DropTableId))
-	}
-	if m.Backfill != nil {
-		l = m.Backfill.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Purge != nil {
-		l = m.Purge.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Barrier != nil {
-		l = m.Barrier.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if vtmsg, ok := m.Command.(interface{ SizeVT() int }); ok {
+		n += vtmsg.SizeVT()
 	}
 	if m.QueueTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueTimeoutMs))
@@ -3469,6 +3717,85 @@ func (m *WriteRequest) SizeVT() (n int) {
 	return n
 }
 
+func (m *WriteRequest_Step) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Step != nil {
+		l = m.Step.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *WriteRequest_SetSchema) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetSchema != nil {
+		l = m.SetSchema.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *WriteRequest_DropTableId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.DropTableId))
+	return n
+}
+func (m *WriteRequest_Backfill) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Backfill != nil {
+		l = m.Backfill.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *WriteRequest_Purge) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Purge != nil {
+		l = m.Purge.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *WriteRequest_Barrier) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Barrier != nil {
+		l = m.Barrier.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *LockHolder) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5512,11 +5839,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Step == nil {
-				m.Step = &TransactionStep{}
-			}
-			if err := m.Step.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Step); ok {
+				if err := oneof.Step.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TransactionStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Step{Step: v}
 			}
 			iNdEx = postIndex
 		case 11:
@@ -5548,18 +5880,23 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.SetSchema == nil {
-				m.SetSchema = &Table{}
-			}
-			if err := m.SetSchema.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_SetSchema); ok {
+				if err := oneof.SetSchema.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Table{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_SetSchema{SetSchema: v}
 			}
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DropTableId", wireType)
 			}
-			m.DropTableId = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5569,11 +5906,12 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DropTableId |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Command = &WriteRequest_DropTableId{DropTableId: v}
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backfill", wireType)
@@ -5603,11 +5941,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Backfill == nil {
-				m.Backfill = &IndexStep{}
-			}
-			if err := m.Backfill.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Backfill); ok {
+				if err := oneof.Backfill.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IndexStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Backfill{Backfill: v}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -5639,11 +5982,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Purge == nil {
-				m.Purge = &IndexStep{}
-			}
-			if err := m.Purge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Purge); ok {
+				if err := oneof.Purge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IndexStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Purge{Purge: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -5675,11 +6023,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Barrier == nil {
-				m.Barrier = &BarrierStep{}
-			}
-			if err := m.Barrier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Barrier); ok {
+				if err := oneof.Barrier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BarrierStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Barrier{Barrier: v}
 			}
 			iNdEx = postIndex
 		case 16:
@@ -9653,11 +10006,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Step == nil {
-				m.Step = &TransactionStep{}
-			}
-			if err := m.Step.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Step); ok {
+				if err := oneof.Step.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TransactionStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Step{Step: v}
 			}
 			iNdEx = postIndex
 		case 11:
@@ -9689,18 +10047,23 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.SetSchema == nil {
-				m.SetSchema = &Table{}
-			}
-			if err := m.SetSchema.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_SetSchema); ok {
+				if err := oneof.SetSchema.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Table{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_SetSchema{SetSchema: v}
 			}
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DropTableId", wireType)
 			}
-			m.DropTableId = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9710,11 +10073,12 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DropTableId |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Command = &WriteRequest_DropTableId{DropTableId: v}
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backfill", wireType)
@@ -9744,11 +10108,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Backfill == nil {
-				m.Backfill = &IndexStep{}
-			}
-			if err := m.Backfill.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Backfill); ok {
+				if err := oneof.Backfill.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IndexStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Backfill{Backfill: v}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -9780,11 +10149,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Purge == nil {
-				m.Purge = &IndexStep{}
-			}
-			if err := m.Purge.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Purge); ok {
+				if err := oneof.Purge.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IndexStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Purge{Purge: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -9816,11 +10190,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Barrier == nil {
-				m.Barrier = &BarrierStep{}
-			}
-			if err := m.Barrier.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if oneof, ok := m.Command.(*WriteRequest_Barrier); ok {
+				if err := oneof.Barrier.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BarrierStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Barrier{Barrier: v}
 			}
 			iNdEx = postIndex
 		case 16:

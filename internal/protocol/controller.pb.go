@@ -559,8 +559,10 @@ func (x *RoutePage) GetStores() []*Replica {
 
 // GetCatalogRequest is a linearizable read of the catalog.
 type GetCatalogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownVersion  uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	KnownVersion uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// The newest cluster version that the sender supports.
+	BinaryVersion uint32 `protobuf:"varint,15,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
 func (x *GetCatalogRequest) GetKnownVersion() uint64 {
 	if x != nil {
 		return x.KnownVersion
+	}
+	return 0
+}
+
+func (x *GetCatalogRequest) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
 	}
 	return 0
 }
@@ -660,8 +669,10 @@ type WatchRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The cursor of the previous response; zero starts at the present.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The newest cluster version that the sender supports.
+	BinaryVersion uint32 `protobuf:"varint,15,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +724,13 @@ func (x *WatchRequest) GetEpoch() uint64 {
 func (x *WatchRequest) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
 	}
 	return 0
 }
@@ -2448,8 +2466,11 @@ type ClusterStatus struct {
 	Jobs []string `protobuf:"bytes,11,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The 20 unavailable partitions with the lowest ids.
 	UnavailablePartitions []*UnavailablePartition `protobuf:"bytes,20,rep,name=unavailable_partitions,json=unavailablePartitions,proto3" json:"unavailable_partitions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	ClusterVersion        uint32                  `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The nodes that have not reported the version of the leading controller's binary.
+	UpgradeBlockers []string `protobuf:"bytes,31,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2562,6 +2583,20 @@ func (x *ClusterStatus) GetJobs() []string {
 func (x *ClusterStatus) GetUnavailablePartitions() []*UnavailablePartition {
 	if x != nil {
 		return x.UnavailablePartitions
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUpgradeBlockers() []string {
+	if x != nil {
+		return x.UpgradeBlockers
 	}
 	return nil
 }
@@ -3267,9 +3302,12 @@ type ProbeControllerRequest struct {
 	// Controllers that are gone for good; restarted members stop waiting for them.
 	ForgetAddresses []string `protobuf:"bytes,1,rep,name=forget_addresses,json=forgetAddresses,proto3" json:"forget_addresses,omitempty"`
 	// The controller that now runs at one of forget_addresses. It is not forgotten.
-	SuccessorId   uint64 `protobuf:"varint,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuccessorId uint64 `protobuf:"varint,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// The sender's cluster and its version.
+	ClusterId      uint64 `protobuf:"fixed64,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeControllerRequest) Reset() {
@@ -3312,6 +3350,20 @@ func (x *ProbeControllerRequest) GetForgetAddresses() []string {
 func (x *ProbeControllerRequest) GetSuccessorId() uint64 {
 	if x != nil {
 		return x.SuccessorId
+	}
+	return 0
+}
+
+func (x *ProbeControllerRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ProbeControllerRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -3505,17 +3557,19 @@ const file_controller_proto_rawDesc = "" +
 	"\fleader_terms\x18\x04 \x03(\x04R\vleaderTerms\x12%\n" +
 	"\x0ereplica_counts\x18\x05 \x03(\rR\rreplicaCounts\x12#\n" +
 	"\rstore_indexes\x18\x06 \x03(\rR\fstoreIndexes\x12)\n" +
-	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"8\n" +
+	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"_\n" +
 	"\x11GetCatalogRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"`\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12%\n" +
+	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersion\"`\n" +
 	"\x12GetCatalogResponse\x12+\n" +
 	"\acatalog\x18\x01 \x01(\v2\x11.hotsplit.CatalogR\acatalog\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"i\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\x90\x01\n" +
 	"\fWatchRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe9\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12%\n" +
+	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersion\"\xe9\x01\n" +
 	"\rWatchResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12+\n" +
@@ -3646,7 +3700,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x10source_store_ids\x18\t \x03(\x04R\x0esourceStoreIds\x12(\n" +
 	"\x10target_store_ids\x18\n" +
 	" \x03(\x04R\x0etargetStoreIds\"\x12\n" +
-	"\x10GetStatusRequest\"\xcd\x04\n" +
+	"\x10GetStatusRequest\"\xa1\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
@@ -3661,7 +3715,9 @@ const file_controller_proto_rawDesc = "" +
 	"\frouter_count\x18\n" +
 	" \x01(\rR\vrouterCount\x12\x12\n" +
 	"\x04jobs\x18\v \x03(\tR\x04jobs\x12U\n" +
-	"\x16unavailable_partitions\x18\x14 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x15unavailablePartitions\"\xb5\x01\n" +
+	"\x16unavailable_partitions\x18\x14 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x15unavailablePartitions\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10upgrade_blockers\x18\x1f \x03(\tR\x0fupgradeBlockers\"\xb5\x01\n" +
 	"\x14UnavailablePartition\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12&\n" +
@@ -3716,10 +3772,13 @@ const file_controller_proto_rawDesc = "" +
 	"\x06latest\x18\x03 \x01(\bR\x06latest\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\"D\n" +
 	"\x12ListEventsResponse\x12.\n" +
-	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"f\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\xae\x01\n" +
 	"\x16ProbeControllerRequest\x12)\n" +
 	"\x10forget_addresses\x18\x01 \x03(\tR\x0fforgetAddresses\x12!\n" +
-	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\"\xa2\x01\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0e \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xa2\x01\n" +
 	"\x17ProbeControllerResponse\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12%\n" +
 	"\x05route\x18\x02 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12+\n" +

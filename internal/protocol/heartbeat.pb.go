@@ -23,15 +23,18 @@ const (
 
 // StoreIdentity is written to a data directory when its store first registers.
 type StoreIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	StoreId       uint64                 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// Of the other fields; set only in the identity file.
-	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest cluster version of the binary that last opened the directory.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	StoreId       uint64 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// Of the ids and the address; set only in the identity file.
+	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The highest cluster version that the node has learned. Zero means 1.
+	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreIdentity) Reset() {
@@ -99,13 +102,22 @@ func (x *StoreIdentity) GetChecksum() uint32 {
 	return 0
 }
 
+func (x *StoreIdentity) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // RegisterStoreRequest obtains an id for an empty data directory. An earlier
 // store with the same address is thereby lost for good.
 type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; a repeated request returns the same id.
-	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Nonce   uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The newest cluster version that the sender supports.
+	BinaryVersion uint32 `protobuf:"varint,3,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,12 +166,20 @@ func (x *RegisterStoreRequest) GetAddress() string {
 	return ""
 }
 
+func (x *RegisterStoreRequest) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
+}
+
 type RegisterStoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	StoreId        uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -202,6 +222,13 @@ func (x *RegisterStoreResponse) GetClusterId() uint64 {
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *RegisterStoreResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -694,6 +721,7 @@ type StoreHeartbeatResponse struct {
 	ForgottenStoreIds []uint64 `protobuf:"varint,4,rep,packed,name=forgotten_store_ids,json=forgottenStoreIds,proto3" json:"forgotten_store_ids,omitempty"`
 	// Replaces the addresses at which the store looks for the controller.
 	ControllerAddresses []string `protobuf:"bytes,5,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
+	ClusterVersion      uint32   `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -763,25 +791,35 @@ func (x *StoreHeartbeatResponse) GetControllerAddresses() []string {
 	return nil
 }
 
+func (x *StoreHeartbeatResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_heartbeat_proto protoreflect.FileDescriptor
 
 const file_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xa6\x01\n" +
+	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xcf\x01\n" +
 	"\rStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"F\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"m\n" +
 	"\x14RegisterStoreRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0ebinary_version\x18\x03 \x01(\rR\rbinaryVersion\"z\n" +
 	"\x15RegisterStoreResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x04R\astoreId\"y\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"y\n" +
 	"\tHotPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fcolumn_count\x18\x02 \x01(\rR\vcolumnCount\x12\x12\n" +
@@ -827,13 +865,14 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\x9c\x02\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xc5\x02\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
 	"\x11dropped_group_ids\x18\x03 \x03(\rR\x0fdroppedGroupIds\x12.\n" +
 	"\x13forgotten_store_ids\x18\x04 \x03(\x04R\x11forgottenStoreIds\x121\n" +
-	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddressesB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersionB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_heartbeat_proto_rawDescOnce sync.Once

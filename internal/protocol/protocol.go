@@ -5,7 +5,8 @@
 // reuse them. Run "make generate" after editing a .proto file.
 package protocol
 
-// FormatVersion is stamped on data directories, log segments and connections.
+// FormatVersion is stamped on log segments, backups and connections. A data directory
+// carries a version of package clusterversion instead.
 const FormatVersion = 1
 
 // ControllerPartitionID is the partition that holds the controller's state.

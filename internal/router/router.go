@@ -76,7 +76,9 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	controller := controlclient.New(pool, config.Controllers)
 	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(controller), Logger: logger, Metrics: config.Metrics})
 	r.closers = append(r.closers, kv.Close)
-	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes, Logger: logger})
+	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{
+		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion, Logger: logger,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
 	}

@@ -42,7 +42,9 @@ func (f *fixture) startEngine(t *testing.T) *Engine {
 	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
 	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller})
 	t.Cleanup(kv.Close)
-	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{OnRoutes: kv.UpdateRoutes})
+	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{
+		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -82,7 +83,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	if a.current.firstWrite == 0 {
 		clear(state.lastRunKeys[:])
 	}
-	if state.barrier != nil && request.Barrier == nil && a.isHeld(state, timestamp) {
+	if state.barrier != nil && request.GetBarrier() == nil && a.isHeld(state, timestamp) {
 		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_OVERLOADED, "partition %d is paused for a backup", partition.PartitionId)}, 0, nil
 	}
 	hasExpired := a.expireRecords(state, timestamp)
@@ -111,7 +112,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 			state.newest.addWrite(partition.Layout, write.Key, write.Value)
 		}
 	}
-	if hasExpired && request.DropTableId == 0 {
+	if hasExpired && request.GetDropTableId() == 0 {
 		state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool { return transaction.StartedAt < state.expiryFloor })
 	}
 	return response, sizeDelta, nil
@@ -120,7 +121,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 // IsCleanup reports whether request only ends a transaction or serves a backup:
 // it is exempt from admission control and the disk-full refusal.
 func IsCleanup(request *protocol.WriteRequest) bool {
-	return request.Step.GetAction() >= protocol.TransactionStep_ABORT || request.Barrier != nil
+	return request.GetStep().GetAction() >= protocol.TransactionStep_ABORT || request.GetBarrier() != nil
 }
 
 // IsValidation reports whether request only checks reads. It is exempt from the
@@ -140,21 +141,23 @@ func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.Wri
 // evaluate changes the State only if it succeeds.
 func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.WriteResponse, err error) {
 	response = &protocol.WriteResponse{}
-	switch {
-	case request.Step != nil:
-		err = a.evaluateStep(request, response)
-	case request.SetSchema != nil:
-		response.ResumeKey, err = a.current.partition.End, a.setSchema(a.current.state, request.SetSchema)
-	case request.DropTableId != 0:
-		err = a.dropTable(request.DropTableId, response)
-	case request.Barrier != nil:
-		response.Barrier = a.evaluateBarrier(request.Barrier)
-	case request.Backfill != nil:
-		response.ResumeKey, err = a.backfillPage(request.Key, request.Backfill)
-	case request.Purge != nil:
-		response.ResumeKey, err = a.purgePage(request.Key, request.Purge)
-	default:
+	switch command := request.Command.(type) {
+	case nil:
 		err = a.evaluateMutations(request, response)
+	case *protocol.WriteRequest_Step:
+		err = a.evaluateStep(request, response)
+	case *protocol.WriteRequest_SetSchema:
+		response.ResumeKey, err = a.current.partition.End, a.setSchema(a.current.state, command.SetSchema)
+	case *protocol.WriteRequest_DropTableId:
+		err = a.dropTable(command.DropTableId, response)
+	case *protocol.WriteRequest_Barrier:
+		response.Barrier = a.evaluateBarrier(command.Barrier)
+	case *protocol.WriteRequest_Backfill:
+		response.ResumeKey, err = a.backfillPage(request.Key, command.Backfill)
+	case *protocol.WriteRequest_Purge:
+		response.ResumeKey, err = a.purgePage(request.Key, command.Purge)
+	default:
+		err = fmt.Errorf("%w: %T", protocol.ErrUnknownCommand, command)
 	}
 	return response, err
 }

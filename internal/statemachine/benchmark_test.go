@@ -138,7 +138,7 @@ func BenchmarkSplit(b *testing.B) {
 				require.NoError(b, errors.Join(err, f.applier.Commit()))
 				expiryTime := time.Now()
 				for index, state := range states {
-					request := &protocol.WriteRequest{Key: pieces[index].Start, SetSchema: f.orders.Table}
+					request := &protocol.WriteRequest{Key: pieces[index].Start, Command: &protocol.WriteRequest_SetSchema{SetSchema: f.orders.Table}}
 					_, _, err := f.applier.Apply(state, pieces[index], startTime+2*int64(RetentionPeriod), request)
 					require.NoError(b, errors.Join(err, f.applier.Commit()))
 					require.Empty(b, state.outcomes)

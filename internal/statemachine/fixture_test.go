@@ -61,8 +61,8 @@ func newFixture(t testing.TB, memTableBytes uint64, indexes ...*protocol.Index) 
 		TB: t, db: db, applier: NewApplier(db), state: newState(2), orders: newSchema(t, 20, indexes...), items: newSchema(t, 21), timestamp: startTime,
 		partition: &protocol.Descriptor{PartitionId: 2, Generation: 1, Start: start, End: end, Layout: hashvector.NewLayout(2)},
 	}
-	f.write(&protocol.WriteRequest{SetSchema: f.orders.Table})
-	f.write(&protocol.WriteRequest{SetSchema: f.items.Table})
+	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: f.orders.Table}})
+	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: f.items.Table}})
 	return f
 }
 
@@ -117,7 +117,7 @@ func newStep(action protocol.TransactionStep_Action, id byte, primaryKey []byte)
 
 func (f *fixture) prepare(id byte, m *protocol.Mutation) {
 	request := newRequest(m)
-	request.Step = newStep(protocol.TransactionStep_PREPARE, id, m.Key)
+	request.Command = &protocol.WriteRequest_Step{Step: newStep(protocol.TransactionStep_PREPARE, id, m.Key)}
 	require.Nil(f, f.write(request).Failure)
 }
 

@@ -37,14 +37,14 @@ func TestReadWaitsOnlyForLocksThatItFirstMet(t *testing.T) {
 	f.timestamp++
 	f.prepare(2, newInsert(f.orders, 1, 2, 0))
 	require.Len(t, f.read(request).Detail.Holders, 1)
-	f.write(&protocol.WriteRequest{Step: newStep(protocol.TransactionStep_RESOLVE_COMMITTED, 1, first.Key)})
+	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_Step{Step: newStep(protocol.TransactionStep_RESOLVE_COMMITTED, 1, first.Key)}})
 	require.EqualValues(t, 1, f.read(request).RowCount)
 	f.partition.Generation++
 	require.Equal(t, protocol.FailureCode_LOCKED, f.read(request).Failure.GetCode(), "a merge may have brought older locks")
 }
 
 func (f *fixture) sendBarrier(backupID uint64, hold time.Duration) protocol.BarrierState_Phase {
-	return f.write(&protocol.WriteRequest{Barrier: &protocol.BarrierStep{BackupId: backupID, HoldNanoseconds: int64(hold)}}).Barrier.State.GetPhase()
+	return f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_Barrier{Barrier: &protocol.BarrierStep{BackupId: backupID, HoldNanoseconds: int64(hold)}}}).Barrier.State.GetPhase()
 }
 
 func TestBarrierHoldsWritesUntilReleaseOrExpiry(t *testing.T) {
@@ -146,11 +146,11 @@ func FuzzApply(fuzzer *testing.F) {
 	step := &protocol.IndexStep{TableId: 20, TableVersion: 1, IndexId: 22}
 	for _, request := range []*protocol.WriteRequest{
 		{Mutations: []*protocol.Mutation{m, f.newIncrement(1, 1)}, Session: 1, Sequence: 1, IssuedAt: startTime},
-		{Step: newStep(protocol.TransactionStep_PREPARE, 2, m.Key), RangeChecks: []*protocol.RangeCheck{{Selection: selection}}, Mutations: []*protocol.Mutation{m}},
-		{Step: newStep(protocol.TransactionStep_COMMIT, 2, m.Key), RowChecks: []*protocol.RowCheck{{TableId: 20, TableVersion: 1, Key: m.Key}}},
-		{Step: newStep(protocol.TransactionStep_RESOLVE_COMMITTED, 1, m.Key)},
-		{SetSchema: newSchema(fuzzer, 30).Table}, {DropTableId: 20}, {Backfill: step}, {Purge: step},
-		{Barrier: &protocol.BarrierStep{BackupId: 1, HoldNanoseconds: 1}},
+		{Command: &protocol.WriteRequest_Step{Step: newStep(protocol.TransactionStep_PREPARE, 2, m.Key)}, RangeChecks: []*protocol.RangeCheck{{Selection: selection}}, Mutations: []*protocol.Mutation{m}},
+		{Command: &protocol.WriteRequest_Step{Step: newStep(protocol.TransactionStep_COMMIT, 2, m.Key)}, RowChecks: []*protocol.RowCheck{{TableId: 20, TableVersion: 1, Key: m.Key}}},
+		{Command: &protocol.WriteRequest_Step{Step: newStep(protocol.TransactionStep_RESOLVE_COMMITTED, 1, m.Key)}},
+		{Command: &protocol.WriteRequest_SetSchema{SetSchema: newSchema(fuzzer, 30).Table}}, {Command: &protocol.WriteRequest_DropTableId{DropTableId: 20}}, {Command: &protocol.WriteRequest_Backfill{Backfill: step}}, {Command: &protocol.WriteRequest_Purge{Purge: step}},
+		{Command: &protocol.WriteRequest_Barrier{Barrier: &protocol.BarrierStep{BackupId: 1, HoldNanoseconds: 1}}},
 	} {
 		request.Key = selection.Start
 		fuzzer.Add(encodeMessage(request))

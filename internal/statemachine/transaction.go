@@ -76,7 +76,7 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 }
 
 func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
-	state, action, transaction := a.current.state, request.Step.Action, request.Step.Transaction
+	state, action, transaction := a.current.state, request.GetStep().Action, request.GetStep().Transaction
 	if len(transaction.GetId()) != TransactionIDLength || len(transaction.PrimaryKey) < hashvector.GroupPrefixLength {
 		return newInvalidRequest("transaction has id %x and primary key %x, expected %d bytes and a table group id", transaction.GetId(), transaction.GetPrimaryKey(), TransactionIDLength)
 	}
@@ -100,7 +100,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 			return err
 		}
 		if isDecision {
-			a.putRecord(state, (&protocol.TransactionRecord{Transaction: transaction, Committed: true, PreparedSpans: request.Step.PreparedSpans}).CloneVT())
+			a.putRecord(state, (&protocol.TransactionRecord{Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans}).CloneVT())
 		} else {
 			a.prepareWrites(request)
 		}
@@ -129,7 +129,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 
 // prepareWrites moves the request's writes from the write set to a fragment.
 func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
-	fragment := &protocol.PreparedFragment{Transaction: request.Step.Transaction, PreparedAt: a.current.timestamp}
+	fragment := &protocol.PreparedFragment{Transaction: request.GetStep().Transaction, PreparedAt: a.current.timestamp}
 	for _, pending := range a.writeSet.Writes[a.current.firstWrite:] {
 		if pending.IsSuperseded {
 			continue

@@ -115,13 +115,16 @@ func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]multiraft.Entry, 
 	s := r.store
 	for entryIndex := 0; entryIndex < len(entries); entryIndex++ {
 		entry := &entries[entryIndex]
+		if err := entry.CheckKnown(); err != nil {
+			return nil, nil, err
+		}
 		s.applier.SkipsDuplicateChecks = entry.HasNoDuplicate
 		for index := range entry.Writes {
 			request, err := s.requests.add(entry, index)
 			if err != nil {
 				return nil, nil, err
 			}
-			if request.Barrier != nil {
+			if request.GetBarrier() != nil {
 				entries = entries[:entryIndex+1]
 			}
 			s.applier.QueuePrefetch(r.machine, request)

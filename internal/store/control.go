@@ -19,6 +19,9 @@ func (p *controlProposal) Refuse(wasProposed bool) { p.done <- p.replica.newRefu
 
 // proposeControl replicates command and waits until it is applied here.
 func (r *replica) proposeControl(ctx context.Context, command *protocol.ControlCommand) *protocol.Failure {
+	if err := (&protocol.LogEntry{Control: command}).CheckKnown(); err != nil {
+		return newInvalidFailure(err)
+	}
 	owner := &controlProposal{r, make(chan *protocol.Failure, 1)}
 	if !r.group.Propose(&multiraft.Proposal{Control: command, Owner: owner}) {
 		return r.newRefusal(false)
@@ -34,6 +37,9 @@ func (r *replica) proposeControl(ctx context.Context, command *protocol.ControlC
 // applyControl applies a control command, or only advances the applied index if
 // the command's conditions no longer hold.
 func (r *replica) applyControl(entry *multiraft.Entry) error {
+	if err := entry.CheckKnown(); err != nil {
+		return err
+	}
 	failure := checkControl(r.state.Load(), entry.Control)
 	var err error
 	if failure != nil {

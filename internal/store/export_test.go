@@ -15,7 +15,7 @@ func TestFollowerPinsRowsBetweenHoldAndRelease(t *testing.T) {
 		leader, partition := c.findLeader(key)
 		for _, holdDuration := range []time.Duration{time.Second, 0} {
 			step := &protocol.BarrierStep{BackupId: backupID, HoldNanoseconds: int64(holdDuration)}
-			if response := leader.Write(t.Context(), &protocol.WriteRequest{Key: key, Barrier: step}); response.Failure != nil {
+			if response := leader.Write(t.Context(), &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_Barrier{Barrier: step}}); response.Failure != nil {
 				t.Fatal(response.Failure)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/wait"
@@ -126,6 +127,7 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	if len(response.DroppedGroupIds) > 0 {
 		h.dropGroups(response.DroppedGroupIds)
 	}
+	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
 	h.node.ForgetStores(response.ForgottenStoreIds)
 }
 

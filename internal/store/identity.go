@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -63,13 +64,18 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 	if err := protojson.Unmarshal(data, identity); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	if identity.FormatVersion != protocol.FormatVersion {
-		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", path, identity.FormatVersion, protocol.FormatVersion)
+	if identity.FormatVersion > uint32(clusterversion.Latest) {
+		return nil, fmt.Errorf("%s has format version %d, and this release reads versions up to %d",
+			path, identity.FormatVersion, clusterversion.Latest)
 	}
 	if expected := computeIdentityChecksum(identity); identity.Checksum != expected {
 		return nil, fmt.Errorf("%s has checksum %d, expected %d: restore that file or empty the directory", path, identity.Checksum, expected)
 	}
 	identity.Checksum = 0
+	if identity.FormatVersion < uint32(clusterversion.Latest) {
+		// From here on older binaries refuse the directory, before anything in it changes.
+		return identity, SaveIdentity(fileSystem, directory, identity)
+	}
 	return identity, nil
 }
 
@@ -79,7 +85,7 @@ func computeIdentityChecksum(identity *protocol.StoreIdentity) uint32 {
 
 // SaveIdentity creates directory and durably writes identity to it.
 func SaveIdentity(fileSystem vfs.FS, directory string, identity *protocol.StoreIdentity) error {
-	identity.FormatVersion = protocol.FormatVersion
+	identity.FormatVersion = uint32(clusterversion.Latest)
 	stored := identity.CloneVT()
 	stored.Checksum = computeIdentityChecksum(identity)
 	data, err := protojson.Marshal(stored)
@@ -114,6 +120,7 @@ func Join(ctx context.Context, fileSystem vfs.FS, directory, address string, con
 		return nil, fmt.Errorf("register store %s: %w", address, err)
 	}
 	identity = &protocol.StoreIdentity{ClusterId: response.ClusterId, StoreId: response.StoreId, Address: address}
+	identity.ClusterVersion = response.ClusterVersion
 	return identity, SaveIdentity(fileSystem, directory, identity)
 }
 

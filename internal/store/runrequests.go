@@ -29,6 +29,9 @@ func (r *runRequests) add(entry *multiraft.Entry, index int) (request *protocol.
 			request = &protocol.WriteRequest{}
 		}
 		r.decoded, err = append(r.decoded, request), request.UnmarshalVTUnsafe(entry.Writes[index])
+		if err == nil {
+			err = request.CheckKnown()
+		}
 	}
 	r.all = append(r.all, request)
 	return request, err

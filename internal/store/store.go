@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -64,6 +65,7 @@ type Store struct {
 	gates     gates
 	bursts    burstSizer
 	metrics   metrics
+	version   savedVersion
 
 	maintenanceWakeup chan struct{}
 	// coldReadUntil is the time, since start, until which reads are expected to wait for the disk.
@@ -94,6 +96,7 @@ func Open(config Config) (*Store, error) {
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.replicas.initialize()
 	s.flusher.wakeup = make(chan struct{}, 1)
 	s.destroyer.initialize()

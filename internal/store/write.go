@@ -60,11 +60,14 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if err := w.request.UnmarshalVTUnsafe(payload); err != nil {
 		return newInvalidFailure(err)
 	}
+	if err := w.request.CheckKnown(); err != nil { // In the log, it would halt the replicas.
+		return newInvalidFailure(err)
+	}
 	r, failure := s.findLeader(w.request.Key)
 	if failure != nil {
 		return failure
 	}
-	if w.request.SetSchema == nil { // A schema reaches each partition once; the planner must not follow it.
+	if w.request.GetSetSchema() == nil { // A schema reaches each partition once; the planner must not follow it.
 		r.recordLoad(w.request.Key, true, len(payload))
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}

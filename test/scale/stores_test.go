@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -115,6 +116,7 @@ func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []s
 	m.mu.Unlock()
 
 	identity := &protocol.StoreIdentity{ClusterId: registration.ClusterId, StoreId: registration.StoreId, Address: address}
+	identity.FormatVersion = uint32(clusterversion.Latest)
 	var heartbeats sync.WaitGroup
 	heartbeats.Go(func() {
 		var sendTime, fullReportTime time.Time

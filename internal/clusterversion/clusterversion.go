@@ -1,0 +1,45 @@
+// Package clusterversion tells which commands and messages every node understands.
+//
+// The controller keeps the cluster version in the catalog. It raises it once every
+// store, controller and router runs a binary that supports it, never lowers it, and
+// refuses older binaries from then on.
+//
+// Nodes learn of a new version at different times. So the version decides only what a
+// node sends or proposes. A node accepts everything that its binary supports, and the
+// result of applying a log entry never depends on the version.
+package clusterversion
+
+import "sync/atomic"
+
+// Version numbers the sets of replicated commands, messages and stored formats.
+type Version uint32
+
+// Each release that adds a command, or changes the meaning of one, adds a version.
+const (
+	// V1 is every release that reports no version.
+	V1 Version = 1
+	// V2 is the first whose replicas halt on a command that they do not know.
+	V2 Version = 2
+
+	// Latest is the newest version that this binary supports. A new cluster starts at it.
+	Latest = V2
+)
+
+// Decode converts a protobuf field, which V1 leaves at zero.
+func Decode(field uint32) Version { return max(V1, Version(field)) }
+
+// Tracker holds the highest cluster version that a node has learned. The zero value
+// holds V1. It is safe for concurrent use, and a read is one atomic load.
+type Tracker struct{ field atomic.Uint32 }
+
+// Get returns the version.
+func (t *Tracker) Get() Version { return Decode(t.field.Load()) }
+
+// Raise sets the version, unless the Tracker holds a higher one.
+func (t *Tracker) Raise(version Version) {
+	for {
+		if field := t.field.Load(); version <= Version(field) || t.field.CompareAndSwap(field, uint32(version)) {
+			return
+		}
+	}
+}
