@@ -136,8 +136,7 @@ func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Sta
 	statement, isRetry := first, false
 	isSnapshot, err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
 		if isRetry {
-			x.releaseMemory()
-			x.diagnostics.clear()
+			x.discardAttempt()
 			statement = x.newStatement()
 			if relation, err = statement.CompileSelect(node); err != nil {
 				return err

@@ -41,6 +41,7 @@ type execution struct {
 	*Session
 	ctx        context.Context
 	startTime  time.Time
+	parsed     *syntax.Statement
 	parameters []rowcodec.Value
 	sink       RowSink
 	snapshot   *catalog.Snapshot
@@ -57,6 +58,8 @@ type execution struct {
 	generatedID   uint64
 	// assignedID is the argument of LAST_INSERT_ID(expression), if it was called.
 	assignedID *uint64
+	// assignsID caches AssignsLastInsertID.
+	assignsID *bool
 }
 
 // Execute runs one statement. An error may follow rows that sink has received.
@@ -163,6 +166,7 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	if len(x.parameters) != statement.ParameterCount {
 		return sqlerror.New(sqlerror.Syntax, "syntax error: the statement has %d placeholders and %d parameters", statement.ParameterCount, len(x.parameters))
 	}
+	x.parsed = statement
 	switch node := statement.Node.(type) {
 	case nil:
 		return nil
@@ -251,8 +255,7 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 			// The stores learn of a change just before the controller publishes it.
 			time.Sleep(time.Duration(attemptCount) * 10 * time.Millisecond)
 		}
-		x.releaseMemory()
-		x.diagnostics.clear()
+		x.discardAttempt()
 	}
 }
 
@@ -268,6 +271,13 @@ func (x *execution) newStatement() *query.Statement {
 	}
 	x.statements = append(x.statements, statement)
 	return statement
+}
+
+// discardAttempt undoes the effects on the session of an attempt that is about to be repeated.
+func (x *execution) discardAttempt() {
+	x.releaseMemory()
+	x.diagnostics.clear()
+	x.assignedID = nil
 }
 
 func (x *execution) releaseMemory() {

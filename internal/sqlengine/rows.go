@@ -55,7 +55,7 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 // until they are validated, and reads them again after a conflict.
 func (x *execution) readSerializably(node ast.SelectStatement) (statement *query.Statement, result *scalar.Relation, err error) {
 	err = x.engine.kv.RunTransaction(x.ctx, func(transaction *kvclient.Transaction) error {
-		x.releaseMemory()
+		x.discardAttempt()
 		statement = x.newStatement()
 		statement.Transaction = transaction
 		relation, err := statement.CompileSelect(node)
@@ -162,8 +162,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		if attemptCount++; attemptCount > 1 && !isRepeatable {
 			return sqlerror.New(sqlerror.Retryable, "the statement conflicts with another transaction; not applied, retry")
 		}
-		x.releaseMemory()
-		x.diagnostics.clear()
+		x.discardAttempt()
 		statement = x.newStatement()
 		statement.Transaction, statement.IsAutocommit = transaction, x.transaction == nil
 		result, err = write(statement)

@@ -160,6 +160,10 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 	if err := x.checkTableAccess(node.Definition.Table, accounts.PrivilegeCreate); err != nil {
 		return err
 	}
+	if database, name := x.qualifyName(node.Definition.Table); x.snapshot.GetTable(database, name) != nil {
+		err := sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", name)
+		return x.tolerateError(err, node.Definition.IfNotExists)
+	}
 	request, err := x.defineTable(node)
 	if err == nil && node.CreatesGroup && x.snapshot.GetGroup(node.GroupName) == nil {
 		err = x.createTableGroup(&syntax.CreateTableGroup{Name: node.GroupName, IfNotExists: true})

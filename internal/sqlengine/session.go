@@ -1,8 +1,10 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"regexp"
 	"strings"
 	"time"
 
@@ -190,7 +192,7 @@ func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
 	case "connection_id":
 		return rowcodec.NewUint(uint64(s.options.ConnectionID)), true
 	case "last_insert_id":
-		return rowcodec.NewUint(s.lastInsertID), true
+		return rowcodec.NewUint(*cmp.Or(s.assignedID, &s.lastInsertID)), true
 	case "row_count":
 		return rowcodec.NewInt(s.rowCount), true
 	case "found_rows":
@@ -200,6 +202,15 @@ func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
 }
 
 func (s expressionSession) SetLastInsertID(id uint64) { s.assignedID = &id }
+
+var insertIDAssignmentPattern = regexp.MustCompile("(?i)last_insert_id`?" + `\s*\(\s*[^\s)]`)
+
+func (s expressionSession) AssignsLastInsertID() bool {
+	if s.assignsID == nil {
+		s.assignsID = new(s.parsed != nil && insertIDAssignmentPattern.MatchString(s.parsed.Text))
+	}
+	return *s.assignsID
+}
 
 func (s expressionSession) AddWarnings(count int, warning *sqlerror.Error) {
 	s.diagnostics.addWarnings(count, warning)

@@ -35,8 +35,10 @@ func (memorySession) GetVariable(string, ast.SetScope) (rowcodec.Value, error) {
 	return rowcodec.Value{}, nil
 }
 func (memorySession) GetInformation(string) (rowcodec.Value, bool) { return rowcodec.Value{}, false }
-func (memorySession) SetLastInsertID(uint64)                       {}
-func (memorySession) AddWarnings(int, *sqlerror.Error)             {}
+func (memorySession) AssignsLastInsertID() bool                    { return false }
+
+func (memorySession) SetLastInsertID(uint64)           {}
+func (memorySession) AddWarnings(int, *sqlerror.Error) {}
 
 // FuzzSelect checks that no query panics and that values have their fields' kinds.
 func FuzzSelect(f *testing.F) {

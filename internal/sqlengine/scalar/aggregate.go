@@ -194,8 +194,8 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.Distinct != "", getResultType(a.operands...)
 	for _, item := range node.OrderBy {
 		key := c.Compile(item.Expr)
-		if position, isConstant := c.evaluateConstant(key); isConstant && position >= 1 && position <= int64(a.argumentCount) {
-			key = a.operands[position-1]
+		if index := c.FindPosition(item.Expr, a.argumentCount, "order clause"); index >= 0 {
+			key = a.operands[index]
 		}
 		a.operands = append(a.operands, key)
 	}

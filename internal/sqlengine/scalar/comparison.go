@@ -34,6 +34,9 @@ func (c Compiler) compileComparison(node *ast.ComparisonExpr) *Expression {
 	if comparisonOperators[operator] == 0 {
 		return c.failUnsupported(node)
 	}
+	if subquery, isAll := getQuantifiedSubquery(node.Right); subquery != nil {
+		return c.compileQuantifiedComparison(comparisonOperators[operator], node.Left, subquery, isAll)
+	}
 	return c.newRowComparison(comparisonOperators[operator], c.compileRow(node.Left), c.compileRow(node.Right))
 }
 
@@ -42,6 +45,8 @@ func (c Compiler) compileRow(node ast.Expr) []*Expression {
 	switch node := node.(type) {
 	case *ast.ParenExpr:
 		return c.compileRow(node.Expr)
+	case *ast.Subquery:
+		return c.compileRowSubquery(node)
 	case ast.ValTuple:
 		if len(node) == 1 {
 			return c.compileRow(node[0])
@@ -179,7 +184,7 @@ func (c Compiler) newBetween(arguments []*Expression) *Expression {
 func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
 	left := c.compileRow(node.Left)
 	list, isList := node.Right.(ast.ValTuple)
-	if subquery, ok := node.Right.(*ast.Subquery); ok {
+	if subquery := unwrapSubquery(node.Right); subquery != nil {
 		return c.newInSubquery(left, c.Scope.CompileSubquery(subquery.Select))
 	} else if !isList {
 		return c.failUnsupported(node)

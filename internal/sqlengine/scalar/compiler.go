@@ -44,7 +44,7 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 			c.Fail(err)
 		}
 	}
-	return c.compileNode(node)
+	return c.reserveResult(c.compileNode(node))
 }
 
 // EvaluateLiteral computes a node for which IsLiteral holds, and retains nothing.

@@ -19,6 +19,8 @@ type Session interface {
 	// as DATABASE or ROW_COUNT. name is in lower case.
 	GetInformation(name string) (value Value, found bool)
 	SetLastInsertID(id uint64)
+	// AssignsLastInsertID reports whether the statement may call SetLastInsertID.
+	AssignsLastInsertID() bool
 	// AddWarnings records count warnings, all described by warning.
 	AddWarnings(count int, warning *sqlerror.Error)
 }

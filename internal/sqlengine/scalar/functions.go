@@ -95,6 +95,8 @@ func (c Compiler) compileFunction(node *ast.FuncExpr) *Expression {
 		return c.Scope.CompileAggregate(node)
 	case node.Distinct || !node.Qualifier.IsEmpty():
 		return c.failUnsupported(node)
+	case len(node.Exprs) == 0 && name == "last_insert_id" && c.Session.AssignsLastInsertID():
+		return c.newCurrentInsertID()
 	case len(node.Exprs) == 0:
 		if value, found := c.Session.GetInformation(name); found {
 			return NewConstant(value)

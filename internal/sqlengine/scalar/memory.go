@@ -102,3 +102,23 @@ func CloneValue(value Value) Value {
 	}
 	return value
 }
+
+// minReservedResultBytes is the size of a computed string that compiledNodeBytes does not cover.
+const minReservedResultBytes = 1 << 10
+
+// reserveResult charges the largest string that an operation has computed. The caller's
+// argument buffer, or the cache of a constant, holds that until the statement ends.
+func (e *Environment) reserveResult(operation *Expression) *Expression {
+	if len(operation.Operands) == 0 || !operation.Kind.IsString() {
+		return operation
+	}
+	evaluate, reservation := operation.Evaluate, e.NewReservation("the size of computed strings")
+	operation.Evaluate = func() (Value, error) {
+		value, err := evaluate()
+		if growth := len(value.Text()) - reservation.byteCount; growth > minReservedResultBytes && err == nil {
+			err = reservation.addBytes(growth)
+		}
+		return value, err
+	}
+	return operation
+}

@@ -16,24 +16,152 @@ func newOuterOperand(relation *Relation) []*Expression {
 	return []*Expression{{Sources: relation.OuterSources}}
 }
 
+func unwrapSubquery(node ast.Expr) *ast.Subquery {
+	subquery, _ := StripParentheses(node).(*ast.Subquery)
+	return subquery
+}
+
 func (c Compiler) compileScalarSubquery(node *ast.Subquery) *Expression {
-	relation := c.Scope.CompileSubquery(node.Select)
-	if len(relation.Fields) != 1 {
+	columns := c.compileRowSubquery(node)
+	if len(columns) != 1 {
 		return c.failColumnCount(1)
 	}
-	resultType := relation.Fields[0].Type
-	resultType.Schema = nil
-	return newOperation(resultType, newOuterOperand(relation), func() (result Value, err error) {
+	return columns[0]
+}
+
+// compileRowSubquery returns the columns of a subquery that has at most one row.
+func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
+	relation := c.Scope.CompileSubquery(node.Select)
+	values := make([]Value, len(relation.Fields))
+	readRow := func() ([]Value, error) {
+		clear(values)
 		rowCount := 0
-		err = relation.Run(func(row []Value) error {
+		return values, relation.Run(func(row []Value) error {
 			if rowCount++; rowCount > 1 {
 				return sqlerror.New(sqlerror.SubqueryRowCount, "Subquery returns more than 1 row")
 			}
-			result = CloneValue(row[0])
+			for index := range values {
+				values[index] = CloneValue(row[index])
+			}
 			return nil
 		})
-		return result, err
+	}
+	if len(relation.OuterSources) == 0 {
+		readRow = memoize(readRow)
+	}
+	columns := make([]*Expression, len(relation.Fields))
+	for index, field := range relation.Fields {
+		columnType := field.Type
+		columnType.Schema = nil
+		columns[index] = newOperation(columnType, newOuterOperand(relation), func() (Value, error) {
+			row, err := readRow()
+			return row[index], err
+		})
+	}
+	return columns
+}
+
+// getQuantifiedSubquery returns the subquery of "ANY (subquery)" or "ALL (subquery)", which
+// package syntax presents as function calls, or nil.
+func getQuantifiedSubquery(node ast.Expr) (subquery *ast.Subquery, isAll bool) {
+	call, isCall := node.(*ast.FuncExpr)
+	if !isCall || len(call.Exprs) != 1 || !slices.Contains([]string{"any", "some", "all"}, call.Name.Lowered()) {
+		return nil, false
+	}
+	if argument, ok := call.Exprs[0].(*ast.AliasedExpr); ok {
+		subquery = unwrapSubquery(argument.Expr)
+	}
+	return subquery, call.Name.EqualString("all")
+}
+
+var negatedComparisons = map[expression.Operator]expression.Operator{
+	expression.Equal: expression.NotEqual, expression.NotEqual: expression.Equal,
+	expression.Less: expression.GreaterOrEqual, expression.GreaterOrEqual: expression.Less,
+	expression.Greater: expression.LessOrEqual, expression.LessOrEqual: expression.Greater,
+}
+
+// compileQuantifiedComparison compiles "left < ALL (subquery)" as "NOT left >= ANY (subquery)".
+func (c Compiler) compileQuantifiedComparison(
+	operator expression.Operator, leftNode ast.Expr, subquery *ast.Subquery, isAll bool,
+) *Expression {
+	if operator == expression.NullSafeEqual {
+		return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: <=> takes neither ANY nor ALL"))
+	}
+	if isAll {
+		return newNot(c.compileQuantifiedComparison(negatedComparisons[operator], leftNode, subquery, false))
+	}
+	left, relation := c.compileRow(leftNode), c.Scope.CompileSubquery(subquery.Select)
+	switch {
+	case operator == expression.Equal:
+		return c.newInSubquery(left, relation)
+	case len(left) != 1 || len(relation.Fields) != 1:
+		return c.failColumnCount(1)
+	}
+	return c.newAnyComparison(operator, left[0], relation)
+}
+
+func (c Compiler) newAnyComparison(operator expression.Operator, left *Expression, relation *Relation) *Expression {
+	pair, rightType := NewSource("", 2), relation.Fields[0].Type
+	comparison := c.NewComparison(operator, NewColumn(pair, 0, left.Type), NewColumn(pair, 1, rightType))
+	// If left is compared in the order of the subquery's own type, only the extremes decide.
+	keepsExtremes := left.Kind.IsNumber() && rightType.Kind.IsNumber() || left.Kind == rightType.Kind &&
+		left.Kind != rowcodec.KindEnum && left.Collation == rightType.Collation && !left.IsJSON && !rightType.IsJSON
+	reservation := c.NewReservation("ANY or ALL")
+	listCandidates := func() (candidates []Value, err error) {
+		if keepsExtremes {
+			return listExtremes(relation)
+		}
+		reservation.Release()
+		err = relation.Run(func(row []Value) error {
+			retained, err := reservation.RetainRow(row, 0)
+			candidates = append(candidates, retained[0])
+			return err
+		})
+		return candidates, err
+	}
+	if len(relation.OuterSources) == 0 {
+		listCandidates = memoize(listCandidates)
+	}
+	return newOperation(booleanType, append(newOuterOperand(relation), left), func() (Value, error) {
+		candidates, err := listCandidates()
+		if err == nil {
+			pair.Row[0], err = left.Evaluate()
+		}
+		if err != nil {
+			return Value{}, err
+		}
+		result := rowcodec.NewBoolean(false)
+		for _, pair.Row[1] = range candidates {
+			if isMatch, err := comparison.Evaluate(); err != nil || isMatch.IsTrue() {
+				return isMatch, err
+			} else if isMatch.IsNull() {
+				result = isMatch
+			}
+		}
+		return result, c.CheckInterrupt()
 	})
+}
+
+// listExtremes returns the least and the greatest value of a one-column relation, and NULL if it has one.
+func listExtremes(relation *Relation) (extremes []Value, err error) {
+	field, hasNull := relation.Fields[0], false
+	err = relation.Run(func(row []Value) error {
+		switch value := row[0]; {
+		case value.IsNull():
+			hasNull = true
+		case extremes == nil:
+			extremes = []Value{CloneValue(value), CloneValue(value)}
+		case field.Compare(value, extremes[0]) < 0:
+			extremes[0] = CloneValue(value)
+		case field.Compare(value, extremes[1]) > 0:
+			extremes[1] = CloneValue(value)
+		}
+		return nil
+	})
+	if hasNull {
+		extremes = append(extremes, Value{})
+	}
+	return extremes, err
 }
 
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -29,6 +30,8 @@ const (
 var forSharePattern = regexp.MustCompile(`^(?i)FOR\s+SHARE\b`)
 
 var temporalLiteralPattern = regexp.MustCompile(`^(?i)(DATE|TIME|TIMESTAMP)\s*('[-+0-9:./ T]+')`)
+
+var quantifierPattern = regexp.MustCompile(`^(?i)(ANY|SOME|ALL)\s*\(`)
 
 type tokenKind uint8
 
@@ -66,6 +69,10 @@ type lexer struct {
 	expressionTokens int
 	enclosingTokens  []int
 	setOperatorCount int
+	lastToken        token
+	// quantifierDepths holds the nesting depth of each ANY or ALL whose subquery is open.
+	quantifierDepths []int
+	timeout          time.Duration
 }
 
 func (l *lexer) normalize() error {
@@ -125,6 +132,8 @@ func (l *lexer) scanNext() error {
 		return nil
 	case (character|0x20 == 'd' || character|0x20 == 't') && l.scanTemporalLiteral(rest):
 		return nil
+	case (character|0x20 == 'a' || character|0x20 == 's') && l.scanQuantifier(rest):
+		return nil
 	case isWordByte(character):
 		kind = tokenWord
 		length := 1
@@ -156,6 +165,29 @@ func (l *lexer) scanTemporalLiteral(rest string) bool {
 	return true
 }
 
+// scanQuantifier rewrites "= ANY (subquery)", which the library lacks, as the function call
+// "= `ANY`((subquery))", and likewise SOME and ALL. It reports whether it did.
+func (l *lexer) scanQuantifier(rest string) bool {
+	if l.lastToken.kind != tokenSymbol || !strings.ContainsRune("<=>", rune(l.output[l.lastToken.start])) {
+		return false
+	}
+	match := quantifierPattern.FindStringSubmatch(rest)
+	if match == nil {
+		return false
+	}
+	l.output = append(l.output, QuoteName(match[1])+"("...)
+	l.position += len(match[1])
+	l.quantifierDepths = append(l.quantifierDepths, len(l.enclosingTokens))
+	return true
+}
+
+func (l *lexer) closeParenthesis() {
+	l.enclosingTokens = l.enclosingTokens[:len(l.enclosingTokens)-1]
+	if last := len(l.quantifierDepths) - 1; last >= 0 && l.quantifierDepths[last] == len(l.enclosingTokens) {
+		l.output, l.quantifierDepths = append(l.output, ')'), l.quantifierDepths[:last]
+	}
+}
+
 func (l *lexer) copyBytes(length int) {
 	l.output = append(l.output, l.input[l.position:l.position+length]...)
 	l.position += length
@@ -184,6 +216,9 @@ func (l *lexer) scanComment(rest string) error {
 		return newUnterminatedError("comment")
 	}
 	l.replaceWithSpace(length + len("/**/"))
+	if rest[2] == '+' {
+		return l.readHints(rest[3 : 2+length])
+	}
 	return nil
 }
 
@@ -221,6 +256,7 @@ func (l *lexer) recordToken(scanned token) error {
 	if l.keepsTokens {
 		l.tokens = append(l.tokens, scanned)
 	}
+	l.lastToken = scanned
 	l.tokenCount++
 	l.expressionTokens++
 	switch text[0] {
@@ -233,7 +269,7 @@ func (l *lexer) recordToken(scanned token) error {
 		if depth := len(l.enclosingTokens); depth > 0 {
 			l.expressionTokens = l.enclosingTokens[depth-1]
 			if text[0] == ')' {
-				l.enclosingTokens = l.enclosingTokens[:depth-1]
+				l.closeParenthesis()
 			}
 		}
 	case 'U', 'u', 'E', 'e', 'I', 'i':

@@ -8,6 +8,7 @@ package syntax
 
 import (
 	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -27,6 +28,8 @@ type Statement struct {
 	// Text is the normalized statement.
 	Text           string
 	ParameterCount int
+	// Timeout is the argument of a MAX_EXECUTION_TIME hint, or zero.
+	Timeout time.Duration
 }
 
 // Parse parses exactly one statement.
@@ -35,7 +38,10 @@ func Parse(query string, mode Mode) (*Statement, error) {
 	if err := scanner.normalize(); err != nil {
 		return nil, err
 	}
-	statement := &Statement{Text: strings.TrimRight(string(scanner.output), "; \t\r\n"), ParameterCount: scanner.parameterCount}
+	statement := &Statement{
+		Text:           strings.TrimRight(string(scanner.output), "; \t\r\n"),
+		ParameterCount: scanner.parameterCount, Timeout: scanner.timeout,
+	}
 	if strings.TrimSpace(statement.Text) == "" {
 		return statement, nil
 	}
