@@ -1491,6 +1491,9 @@ type ScanRequest struct {
 	// Returns only row_count. Requires ORDER_STORAGE.
 	CountOnly     bool `protobuf:"varint,4,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	ComputeDigest bool `protobuf:"varint,5,opt,name=compute_digest,json=computeDigest,proto3" json:"compute_digest,omitempty"`
+	// An ordered page evaluates the filter on all rows, in storage order, instead of on
+	// the first few in suffix order. That is cheaper if the filter rarely matches.
+	FiltersFirst  bool `protobuf:"varint,6,opt,name=filters_first,json=filtersFirst,proto3" json:"filters_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,6 +1563,13 @@ func (x *ScanRequest) GetComputeDigest() bool {
 	return false
 }
 
+func (x *ScanRequest) GetFiltersFirst() bool {
+	if x != nil {
+		return x.FiltersFirst
+	}
+	return false
+}
+
 // ReadRequest is a linearizable read of one partition. The store reads only
 // field 1; package statemachine evaluates the rest.
 type ReadRequest struct {
@@ -1576,7 +1586,9 @@ type ReadRequest struct {
 	// Asks for a ChangeCursor in the response.
 	TracksChanges bool `protobuf:"varint,7,opt,name=tracks_changes,json=tracksChanges,proto3" json:"tracks_changes,omitempty"`
 	// Replaces the scan, which remains for stores that do not know this field.
-	ChangeCheck   *ChangeCheck `protobuf:"bytes,8,opt,name=change_check,json=changeCheck,proto3" json:"change_check,omitempty"`
+	ChangeCheck *ChangeCheck `protobuf:"bytes,8,opt,name=change_check,json=changeCheck,proto3" json:"change_check,omitempty"`
+	// Replaces the scan. Requires cluster version 2.
+	List          *ListStep `protobuf:"bytes,15,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1675,13 @@ func (x *ReadRequest) GetTracksChanges() bool {
 func (x *ReadRequest) GetChangeCheck() *ChangeCheck {
 	if x != nil {
 		return x.ChangeCheck
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetList() *ListStep {
+	if x != nil {
+		return x.List
 	}
 	return nil
 }
@@ -1795,9 +1814,13 @@ type ReadResponse struct {
 	AppliedIndex uint64        `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	ChangeCursor *ChangeCursor `protobuf:"bytes,11,opt,name=change_cursor,json=changeCursor,proto3" json:"change_cursor,omitempty"`
 	// The ChangeCheck found no such write.
-	IsUnchanged   bool `protobuf:"varint,12,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnchanged bool `protobuf:"varint,12,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
+	// For ORDER_STORAGE: the hash vectors and the keys inside the bounds, with each vector that has
+	// such keys counted twice. Unlike examined_count, its sum does not depend on page or partition boundaries.
+	ValidationCost uint64      `protobuf:"varint,20,opt,name=validation_cost,json=validationCost,proto3" json:"validation_cost,omitempty"`
+	List           *ListResult `protobuf:"bytes,21,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1912,6 +1935,20 @@ func (x *ReadResponse) GetIsUnchanged() bool {
 		return x.IsUnchanged
 	}
 	return false
+}
+
+func (x *ReadResponse) GetValidationCost() uint64 {
+	if x != nil {
+		return x.ValidationCost
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetList() *ListResult {
+	if x != nil {
+		return x.List
+	}
+	return nil
 }
 
 // PreparedWrite is a change of one storage key.
@@ -2066,7 +2103,8 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\xf5\x01\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\n" +
+	"list.proto\x1a\x0fpartition.proto\"\xf5\x01\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2183,14 +2221,15 @@ const file_command_proto_rawDesc = "" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
 	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
 	"\abarrier\x18\n" +
-	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\xce\x01\n" +
+	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\xf3\x01\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
 	"\trow_limit\x18\x03 \x01(\rR\browLimit\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
-	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\"\xb9\x02\n" +
+	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
+	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\xe1\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2199,7 +2238,8 @@ const file_command_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\x12/\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
 	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x128\n" +
-	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\"A\n" +
+	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\x12&\n" +
+	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\"A\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"r\n" +
@@ -2207,7 +2247,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selections\"\xd6\x03\n" +
+	"selections\"\xa9\x04\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -2223,7 +2263,9 @@ const file_command_proto_rawDesc = "" +
 	"\rapplied_index\x18\n" +
 	" \x01(\x04R\fappliedIndex\x12;\n" +
 	"\rchange_cursor\x18\v \x01(\v2\x16.hotsplit.ChangeCursorR\fchangeCursor\x12!\n" +
-	"\fis_unchanged\x18\f \x01(\bR\visUnchanged\"p\n" +
+	"\fis_unchanged\x18\f \x01(\bR\visUnchanged\x12'\n" +
+	"\x0fvalidation_cost\x18\x14 \x01(\x04R\x0evalidationCost\x12(\n" +
+	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\"p\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2297,6 +2339,8 @@ var file_command_proto_goTypes = []any{
 	(*BarrierStep)(nil),         // 26: hotsplit.BarrierStep
 	(*Failure)(nil),             // 27: hotsplit.Failure
 	(*BarrierResult)(nil),       // 28: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 29: hotsplit.ListStep
+	(*ListResult)(nil),          // 30: hotsplit.ListResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -2330,20 +2374,22 @@ var file_command_proto_depIdxs = []int32{
 	18, // 28: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
 	14, // 29: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
 	21, // 30: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	20, // 31: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	5,  // 32: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	27, // 33: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	15, // 34: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 35: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	20, // 36: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	9,  // 37: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	23, // 38: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 39: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 31: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	20, // 32: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	5,  // 33: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	27, // 34: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	15, // 35: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 36: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	20, // 37: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	30, // 38: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	9,  // 39: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	23, // 40: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 41: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2353,6 +2399,7 @@ func file_command_proto_init() {
 	}
 	file_backup_proto_init()
 	file_catalog_proto_init()
+	file_list_proto_init()
 	file_partition_proto_init()
 	file_command_proto_msgTypes[9].OneofWrappers = []any{
 		(*WriteRequest_Step)(nil),
