@@ -472,8 +472,11 @@ type StoreStatistics struct {
 	// The busy fraction of the CPUs that the store may use, whichever process kept
 	// them busy, over about a second. Zero if unknown.
 	CpuUtilization float64 `protobuf:"fixed64,12,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Nonempty while the store hands over its leaderships and should get none, because
+	// it is much slower than its peers or routers cannot reach it.
+	SlowReason    string `protobuf:"bytes,20,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -588,6 +591,13 @@ func (x *StoreStatistics) GetCpuUtilization() float64 {
 		return x.CpuUtilization
 	}
 	return 0
+}
+
+func (x *StoreStatistics) GetSlowReason() string {
+	if x != nil {
+		return x.SlowReason
+	}
+	return ""
 }
 
 // StoreHeartbeatRequest is sent every 250 ms while any partition has load, and
@@ -837,7 +847,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12+\n" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xd0\x03\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xf1\x03\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -851,7 +861,9 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12\x1a\n" +
 	"\bstopping\x18\v \x01(\bR\bstopping\x12'\n" +
-	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\"\x8b\x03\n" +
+	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\x12\x1f\n" +
+	"\vslow_reason\x18\x14 \x01(\tR\n" +
+	"slowReason\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
