@@ -26,6 +26,8 @@ type flashSaleFlags struct {
 	serverPIDs      []int
 	startAt         string
 	isCreateOnly    bool
+	isPreloadOnly   bool
+	isColdPreload   bool
 	isSearch        bool
 	searchPrecision float64
 }
@@ -56,12 +58,20 @@ is 1 after a wrong answer.`,
 	flags := command.Flags()
 	flags.SortFlags = false
 	f.connection.addSQLFlags(command)
+	f.connection.addControllerFlags(command)
 	f.workload.addFlags(command, bench.NewSaleWorkload())
 	addDriverFlags(command, &f.driver)
 	flags.IntVar(&f.config.ConnectionCount, "connections", 0, "connections of this shard (default: one per 25 requests/s, 64 to 2048)")
 	flags.DurationVar(&f.config.RequestTimeout, "timeout", 10*time.Second, "time after which a request is no longer sent or retried")
 	flags.BoolVar(&f.config.SkipsRetries, "no-retry", false, "count error 1213 as a failure, and report its latency separately")
 	flags.DurationVar(&f.config.Settle, "settle", 0, "pause between the preload and the load")
+	flags.BoolVar(&f.isColdPreload, "cold-preload", false,
+		"switch the cluster's auto-split setting off during the preload; needs --dir or --controllers")
+	flags.StringVar(&f.config.StatePath, "state", "",
+		"describe the loaded data in this `file`; if it exists, run on that data without a preload")
+	flags.BoolVar(&f.isPreloadOnly, "preload-only", false, "load the data, write --state and exit")
+	flags.BoolVar(&f.config.SkipsFullScan, "no-full-scan", false,
+		"instead of the final scan, read the orders that the run wrote and a sample of the others")
 	flags.BoolVar(&f.isSearch, "search", false, "search for the held rate, starting at --rate, with fresh data for each trial")
 	flags.Float64Var(&f.searchPrecision, "search-precision", 0.05, "relative precision of --search")
 	flags.IntSliceVar(&f.serverPIDs, "server-pids", nil, "local `pids` whose CPU time per request is reported (default: the nodes of --dir)")
@@ -99,6 +109,9 @@ func (f *flashSaleFlags) runCommand(command *cobra.Command) error {
 		return f.driver.CreateSchema(command.Context())
 	}
 	go bench.DeferCollections(command.Context())
+	if f.isPreloadOnly {
+		return f.preloadData(command.Context())
+	}
 	var result *bench.Result
 	var err error
 	if f.isSearch {
@@ -124,8 +137,16 @@ func (f *flashSaleFlags) resolveConfig(command *cobra.Command) (err error) {
 		return err
 	}
 	f.config.KeepSchema = f.config.KeepSchema || f.config.Shard.Count > 1
+	f.driver.WithIndex = f.config.Workload.NeedsIndex()
+	if f.isColdPreload && f.config.Shard.Index == 0 {
+		f.config.SuspendHotSplits = f.connection.suspendHotSplits
+	}
 	switch {
-	case f.config.Shard.Count > 1 && f.startAt == "" && !f.isCreateOnly:
+	case f.isPreloadOnly && f.config.StatePath == "":
+		return errors.New("--preload-only requires --state")
+	case f.isSearch && f.config.StatePath != "":
+		return errors.New("--search loads fresh data for each trial, so it excludes --state")
+	case f.config.Shard.Count > 1 && f.startAt == "" && !f.isCreateOnly && (!f.isPreloadOnly || f.isColdPreload):
 		return errors.New("--shard requires --start-at, so that all shards run the sale together")
 	case f.isSearch && (f.config.KeepSchema || f.startAt != "" || f.driver.Database != mysqlclient.DefaultDatabase):
 		return errors.New("--search replaces the default database for each trial, so it excludes --shard, --no-create, --start-at and --database")
@@ -165,6 +186,15 @@ func (f *flashSaleFlags) resolveServerPIDs() (map[string][]int, error) {
 		return nil, err
 	}
 	return manifest.GroupPIDsByRole(), nil
+}
+
+func (f *flashSaleFlags) preloadData(ctx context.Context) error {
+	run, err := bench.NewRun(&f.driver, f.config)
+	if err != nil {
+		return err
+	}
+	defer run.Close()
+	return run.Prepare(ctx)
 }
 
 // runSale runs one sale and prints its summary.

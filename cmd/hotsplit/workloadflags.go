@@ -14,6 +14,7 @@ type workloadFlags struct {
 	workload  bench.Workload
 	name      string
 	readRatio float64
+	listRatio float64
 	isStep    bool
 	isReadHot bool
 }
@@ -21,7 +22,8 @@ type workloadFlags struct {
 func (f *workloadFlags) addFlags(command *cobra.Command, defaults bench.Workload) {
 	f.workload = defaults
 	w, flags := &f.workload, command.Flags()
-	flags.StringVar(&f.name, "workload", "sale", "sale, insert (single rows), read (point reads) or hot-row (increments of one row)")
+	flags.StringVar(&f.name, "workload", "sale",
+		"sale, varied (a sale whose shape is drawn from --seed), insert (single rows), read (point reads) or hot-row")
 	flags.IntVar(&w.Rate, "rate", w.Rate, "requests per second, reads included")
 	flags.Var(&w.Mix, "mix", "relative weights of the requests")
 	flags.Float64Var(&f.readRatio, "read-ratio", 0, "rescale --mix so that reads are this fraction")
@@ -43,15 +45,21 @@ func (f *workloadFlags) addFlags(command *cobra.Command, defaults bench.Workload
 	flags.DurationVar(&w.ToggleEvery, "toggle-every", 0, "switch the sale off and on at this interval")
 	flags.IntVar(&w.NoteBytes, "note-bytes", w.NoteBytes, "length of an order's text column; raise it for wide rows")
 	flags.IntVar(&w.ListLimit, "list-limit", w.ListLimit, "length of a list of a seller's newest orders")
+	f.addShapeFlags(command)
 	command.MarkFlagsMutuallyExclusive("step", "ramp")
 	command.MarkFlagsMutuallyExclusive("read-hot", "hot-read-share")
 }
 
 func (f *workloadFlags) resolveWorkload(command *cobra.Command) (bench.Workload, error) {
+	if f.name == "varied" {
+		if err := setVariedDefaults(command, f.workload.Seed); err != nil {
+			return f.workload, err
+		}
+	}
 	w, flags := f.workload, command.Flags()
 	mix := w.Mix.String()
 	switch f.name {
-	case "sale":
+	case "sale", "varied":
 	case "insert":
 		mix, w.WithoutItems = "place=1", true
 	case "read":
@@ -59,7 +67,7 @@ func (f *workloadFlags) resolveWorkload(command *cobra.Command) (bench.Workload,
 	case "hot-row":
 		mix, w.SingleRow = "update=99,read=1", true
 	default:
-		return w, fmt.Errorf("invalid --workload %q: expected sale, insert, read or hot-row", f.name)
+		return w, fmt.Errorf("invalid --workload %q: expected sale, varied, insert, read or hot-row", f.name)
 	}
 	if !flags.Changed("mix") {
 		if err := w.Mix.Set(mix); err != nil {
@@ -68,6 +76,11 @@ func (f *workloadFlags) resolveWorkload(command *cobra.Command) (bench.Workload,
 	}
 	if flags.Changed("read-ratio") {
 		if err := w.Mix.SetReadRatio(f.readRatio); err != nil {
+			return w, err
+		}
+	}
+	if flags.Changed("list-ratio") {
+		if err := w.Mix.SetListRatio(f.listRatio); err != nil {
 			return w, err
 		}
 	}

@@ -6,9 +6,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/history"
 )
 
-// maxListGap limits the absent rows that one gap in a list adds to the history.
-const maxListGap = 1000
-
 // recordRead records w.orders as the answer to a read of operation.Key.
 func (w *worker) recordRead(operation history.Operation, kind history.Kind) {
 	operation.Kind, operation.Version = kind, history.Absent
@@ -33,71 +30,33 @@ func (w *worker) checkContent(order *Order) bool {
 	return isValid
 }
 
-// recordItems checks that w.items holds all items of the order, or none.
+// recordItems checks that w.items holds all items of the order, after equally many amends, or none.
 func (w *worker) recordItems(operation history.Operation) {
-	var buffer [MaxItemCount]Item
-	expected := w.run.dataset.appendItems(buffer[:0], w.run.dataset.toOrderKey(operation.Key))
-	operation.Kind = history.ReadItems
-	if len(w.items) == 0 {
-		operation.Version = history.Absent
-	} else if !slices.Equal(w.items, expected) {
-		w.findings.Addf(history.IncompleteOrder, "%s: a read at %s returned items %v, expected %v", operation.Key, operation.Start, w.items, slices.Clone(expected))
-		return
+	data := w.run.dataset
+	operation.Kind, operation.Version = history.ReadItems, history.Absent
+	if len(w.items) > 0 {
+		var buffer [MaxItemCount]Item
+		expected := data.appendItems(buffer[:0], data.toOrderKey(operation.Key))
+		operation.Version = int32(uint16(data.countItemAmends(&w.items[0])))
+		for index := range expected {
+			expected[index].Quantity += int64(operation.Version)
+		}
+		if !slices.Equal(w.items, expected) {
+			w.findings.Addf(history.IncompleteOrder, "%s: a read at %s returned items %v, expected %v",
+				operation.Key, operation.Start, w.items, slices.Clone(expected))
+			return
+		}
 	}
 	w.appendOperation(operation)
 }
 
-// recordList records a list as one read for each own row that it returned, and
-// one read of "no row" for each sequence below acknowledgedEnd that it skipped.
-func (w *worker) recordList(operation history.Operation, acknowledgedEnd uint32) {
-	if !w.checkListShape(operation) {
-		return
-	}
+// recordRowCounts checks that a committed transaction changed an order with all its items, or nothing.
+func (w *worker) recordRowCounts(operation *history.Operation, counts RowCounts) {
 	data := w.run.dataset
-	operation.Kind = history.Read
-	nextSequence := int64(acknowledgedEnd) - 1
-	recordGap := func(lastSkipped int64) {
-		for count := 0; nextSequence >= max(lastSkipped, 0) && count < maxListGap; count++ {
-			operation.Key.Sequence, operation.Version, operation.Token = uint32(nextSequence), history.Absent, 0
-			w.appendOperation(operation)
-			nextSequence--
-		}
+	if expected := (RowCounts{1, int64(data.countItems(data.toOrderKey(operation.Key)))}); counts == (RowCounts{}) {
+		operation.Version = history.Absent
+	} else if counts != expected {
+		w.findings.Addf(history.IncompleteOrder, "%s: a transaction at %s changed %+v, expected %+v or no row",
+			operation.Key, operation.Start, counts, expected)
 	}
-	for index := range w.orders {
-		order := &w.orders[index]
-		sequence := data.toSequence(order.OrderID)
-		recordGap(sequence + 1)
-		nextSequence = min(nextSequence, sequence)
-		if !data.isForeign(order.OrderKey) {
-			operation.Key.Sequence, operation.Version, operation.Token = uint32(sequence), int32(order.Version), uint32(order.Token)
-			w.appendOperation(operation)
-			nextSequence = min(nextSequence, sequence-1)
-		}
-	}
-	if len(w.orders) < w.run.config.Workload.ListLimit {
-		recordGap(0)
-	}
-}
-
-func (w *worker) checkListShape(operation history.Operation) bool {
-	seller := operation.Key.Seller
-	for index := range w.orders {
-		order := &w.orders[index]
-		_, isIssued := w.run.toIssuedKey(order.OrderKey)
-		category := history.WrongValue
-		switch {
-		case order.SellerID != int64(seller) || !isIssued && !w.run.dataset.isForeign(order.OrderKey):
-			category = history.Misplaced
-		case index > 0 && order.OrderID == w.orders[index-1].OrderID:
-			category = history.Doubled
-		case index > 0 && order.OrderID > w.orders[index-1].OrderID || index >= w.run.config.Workload.ListLimit:
-		case !w.checkContent(order):
-			return false
-		default:
-			continue
-		}
-		w.findings.Addf(category, "seller %d: a list at %s returned %+v as row %d", seller, operation.Start, order.OrderKey, index)
-		return false
-	}
-	return true
 }

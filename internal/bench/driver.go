@@ -51,6 +51,21 @@ type Item struct {
 	PriceCents int64
 }
 
+// ListQuery selects a page of a seller's orders, newest first.
+type ListQuery struct {
+	SellerID      int64
+	Limit, Offset int
+	// ByCreatedAt sorts by CreatedAt, which has a secondary index, instead of OrderID.
+	ByCreatedAt bool
+	// Before, if not zero, is an exclusive upper bound on the sort column.
+	Before int64
+	// TotalBelow, if not zero, is an exclusive upper bound on TotalCents.
+	TotalBelow int64
+}
+
+// RowCounts are the rows of each table that a transaction changed.
+type RowCounts struct{ Orders, Items int64 }
+
 // Driver is a database under test.
 type Driver interface {
 	// CreateSchema creates empty tables.
@@ -68,11 +83,14 @@ type Client interface {
 	// InsertOrders inserts all rows atomically. items may be empty.
 	InsertOrders(orders []Order, items []Item) error
 	UpdateOrder(key OrderKey, token int64) (found bool, err error)
+	// AmendOrder is UpdateOrder that also, atomically, adds 1 to BuyerID and to each item's Quantity.
+	AmendOrder(key OrderKey, token int64) (RowCounts, error)
+	// DeleteOrder deletes an order and its items atomically.
+	DeleteOrder(key OrderKey) (RowCounts, error)
 	ReadOrder(key OrderKey, visit func(*Order)) error
 	// ReadItems visits an order's items by ascending index.
 	ReadItems(key OrderKey, visit func(*Item)) error
-	// ListNewestOrders visits a seller's last limit orders by descending id.
-	ListNewestOrders(sellerID int64, limit int, visit func(*Order)) error
+	ListOrders(query ListQuery, visit func(*Order)) error
 	// ScanOrders and ScanItems visit all rows of shard in any order. They may
 	// visit those of other shards too.
 	ScanOrders(shard Shard, visit func(*Order)) error

@@ -28,6 +28,7 @@ type request struct {
 	sent           time.Duration
 	key            history.Key
 	token          uint32
+	list           listShape
 	kind           requestKind
 	isHot          bool
 	contendedIndex int8
@@ -46,7 +47,7 @@ type sellerState struct {
 type generator struct {
 	workload      *Workload
 	random        *rand.Rand
-	meanGap       float64   // Nanoseconds between requests.
+	meanGap       float64   // Nanoseconds between requests at the full rate.
 	sellerCDF     []float64 // Indexed by seller id; there is no seller 0.
 	preloadCounts []uint32
 	sellers       []sellerState
@@ -88,16 +89,21 @@ func newGenerator(workload *Workload, shard Shard) *generator {
 		g.contended[index] = key
 		g.preloadCounts[key.Seller] = max(g.preloadCounts[key.Seller], key.Sequence+1)
 	}
-	for seller, count := range g.preloadCounts {
+	g.setPreloadCounts(g.preloadCounts)
+	return g
+}
+
+func (g *generator) setPreloadCounts(counts []uint32) {
+	g.preloadCounts = counts
+	for seller, count := range counts {
 		g.sellers[seller].issuedCount.Store(count)
 		g.sellers[seller].acknowledgedEnd.Store(count)
 	}
-	return g
 }
 
 // generateRequest returns the next request, or false after the last.
 func (g *generator) generateRequest() (request, bool) {
-	g.clock += g.random.ExpFloat64() * g.meanGap
+	g.clock += g.random.ExpFloat64() * g.meanGap / g.workload.getRateFraction(time.Duration(g.clock))
 	r := request{scheduled: time.Duration(g.clock), kind: g.drawKind(), contendedIndex: notContended}
 	if r.scheduled >= g.workload.GetDuration() {
 		return r, false
@@ -109,10 +115,12 @@ func (g *generator) generateRequest() (request, bool) {
 	case isPointRequest && g.workload.SingleRow:
 		r.key = g.contended[0]
 	case isPointRequest && g.joinBurst(&r):
+	case r.kind == listRequest:
+		r.list = g.drawListShape(r.key.Seller)
 	default:
 		g.drawSequence(&r)
 	}
-	if r.kind == updateRequest {
+	if r.kind == updateRequest || r.kind == amendRequest {
 		g.lastToken++
 		r.token = g.lastToken
 	}
@@ -142,16 +150,22 @@ func (g *generator) drawSeller(kind requestKind, intensity float64, firstHotSell
 }
 
 // drawSequence selects half of the existing orders uniformly and half from the
-// seller's newest tenth. A few reads race with the seller's latest place request.
+// seller's newest tenth, unless NewestShare or UniformKeys applies. A few reads
+// race with the seller's latest place request.
 func (g *generator) drawSequence(r *request) {
 	seller := &g.sellers[r.key.Seller]
 	end, draw := seller.acknowledgedEnd.Load(), g.random.IntN(100)
-	if end == 0 && r.kind == updateRequest {
+	if end == 0 && r.kind.isWrite() {
 		r.kind = placeRequest
 	}
 	switch {
 	case r.kind == placeRequest:
 		r.key.Sequence = seller.issuedCount.Add(1) - 1
+	case r.kind.isWrite() && g.random.Float64() < g.workload.NewestShare:
+		pageLength := uint32(max(g.workload.ListLimit, g.workload.MaxListLimit))
+		r.key.Sequence = end - 1 - g.random.Uint32N(min(end, pageLength))
+	case end > 0 && g.workload.UniformKeys:
+		r.key.Sequence = g.random.Uint32N(end)
 	case end == 0 || draw < 2 && !r.kind.isWrite():
 		r.key.Sequence = max(seller.issuedCount.Load(), 1) - 1
 	case draw < 50:
@@ -159,8 +173,8 @@ func (g *generator) drawSequence(r *request) {
 	default:
 		r.key.Sequence = g.random.Uint32N(end)
 	}
-	// Only bursts may update a contended row, or its concurrency would be unbounded.
-	if r.kind == updateRequest && slices.Contains(g.contended[:], r.key) {
+	// Only bursts may change a contended row, or its concurrency would be unbounded.
+	if r.kind.isWrite() && slices.Contains(g.contended[:], r.key) {
 		r.kind, r.key.Sequence = placeRequest, seller.issuedCount.Add(1)-1
 	}
 }

@@ -28,6 +28,9 @@ func (r *Run) OfferLoad(ctx context.Context) error {
 	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}
+	if err := r.removeState(); err != nil {
+		return err
+	}
 	var workers, monitors sync.WaitGroup
 	writeQueue, readQueue := r.startWorkers(&workers)
 	monitorCtx, stopMonitors := context.WithCancel(ctx)

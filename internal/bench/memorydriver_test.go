@@ -129,9 +129,57 @@ func (d *memoryDriver) ReadItems(key OrderKey, visit func(*Item)) error {
 	return nil
 }
 
-func (d *memoryDriver) ListNewestOrders(sellerID int64, limit int, visit func(*Order)) error {
+func (d *memoryDriver) countRows(key OrderKey) RowCounts {
+	if _, found := d.orders[key.SellerID][key.OrderID]; !found {
+		return RowCounts{}
+	}
+	return RowCounts{1, int64(len(d.items[key]))}
+}
+
+func (d *memoryDriver) AmendOrder(key OrderKey, token int64) (RowCounts, error) {
 	defer d.lockForCall()()
-	orders := slices.SortedFunc(maps.Values(d.orders[sellerID]), func(a, b Order) int { return cmp.Compare(b.OrderID, a.OrderID) })
+	isApplied, err := d.drawOutcome()
+	if order, found := d.orders[key.SellerID][key.OrderID]; found && isApplied {
+		order.Version, order.Token, order.BuyerID = order.Version+1, token, order.BuyerID+1
+		d.orders[key.SellerID][key.OrderID] = order
+		if !d.hasDefect("amends only the order") {
+			for index := range d.items[key] {
+				d.items[key][index].Quantity++
+			}
+		}
+	}
+	return d.countRows(key), err
+}
+
+func (d *memoryDriver) DeleteOrder(key OrderKey) (RowCounts, error) {
+	defer d.lockForCall()()
+	counts := d.countRows(key)
+	isApplied, err := d.drawOutcome()
+	if isApplied && !d.hasDefect("ignores a delete") {
+		delete(d.orders[key.SellerID], key.OrderID)
+		if !d.hasDefect("deletes only the order") {
+			delete(d.items, key)
+		}
+	}
+	return counts, err
+}
+
+func (d *memoryDriver) ListOrders(query ListQuery, visit func(*Order)) error {
+	defer d.lockForCall()()
+	switch {
+	case d.hasDefect("ignores a filter"):
+		query.TotalBelow = 0
+	case d.hasDefect("narrows a filter"):
+		query.TotalBelow /= 2
+	case query.Offset > 0 && d.hasDefect("skips too many rows"):
+		query.Offset++
+	case query.Offset > 0 && d.hasDefect("skips too few rows"):
+		query.Offset--
+	}
+	orders := slices.Collect(maps.Values(d.orders[query.SellerID]))
+	orders = slices.DeleteFunc(orders, func(order Order) bool { return !query.matchesOrder(&order) })
+	slices.SortFunc(orders, func(a, b Order) int { return cmp.Compare(query.getSortValue(&b), query.getSortValue(&a)) })
+	orders = orders[min(query.Offset, len(orders)):]
 	if len(orders) > 2 && d.hasDefect("skips a row in a list") {
 		orders = slices.Delete(orders, 1, 2)
 	}
@@ -141,7 +189,7 @@ func (d *memoryDriver) ListNewestOrders(sellerID int64, limit int, visit func(*O
 	if d.hasDefect("returns an empty list") {
 		orders = nil
 	}
-	for _, order := range orders[:min(limit, len(orders))] {
+	for _, order := range orders[:min(query.Limit, len(orders))] {
 		visit(&order)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/history"
+	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
 const (
@@ -19,12 +20,30 @@ const (
 	// setupTimeout limits each step outside the load, with its retries.
 	setupTimeout    = 2 * time.Minute
 	setupRetryDelay = 100 * time.Millisecond
+	// loadDecayTime is eight time constants of the stores' load counters.
+	loadDecayTime = 8 * time.Second
 )
 
 // preloadBatch is count consecutive orders, in seller order, from first.
 type preloadBatch struct {
 	first history.Key
 	count int
+}
+
+// preloadWithoutHotSplits keeps hot splits suspended, if Config.SuspendHotSplits is
+// set, until the load of every shard's preload has decayed.
+func (r *Run) preloadWithoutHotSplits(ctx context.Context) error {
+	if r.config.SuspendHotSplits == nil {
+		return r.preloadOrders(ctx)
+	}
+	resume, err := r.config.SuspendHotSplits(ctx)
+	if err != nil {
+		return err
+	}
+	if err = r.preloadOrders(ctx); err == nil {
+		err = wait.Sleep(ctx, max(loadDecayTime, time.Until(r.config.StartAt.Add(-r.config.Settle-time.Second))))
+	}
+	return errors.Join(err, resume())
 }
 
 // preloadOrders inserts batches in random order, so that no seller gets more
@@ -54,7 +73,7 @@ func (r *Run) preloadOrders(ctx context.Context) error {
 }
 
 func (r *Run) planPreload() (batches []preloadBatch, orderCount int) {
-	batchLength := min(preloadBatchOrders, preloadBatchBytes/(r.config.Workload.NoteBytes+1))
+	batchLength := min(preloadBatchOrders, preloadBatchBytes/((r.dataset.NoteBytes+r.dataset.MaxNoteBytes)/2+1))
 	for seller, count := range r.generator.preloadCounts {
 		for sequence := range count {
 			if orderCount%batchLength == 0 {

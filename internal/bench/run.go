@@ -34,8 +34,15 @@ type Config struct {
 	RequestTimeout time.Duration
 	// SkipsRetries makes error 1213 final, like an application that sheds load.
 	SkipsRetries bool
+	// SkipsFullScan replaces the final scan with reads of the orders that the run wrote.
+	SkipsFullScan bool
 	// KeepSchema uses existing, empty tables.
 	KeepSchema bool
+	// StatePath, if set, names a file that describes the loaded data. If it exists, the
+	// run uses that data. It is written after the preload and after a correct run.
+	StatePath string
+	// SuspendHotSplits, if set, is called before the preload, and its result after it.
+	SuspendHotSplits func(ctx context.Context) (resume func() error, err error)
 	// Settle is a pause between the preload and the load.
 	Settle time.Duration
 	// StartAt, if set, is the time at which the load starts.
@@ -74,6 +81,7 @@ type Run struct {
 	// dispatchedSeconds is the number of seconds whose requests are all queued.
 	dispatchedSeconds atomic.Int64
 	scanned           history.Orders // The final scan and its findings.
+	loaded            *dataState     // Nil unless the data is from an earlier run.
 
 	mu     sync.Mutex
 	result Result // Events, Errors and the spreads are guarded by mu during the load.
@@ -101,9 +109,15 @@ func NewRun(driver Driver, config Config) (*Run, error) {
 		return nil, fmt.Errorf("invalid --timeout %s: expected more than %s", config.RequestTimeout, MaxDelay)
 	}
 	r := &Run{driver: driver, config: config}
-	r.dataset = newDataset(&r.config.Workload, config.Shard)
+	r.dataset = newDataset(config.Workload.getRowFormat(), config.Shard)
 	r.generator = newGenerator(&r.config.Workload, config.Shard)
-	r.result = Result{Workload: config.Workload, ShardCount: config.Shard.Count, Shards: []int{config.Shard.Index}, ConnectionCount: config.ConnectionCount}
+	if err := r.loadState(); err != nil {
+		return nil, fmt.Errorf("invalid --state %s: %w", config.StatePath, err)
+	}
+	r.result = Result{
+		Workload: r.config.Workload, ConnectionCount: config.ConnectionCount,
+		ShardCount: config.Shard.Count, Shards: []int{config.Shard.Index},
+	}
 	return r, nil
 }
 
@@ -120,7 +134,7 @@ func (r *Run) Execute(ctx context.Context) (*Result, error) {
 
 // Prepare creates the schema, connects and preloads.
 func (r *Run) Prepare(ctx context.Context) error {
-	if !r.config.KeepSchema {
+	if !r.config.KeepSchema && r.loaded == nil {
 		if err := r.driver.CreateSchema(ctx); err != nil {
 			return fmt.Errorf("create schema: %w", err)
 		}
@@ -144,8 +158,16 @@ func (r *Run) Prepare(ctx context.Context) error {
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	if err := r.preloadOrders(ctx); err != nil {
-		return fmt.Errorf("preload: %w", err)
+	if r.loaded == nil {
+		if err := r.preloadWithoutHotSplits(ctx); err != nil {
+			return fmt.Errorf("preload: %w", err)
+		}
+		if err := r.saveState(); err != nil {
+			return err
+		}
+	}
+	if !r.config.StartAt.IsZero() && r.config.SuspendHotSplits != nil {
+		return nil // The time until StartAt is the pause.
 	}
 	return wait.Sleep(ctx, r.config.Settle)
 }
@@ -164,10 +186,14 @@ func (r *Run) Close() {
 func (r *Run) GetHistory() *history.Orders {
 	h := r.scanned
 	h.PreloadCounts, h.Contended = r.generator.preloadCounts, r.generator.listContendedRows()
+	if r.loaded != nil {
+		h.Initial = r.loaded.Changed
+	}
 	h.Findings = history.Report{}
 	h.Findings.Merge(r.scanned.Findings)
 	for _, w := range r.workers {
 		h.Operations = append(h.Operations, w.chunks...)
+		h.Counts = append(h.Counts, w.counts...)
 		h.Findings.Merge(w.findings)
 	}
 	return &h

@@ -52,10 +52,10 @@ func (t *Traffic) merge(other *Traffic) {
 }
 
 func (t *Traffic) selectHistogram(kind requestKind) *Histogram {
-	switch kind {
-	case placeRequest, updateRequest:
+	switch {
+	case kind.isWrite():
 		return &t.Writes
-	case readRequest:
+	case kind == readRequest:
 		return &t.PointReads
 	}
 	return &t.RangeReads

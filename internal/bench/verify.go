@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,7 +15,8 @@ import (
 
 const (
 	// lookupCount scanned orders are also read by key.
-	lookupCount = 5000
+	lookupCount       = 5000
+	lookupParallelism = 128
 	// A scan's deadline moves forward after this many rows.
 	scanProgressRows = 4096
 )
@@ -39,17 +41,27 @@ func (r *Run) Verify(ctx context.Context) (*Result, error) {
 	r.result.Violations = h.Check()
 	r.result.Checked = countChecked(h)
 	r.result.summarize()
-	return &r.result, nil
+	if r.result.Violations.CountViolations() > 0 {
+		return &r.result, nil
+	}
+	return &r.result, r.saveState()
 }
 
-// scanTables replaces h.Scan and h.Findings. It scans the orders first.
-func (w *worker) scanTables(ctx context.Context, h *history.Orders) error {
-	r := w.run
+func (r *Run) resetScan(h *history.Orders) {
 	h.Scan, h.Findings = make([][]history.ScannedOrder, len(r.generator.sellers)), history.Report{}
 	for seller := range h.Scan {
 		// Sequence 0 is read even if it was never issued.
 		h.Scan[seller] = make([]history.ScannedOrder, max(r.generator.sellers[seller].issuedCount.Load(), 1))
 	}
+}
+
+// scanTables replaces h.Scan and h.Findings. It scans the orders first.
+func (w *worker) scanTables(ctx context.Context, h *history.Orders) error {
+	r := w.run
+	if r.config.SkipsFullScan {
+		return r.readWrittenOrders(ctx, h)
+	}
+	r.resetScan(h)
 	rowCount := 0
 	// locateRow returns nil for a row that this shard does not check.
 	locateRow := func(key OrderKey, isValid bool, row any) *history.ScannedOrder {
@@ -79,33 +91,51 @@ func (w *worker) scanTables(ctx context.Context, h *history.Orders) error {
 		return err
 	}
 	return w.client.ScanItems(r.config.Shard, func(item *Item) {
-		if scanned := locateRow(item.OrderKey, r.dataset.isValidItem(item), item); scanned != nil {
-			scanned.ItemRowCount = min(scanned.ItemRowCount, math.MaxUint8-1) + 1
-			scanned.ItemMask |= 1 << (item.Index & 7)
+		if scanned := locateRow(item.OrderKey, true, item); scanned != nil {
+			w.addScannedItem(scanned, item, &h.Findings)
 		}
 	})
+}
+
+func (w *worker) addScannedItem(scanned *history.ScannedOrder, item *Item, findings *history.Report) {
+	switch amendCount := w.run.dataset.countItemAmends(item); {
+	case !w.run.dataset.isValidItem(item, amendCount):
+		findings.Addf(history.WrongValue, "the final scan returned %+v, which differs from what was written", *item)
+	case scanned.ItemRowCount > 0 && scanned.ItemAmendCount != uint16(amendCount):
+		findings.Addf(history.IncompleteOrder, "the final scan returned %+v after %d amends, and another item after %d",
+			*item, amendCount, scanned.ItemAmendCount)
+	default:
+		scanned.ItemAmendCount = uint16(amendCount)
+	}
+	scanned.ItemRowCount = min(scanned.ItemRowCount, math.MaxUint8-1) + 1
+	scanned.ItemMask |= 1 << (item.Index & 7)
 }
 
 func (w *worker) addScannedOrder(scanned *history.ScannedOrder, order *Order) {
 	scanned.RowCount = min(scanned.RowCount, math.MaxUint8-1) + 1
 	scanned.Version, scanned.Token = int32(order.Version), uint32(order.Token)
+	scanned.AmendCount = uint16(w.run.dataset.countAmends(order))
 	scanned.ExpectedItemCount = uint8(w.run.dataset.countItems(order.OrderKey))
 }
 
-// rereadLateOrders completes h.Scan for the place requests of unknown outcome
-// that took effect between the scan of the orders and that of the items.
+// rereadLateOrders completes h.Scan for the place and delete requests of unknown
+// outcome that took effect between the scan of the orders and that of the items.
 func (w *worker) rereadLateOrders(ctx context.Context, h *history.Orders) error {
 	for _, other := range w.run.workers {
 		for _, chunk := range other.chunks {
 			for _, operation := range chunk {
 				scanned := &h.Scan[operation.Key.Seller][operation.Key.Sequence]
-				if operation.Kind != history.Place || operation.Outcome != history.Unknown || scanned.RowCount > 0 || scanned.ItemMask == 0 {
+				isLatePlace := operation.Kind == history.Place && scanned.RowCount == 0 && scanned.ItemMask != 0
+				isLateDelete := operation.Kind == history.Delete && scanned.RowCount == 1 && scanned.ItemMask == 0
+				if operation.Outcome != history.Unknown || !isLatePlace && !isLateDelete {
 					continue
 				}
 				if _, err := w.lookUpOrder(ctx, operation.Key); err != nil {
 					return err
 				}
-				if len(w.orders) > 0 && w.checkContent(&w.orders[0]) {
+				if isLateDelete && len(w.orders) == 0 {
+					*scanned = history.ScannedOrder{}
+				} else if isLatePlace && len(w.orders) > 0 && w.checkContent(&w.orders[0]) {
 					w.addScannedOrder(scanned, &w.orders[0])
 				}
 			}
@@ -138,18 +168,25 @@ func (r *Run) lookUpSample(ctx context.Context, h *history.Orders) error {
 			}
 		}
 	}
-	workers := r.workers[:min(len(r.workers), preloadParallelism)]
+	return r.visitKeys(ctx, keys, func(w *worker, key history.Key) error {
+		operation, err := w.lookUpOrder(ctx, key)
+		if err == nil {
+			w.recordRead(operation, history.Lookup)
+		}
+		return err
+	})
+}
+
+// visitKeys divides keys among the workers.
+func (r *Run) visitKeys(ctx context.Context, keys []history.Key, visit func(*worker, history.Key) error) error {
+	workers := r.workers[:min(len(r.workers), lookupParallelism)]
 	group, ctx := errgroup.WithContext(ctx)
 	for offset, w := range workers {
-		group.Go(func() error {
-			for index := offset; index < len(keys); index += len(workers) {
-				operation, err := w.lookUpOrder(ctx, keys[index])
-				if err != nil {
-					return err
-				}
-				w.recordRead(operation, history.Lookup)
+		group.Go(func() (err error) {
+			for index := offset; index < len(keys) && err == nil; index += len(workers) {
+				err = cmp.Or(visit(w, keys[index]), ctx.Err())
 			}
-			return nil
+			return err
 		})
 	}
 	return group.Wait()

@@ -22,6 +22,7 @@ type worker struct {
 	run      *Run
 	client   Client
 	chunks   [][]history.Operation
+	counts   []history.Count
 	findings history.Report
 
 	// The rows of the current request.
@@ -67,8 +68,12 @@ func (w *worker) serveRequest(r *request) {
 func (w *worker) attemptRequest(r *request, operation *history.Operation) (err error) {
 	key := w.run.dataset.toOrderKey(r.key)
 	w.orders, w.items = w.orders[:0], w.items[:0]
-	acknowledgedEnd := w.run.generator.sellers[r.key.Seller].acknowledgedEnd.Load()
+	var counts RowCounts
 	switch r.kind {
+	case amendRequest:
+		counts, err = w.client.AmendOrder(key, int64(r.token))
+	case deleteRequest:
+		counts, err = w.client.DeleteOrder(key)
 	case placeRequest:
 		w.orders, w.items = append(w.orders, w.run.dataset.buildOrder(key)), w.run.dataset.appendItems(w.items, key)
 		err = w.client.InsertOrders(w.orders, w.items)
@@ -82,17 +87,31 @@ func (w *worker) attemptRequest(r *request, operation *history.Operation) (err e
 	case itemsRequest:
 		err = w.client.ReadItems(key, w.visitItem)
 	case listRequest:
-		err = w.client.ListNewestOrders(key.SellerID, w.run.config.Workload.ListLimit, w.visitOrder)
+		return w.attemptList(r, operation)
 	}
 	operation.End = w.run.getElapsed()
 	switch {
 	case err != nil:
 	case r.kind == readRequest:
 		w.recordRead(*operation, history.Read)
-	case r.kind == itemsRequest && !w.run.config.Workload.WithoutItems:
+	case r.kind == itemsRequest && !w.run.dataset.WithoutItems:
 		w.recordItems(*operation)
-	case r.kind == listRequest:
-		w.recordList(*operation, acknowledgedEnd)
+	case r.kind == amendRequest || r.kind == deleteRequest:
+		w.recordRowCounts(operation, counts)
+	}
+	return err
+}
+
+func (w *worker) attemptList(r *request, operation *history.Operation) error {
+	end := w.run.generator.sellers[r.key.Seller].acknowledgedEnd.Load()
+	if r.list.endSequence > 0 {
+		end = min(end, r.list.endSequence)
+	}
+	query := w.run.dataset.buildListQuery(r.key.Seller, r.list)
+	err := w.client.ListOrders(query, w.visitOrder)
+	operation.End = w.run.getElapsed()
+	if err == nil {
+		w.recordList(*operation, &query, int64(end))
 	}
 	return err
 }
@@ -110,8 +129,11 @@ func (w *worker) recordOutcome(r *request, operation history.Operation, err erro
 	case err != nil:
 		operation.Outcome = history.Refused
 	}
-	if r.kind == updateRequest {
-		operation.Kind = history.Update
+	switch r.kind {
+	case updateRequest, amendRequest:
+		operation.Kind, operation.ChangesItems = history.Update, r.kind == amendRequest
+	case deleteRequest:
+		operation.Kind = history.Delete
 	}
 	if r.kind.isWrite() {
 		w.appendOperation(operation)

@@ -18,6 +18,7 @@ const (
 	maxSellerCount = 10_000_000
 	maxNoteBytes   = 32 << 10
 	maxListLimit   = 1000
+	maxSurge       = 100
 	// Sequences and tokens have 32 bits.
 	maxOperationCount = 1 << 30
 )
@@ -31,15 +32,18 @@ const (
 	readRequest
 	itemsRequest
 	listRequest
+	amendRequest
+	deleteRequest
 	requestKindCount
 )
 
-var requestKindNames = []string{"place", "update", "read", "items", "list"}
+var requestKindNames = []string{"place", "update", "read", "items", "list", "amend", "delete"}
 
-func (k requestKind) isWrite() bool { return k <= updateRequest }
+func (k requestKind) isWrite() bool { return k <= updateRequest || k >= amendRequest }
 
 // Mix holds the relative weights of placing an order, updating one, reading one,
-// reading one's items and listing a seller's newest. It is a flag value.
+// reading one's items, listing a seller's newest, amending one with its items, and
+// deleting one. It is a flag value.
 type Mix [requestKindCount]int
 
 // Set parses weights such as "place=30,update=20,read=50".
@@ -71,8 +75,11 @@ func (m *Mix) String() string {
 // Type names the flag value in help text.
 func (m *Mix) Type() string { return "weights" }
 
-func (m *Mix) sumWrites() int { return m[placeRequest] + m[updateRequest] }
-func (m *Mix) sumReads() int  { return m[readRequest] + m[itemsRequest] + m[listRequest] }
+func (m *Mix) sumWrites() int {
+	return m[placeRequest] + m[updateRequest] + m[amendRequest] + m[deleteRequest]
+}
+
+func (m *Mix) sumReads() int { return m[readRequest] + m[itemsRequest] + m[listRequest] }
 
 // SetReadRatio rescales the weights so that reads are this fraction of all requests.
 func (m *Mix) SetReadRatio(ratio float64) error {
@@ -87,6 +94,19 @@ func (m *Mix) SetReadRatio(ratio float64) error {
 			m[kind] = int(10000*ratio*float64(weight)/readSum + 0.5)
 		}
 	}
+	return nil
+}
+
+// SetListRatio rescales the weights so that lists are this fraction of all requests.
+func (m *Mix) SetListRatio(ratio float64) error {
+	otherSum := float64(m.sumWrites() + m.sumReads() - m[listRequest])
+	if !(ratio >= 0 && ratio <= 1) || otherSum == 0 {
+		return fmt.Errorf("invalid --list-ratio %v: expected 0 to 1, and a mix with other requests", ratio)
+	}
+	for kind, weight := range m {
+		m[kind] = int(10000*(1-ratio)*float64(weight)/otherSum + 0.5)
+	}
+	m[listRequest] = int(10000*ratio + 0.5)
 	return nil
 }
 
@@ -119,7 +139,9 @@ type Workload struct {
 	Seed uint64 `json:"seed"`
 	// Rate is in requests per second.
 	Rate int `json:"rate"`
-	Mix  Mix `json:"mix"`
+	// Surge, if above 1, divides Rate before the sale. The rate then climbs with the sale.
+	Surge float64 `json:"surge,omitempty"`
+	Mix   Mix     `json:"mix"`
 
 	SellerCount  int     `json:"sellers"`
 	ZipfExponent float64 `json:"zipf"`
@@ -143,8 +165,23 @@ type Workload struct {
 	// ToggleEvery, if set, switches the sale off and on at this interval.
 	ToggleEvery time.Duration `json:"toggle_every_ns"`
 
-	NoteBytes int `json:"note_bytes"`
-	ListLimit int `json:"list_limit"`
+	// The lengths of notes and of lists are uniform up to their maximum, if that is larger.
+	NoteBytes    int `json:"note_bytes"`
+	MaxNoteBytes int `json:"max_note_bytes,omitempty"`
+	ListLimit    int `json:"list_limit"`
+	MaxListLimit int `json:"max_list_limit,omitempty"`
+	// The fractions of the lists that have a filter, use the secondary index, and read a later page.
+	ListFilterShare float64 `json:"list_filter_share,omitempty"`
+	ListIndexShare  float64 `json:"list_index_share,omitempty"`
+	ListPageShare   float64 `json:"list_page_share,omitempty"`
+	// MinSelectivity is the smallest fraction of the orders that a filter matches.
+	MinSelectivity float64 `json:"min_selectivity,omitempty"`
+	// NewestShare of the updates, amends and deletes go to the first page of the seller's list.
+	NewestShare float64 `json:"newest_share,omitempty"`
+	// UniformKeys spreads the other requests by key evenly over a seller's orders.
+	UniformKeys bool `json:"uniform_keys,omitempty"`
+	// RandomIDs replaces ascending order ids. All lists then use the secondary index.
+	RandomIDs bool `json:"random_ids,omitempty"`
 	// WithoutItems makes placing an order a single-row insert.
 	WithoutItems bool `json:"without_items"`
 	// SingleRow directs all updates and point reads to one order.
@@ -158,8 +195,23 @@ func NewSaleWorkload() Workload {
 		SellerCount: 10_000, ZipfExponent: 0.8, PreloadCount: 200_000, HotPreloadCount: 20_000,
 		HotSellerCount: 1, HotWriteShare: 0.35, HotReadShare: 0.35,
 		Warmup: 5 * time.Second, Before: 10 * time.Second, Ramp: time.Minute, Hold: 20 * time.Second,
-		NoteBytes: 64, ListLimit: 20,
+		NoteBytes: 64, ListLimit: 20, MinSelectivity: 0.02, Surge: 1,
 	}
+}
+
+// NeedsIndex reports whether any list sorts by created_at.
+func (w *Workload) NeedsIndex() bool {
+	return w.ListIndexShare > 0 || w.RandomIDs && w.Mix[listRequest] > 0
+}
+
+func (w *Workload) getRowFormat() rowFormat {
+	return rowFormat{w.Seed, w.NoteBytes, max(w.NoteBytes, w.MaxNoteBytes), w.WithoutItems, w.RandomIDs}
+}
+
+// getRateFraction returns the current rate as a fraction of Rate.
+func (w *Workload) getRateFraction(elapsed time.Duration) float64 {
+	intensity, _ := w.getSale(elapsed)
+	return intensity + (1-intensity)/max(w.Surge, 1)
 }
 
 // GetDuration returns the length of all phases.
@@ -223,6 +275,19 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("invalid --note-bytes %d: expected 0 to %d", w.NoteBytes, maxNoteBytes)
 	case w.ListLimit < 1 || w.ListLimit > maxListLimit:
 		return fmt.Errorf("invalid --list-limit %d: expected 1 to %d", w.ListLimit, maxListLimit)
+	case w.MaxNoteBytes < 0 || w.MaxNoteBytes > maxNoteBytes:
+		return fmt.Errorf("invalid --max-note-bytes %d: expected 0 to %d", w.MaxNoteBytes, maxNoteBytes)
+	case w.MaxListLimit < 0 || w.MaxListLimit > maxListLimit:
+		return fmt.Errorf("invalid --max-list-limit %d: expected 0 to %d", w.MaxListLimit, maxListLimit)
+	case !isFraction(w.ListFilterShare) || !isFraction(w.ListIndexShare) || !isFraction(w.ListPageShare):
+		return fmt.Errorf("invalid --list-filter-share %v, --list-index-share %v or --list-page-share %v: expected 0 to 1",
+			w.ListFilterShare, w.ListIndexShare, w.ListPageShare)
+	case w.ListFilterShare > 0 && !(w.MinSelectivity > 0 && w.MinSelectivity <= maxSelectivity):
+		return fmt.Errorf("invalid --min-selectivity %v: expected above 0, up to %v", w.MinSelectivity, maxSelectivity)
+	case !isFraction(w.NewestShare):
+		return fmt.Errorf("invalid --newest-share %v: expected 0 to 1", w.NewestShare)
+	case w.Surge != 0 && !(w.Surge >= 1 && w.Surge <= maxSurge):
+		return fmt.Errorf("invalid --surge %v: expected 1 to %d", w.Surge, maxSurge)
 	}
 	return nil
 }

@@ -38,16 +38,19 @@ const (
 	Update
 	// Read observes Version and Token.
 	Read
-	// ReadItems observes only whether the order exists: Version is Absent or 0.
+	// ReadItems observes the items: Version is Absent, or the number of updates that changed them.
 	ReadItems
 	// Lookup is a Read by key that starts after the final scan.
 	Lookup
 	// scan is the final scan's observation of one order.
 	scan
+	// Delete removes an order and its items. The key is never used again. Version is
+	// Absent if the database reported that there is no such order.
+	Delete
 )
 
 func (k Kind) String() string {
-	return [...]string{"place", "update", "read", "read of items", "lookup", "scan"}[k]
+	return [...]string{"place", "update", "read", "read of items", "lookup", "scan", "delete"}[k]
 }
 
 // Absent is the version of an order that does not exist.
@@ -73,6 +76,8 @@ type Operation struct {
 	Token   uint32
 	Kind    Kind
 	Outcome Outcome
+	// ChangesItems marks an Update of both the order and its items.
+	ChangesItems bool `json:",omitempty"`
 }
 
 func (o *Operation) String() string {
@@ -84,7 +89,7 @@ func (o *Operation) String() string {
 		return fmt.Sprintf("final scan: version %d token %d", o.Version, o.Token)
 	case o.Version == Absent:
 		return fmt.Sprintf("%s %s: no row", o.Kind, interval)
-	case o.Kind == Place || o.Kind == Update:
+	case o.Kind == Place || o.Kind == Update || o.Kind == Delete:
 		return fmt.Sprintf("%s %s token %d: %s", o.Kind, interval, o.Token, o.Outcome)
 	}
 	return fmt.Sprintf("%s %s: version %d token %d", o.Kind, interval, o.Version, o.Token)
@@ -100,12 +105,25 @@ type ScannedOrder struct {
 	// ItemMask has bit i set if item i was returned.
 	ItemMask          uint8
 	ExpectedItemCount uint8
+	// The number of updates that changed the items, according to the order and to its items.
+	AmendCount, ItemAmendCount uint16
+}
+
+// InitialState is the state of an order before the first operation.
+type InitialState struct {
+	Version    int32
+	Token      uint32
+	AmendCount uint16
 }
 
 // Orders is the history of the orders that one load generator owns.
 type Orders struct {
 	// PreloadCounts[seller] orders existed, at version 0, before the first operation.
 	PreloadCounts []uint32
+	// Initial overrides PreloadCounts for the orders that an earlier run changed.
+	Initial map[Key]InitialState `json:"-"`
+	// Counts are the observations of the rows that a list skipped with OFFSET.
+	Counts []Count
 	// Operations are in any order and grouping. Reads that failed are omitted.
 	Operations [][]Operation
 	// Contended rows are also checked with Porcupine.

@@ -12,6 +12,7 @@ import (
 func (h *Orders) Check() Report {
 	var report Report
 	report.Merge(h.Findings)
+	h.checkCounts(&report)
 	index := h.groupByKey()
 	workerReports := make([]Report, runtime.GOMAXPROCS(0))
 	var group sync.WaitGroup
@@ -41,10 +42,20 @@ func (h *Orders) checkOrder(checker *rowChecker, key Key, operations []*Operatio
 		checker.final.Version, checker.final.Token = scanned.Version, scanned.Token
 	}
 	checker.operations = append(append(checker.operations[:0], operations...), &checker.final)
-	checker.checkRow(key.Sequence < h.PreloadCounts[key.Seller])
+	initial := h.GetInitialState(key)
+	checker.scanned = scanned
+	checker.checkRow(initial)
 	if slices.Contains(h.Contended, key) {
-		checkRegister(checker.report, key, checker.operations)
+		checkRegister(checker.report, key, initial.Token, checker.operations)
 	}
+}
+
+// GetInitialState returns the state of an order before the first operation.
+func (h *Orders) GetInitialState(key Key) InitialState {
+	if key.Sequence >= h.PreloadCounts[key.Seller] {
+		return InitialState{Version: Absent}
+	}
+	return h.Initial[key]
 }
 
 // checkScannedOrder checks that an order was returned once and with exactly its items.

@@ -17,8 +17,7 @@ const (
 
 // checkRegister checks with Porcupine that the tokens of a preloaded order
 // behave as one linearizable register.
-func checkRegister(report *Report, key Key, operations []*Operation) {
-	initialToken := uint32(0)
+func checkRegister(report *Report, key Key, initialToken uint32, operations []*Operation) {
 	for remaining := listRegisterOperations(operations); len(remaining) > 0; {
 		segment := remaining[:findSegmentLength(remaining)]
 		remaining = remaining[len(segment):]

@@ -12,6 +12,8 @@ import (
 // that started before it ended and were not refused).
 type rowChecker struct {
 	report     *Report
+	initial    InitialState
+	scanned    ScannedOrder
 	final      Operation
 	operations []*Operation // Includes &final.
 
@@ -29,7 +31,9 @@ type event struct {
 
 // floor is the oldest state that an operation starting now may observe.
 type floor struct {
-	version int32
+	version    int32
+	amendCount int32
+	isDeleted  bool
 	// An update that was acknowledged before this time has been overwritten.
 	overwrittenBefore time.Duration
 }
@@ -46,13 +50,21 @@ type rowState struct {
 	acknowledgedCount int32
 	startedCount      int32 // Updates that may have been applied.
 	place             *Operation
+	// The counts of updates with ChangesItems.
+	acknowledgedAmendCount, startedAmendCount int32
+
+	mayBeDeleted       bool
+	acknowledgedDelete *Operation
 }
 
-func (c *rowChecker) checkRow(isPreloaded bool) {
+func (c *rowChecker) checkRow(initial InitialState) {
 	c.sortEvents()
-	state := rowState{floor: floor{version: Absent}, mayExist: isPreloaded}
-	if isPreloaded {
-		state.floor.version = 0
+	c.initial = initial
+	updateCount, amendCount := max(initial.Version, 0), int32(initial.AmendCount)
+	state := rowState{
+		floor: floor{version: initial.Version, amendCount: amendCount}, mayExist: initial.Version != Absent,
+		acknowledgedCount: updateCount, startedCount: updateCount,
+		acknowledgedAmendCount: amendCount, startedAmendCount: amendCount,
 	}
 	for _, event := range c.events {
 		operation := c.operations[event.index]
@@ -94,6 +106,11 @@ func (s *rowState) recordStart(operation *Operation) {
 		s.mayExist = s.mayExist || operation.Outcome != Refused
 	case operation.Kind == Update && mayHaveWritten(operation):
 		s.startedCount++
+		if operation.ChangesItems {
+			s.startedAmendCount++
+		}
+	case operation.Kind == Delete && mayHaveWritten(operation):
+		s.mayBeDeleted = true
 	}
 }
 
@@ -106,7 +123,9 @@ func mayHaveWritten(update *Operation) bool {
 func (c *rowChecker) checkEnd(state *rowState, operation *Operation, atStart floor) bool {
 	switch {
 	case operation.Version == Absent:
-		return c.checkAbsence(operation, atStart)
+		return c.checkAbsence(state, operation, atStart)
+	case atStart.isDeleted:
+		return c.addViolation(classifyOldState(operation), operation, "but the order had been deleted")
 	case !state.mayExist && state.place != nil:
 		return c.addViolation(RefusedButPresent, operation, "after %s", state.place)
 	case !state.mayExist:
@@ -114,9 +133,25 @@ func (c *rowChecker) checkEnd(state *rowState, operation *Operation, atStart flo
 	}
 	state.floor.version = max(state.floor.version, 0)
 	switch operation.Kind {
-	case Place, ReadItems:
+	case Place:
 		return true
+	case ReadItems:
+		return c.checkAmendCount(state, operation, operation.Version, atStart)
+	case Delete:
+		if state.acknowledgedDelete != nil {
+			return c.addViolation(Doubled, operation, "and %s both found the order", state.acknowledgedDelete)
+		}
+		state.acknowledgedDelete, state.floor.isDeleted = operation, true
+		return true
+	case scan:
+		if !c.checkScannedAmendCounts(state, atStart) {
+			return false
+		}
 	case Update:
+		if operation.ChangesItems {
+			state.acknowledgedAmendCount++
+			state.floor.amendCount = max(state.floor.amendCount, atStart.amendCount+1, state.acknowledgedAmendCount)
+		}
 		state.acknowledgedCount++
 		state.floor.version = max(state.floor.version, max(atStart.version, 0)+1, state.acknowledgedCount)
 		state.floor.overwrittenBefore = max(state.floor.overwrittenBefore, operation.Start)
@@ -126,7 +161,32 @@ func (c *rowChecker) checkEnd(state *rowState, operation *Operation, atStart flo
 	return c.checkToken(operation, atStart) && c.checkVersion(state, operation, atStart)
 }
 
-func (c *rowChecker) checkAbsence(operation *Operation, atStart floor) bool {
+// checkAmendCount checks an observed number of updates with ChangesItems.
+func (c *rowChecker) checkAmendCount(state *rowState, read *Operation, count int32, atStart floor) bool {
+	state.floor.amendCount = max(state.floor.amendCount, count)
+	switch {
+	case count < atStart.amendCount:
+		return c.addViolation(classifyOldState(read), read,
+			"with %d updates of the items, expected at least %d", count, atStart.amendCount)
+	case count > state.startedAmendCount:
+		return c.addViolation(Doubled, read,
+			"with %d updates of the items, expected at most %d", count, state.startedAmendCount)
+	}
+	return true
+}
+
+// checkScannedAmendCounts relies on the scan of the items starting after that of the orders.
+func (c *rowChecker) checkScannedAmendCounts(state *rowState, atStart floor) bool {
+	orderCount, itemCount := int32(c.scanned.AmendCount), int32(c.scanned.ItemAmendCount)
+	return c.checkAmendCount(state, &c.final, orderCount, atStart) &&
+		(c.scanned.ItemRowCount == 0 || c.checkAmendCount(state, &c.final, itemCount, floor{amendCount: orderCount}))
+}
+
+func (c *rowChecker) checkAbsence(state *rowState, operation *Operation, atStart floor) bool {
+	if state.mayBeDeleted {
+		state.floor.isDeleted = state.floor.isDeleted || atStart.version != Absent
+		return true
+	}
 	if operation.Kind == Lookup && c.final.Version != Absent {
 		return c.addViolation(Misplaced, operation, "after %s", &c.final)
 	}
@@ -148,7 +208,7 @@ func (c *rowChecker) checkVersion(state *rowState, read *Operation, atStart floo
 
 // checkToken checks the update whose token a read returned.
 func (c *rowChecker) checkToken(read *Operation, atStart floor) bool {
-	if read.Version == 0 && read.Token == 0 {
+	if read.Version == max(c.initial.Version, 0) && read.Token == c.initial.Token {
 		return true
 	}
 	index, found := slices.BinarySearchFunc(c.updates, read.Token, func(u updateRecord, token uint32) int { return cmp.Compare(u.Token, token) })

@@ -61,6 +61,14 @@ func (c *insertClient) ScanItems(bench.Shard, func(*bench.Item)) error    { retu
 
 func (c *insertClient) UpdateOrder(bench.OrderKey, int64) (bool, error) { return false, errInsertOnly }
 
-func (c *insertClient) ListNewestOrders(int64, int, func(*bench.Order)) error { return errInsertOnly }
+func (c *insertClient) AmendOrder(bench.OrderKey, int64) (bench.RowCounts, error) {
+	return bench.RowCounts{}, errInsertOnly
+}
+
+func (c *insertClient) DeleteOrder(bench.OrderKey) (bench.RowCounts, error) {
+	return bench.RowCounts{}, errInsertOnly
+}
+
+func (c *insertClient) ListOrders(bench.ListQuery, func(*bench.Order)) error { return errInsertOnly }
 
 func formatKey(key bench.OrderKey) string { return fmt.Sprintf("%x/%x", key.SellerID, key.OrderID) }

@@ -3,8 +3,6 @@ package mysqlclient
 import (
 	"database/sql/driver"
 	"fmt"
-	"strconv"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/bench"
 )
@@ -21,7 +19,7 @@ func (c *client) InsertOrders(orders []bench.Order, items []bench.Item) error {
 	c.values = c.values[:0]
 	for _, order := range orders {
 		c.values = append(c.values, c.encodeSeller(order.SellerID), c.encodeOrder(order.OrderID), order.BuyerID,
-			formatCents(order.TotalCents), time.Unix(order.CreatedAt, 0).UTC().Format(time.DateTime), order.Note)
+			formatCents(order.TotalCents), formatDateTime(order.CreatedAt), order.Note)
 	}
 	orderValueCount := len(c.values)
 	for _, item := range items {
@@ -70,8 +68,48 @@ func (c *client) ReadItems(key bench.OrderKey, visit func(*bench.Item)) error {
 	return c.queryItems(selectOrderItems, visit, c.encodeSeller(key.SellerID), c.encodeOrder(key.OrderID))
 }
 
-func (c *client) ListNewestOrders(sellerID int64, limit int, visit func(*bench.Order)) error {
-	return c.queryOrders(selectNewest+strconv.Itoa(limit), visit, c.encodeSeller(sellerID))
+func (c *client) AmendOrder(key bench.OrderKey, token int64) (bench.RowCounts, error) {
+	return c.changeBothTables(key, amendOrder, amendItems, token)
+}
+
+func (c *client) DeleteOrder(key bench.OrderKey) (bench.RowCounts, error) {
+	return c.changeBothTables(key, deleteOrder, deleteItems)
+}
+
+// changeBothTables runs two statements in a transaction. orderArguments precede the key in the first.
+func (c *client) changeBothTables(
+	key bench.OrderKey, orderStatement, itemStatement string, orderArguments ...driver.Value,
+) (counts bench.RowCounts, err error) {
+	seller, order := c.encodeSeller(key.SellerID), c.encodeOrder(key.OrderID)
+	err = c.RunTransaction(func() (err error) {
+		if counts.Orders, err = c.Execute(orderStatement, append(orderArguments, seller, order)...); err == nil {
+			counts.Items, err = c.Execute(itemStatement, seller, order)
+		}
+		return err
+	})
+	return counts, err
+}
+
+func (c *client) ListOrders(query bench.ListQuery, visit func(*bench.Order)) error {
+	statement := selectOrders
+	c.values = c.values[:0]
+	addClause := func(text string, value driver.Value) { statement, c.values = statement+text, append(c.values, value) }
+	addClause(" WHERE seller_id = ?", c.encodeSeller(query.SellerID))
+	sortColumn, before := "order_id", c.encodeOrder(query.Before)
+	if query.ByCreatedAt {
+		sortColumn, before = "created_at", formatDateTime(query.Before)
+	}
+	if query.Before != 0 {
+		addClause(" AND "+sortColumn+" < ?", before)
+	}
+	if query.TotalBelow != 0 {
+		addClause(" AND total < ?", formatCents(query.TotalBelow))
+	}
+	addClause(" ORDER BY "+sortColumn+" DESC LIMIT ?", int64(query.Limit))
+	if query.Offset != 0 {
+		addClause(" OFFSET ?", int64(query.Offset))
+	}
+	return c.queryOrders(statement, visit, c.values...)
 }
 
 func (c *client) ScanOrders(shard bench.Shard, visit func(*bench.Order)) error {

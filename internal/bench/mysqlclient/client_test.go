@@ -20,14 +20,15 @@ func startMariaDB(t *testing.T) Driver {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Driver{Addresses: []string{config.Addr}, User: config.User, Database: DefaultDatabase}
+	return Driver{Addresses: []string{config.Addr}, User: config.User, Database: DefaultDatabase, WithIndex: true}
 }
 
 // runSale runs statements between the load and the final scan.
 func runSale(t *testing.T, d *Driver, statements ...string) *bench.Result {
 	t.Helper()
 	workload := bench.NewSaleWorkload()
-	workload.Rate, workload.Mix, workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 500, bench.Mix{30, 20, 30, 10, 10}, 100, 500, 100
+	workload.Rate, workload.Mix, workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 500, bench.Mix{40, 10, 20, 10, 10, 5, 2}, 100, 500, 100
+	workload.ListFilterShare, workload.ListIndexShare, workload.ListPageShare = 0.3, 0.3, 0.3
 	workload.Warmup, workload.Before, workload.Ramp, workload.Hold = 0, 0, 0, time.Second
 	run, err := bench.NewRun(d, bench.Config{Workload: workload, ConnectionCount: 8, RequestTimeout: time.Minute})
 	if err != nil {

@@ -41,6 +41,8 @@ type Driver struct {
 	MultiStatement bool
 	// StringKeys makes seller_id and order_id VARCHAR columns.
 	StringKeys bool
+	// WithIndex adds a secondary index on (seller_id, created_at) to the orders.
+	WithIndex bool
 	// PartitionCount is hotsplit's initial number of partitions; zero selects its default.
 	PartitionCount int
 }
@@ -81,6 +83,9 @@ func (d *Driver) CreateSchema(ctx context.Context) error {
 		if err := errors.Join(ctx.Err(), connection.ExecuteText(fmt.Sprintf(format, "`"+d.Database+"`", d.GetKeyType())+partitionClause)); err != nil {
 			return err
 		}
+	}
+	if d.WithIndex {
+		return connection.ExecuteText("CREATE INDEX by_created_at ON `" + d.Database + "`.orders (seller_id, created_at)")
 	}
 	return nil
 }

@@ -38,7 +38,10 @@ const (
 	selectItems      = "SELECT " + itemColumns + " FROM order_items"
 	selectOrder      = selectOrders + whereKey
 	selectOrderItems = selectItems + whereKey + " ORDER BY item_index"
-	selectNewest     = selectOrders + " WHERE seller_id = ? ORDER BY order_id DESC LIMIT "
+	amendOrder       = "UPDATE orders SET version = version + 1, token = ?, buyer_id = buyer_id + 1" + whereKey
+	amendItems       = "UPDATE order_items SET quantity = quantity + 1" + whereKey
+	deleteOrder      = "DELETE FROM orders" + whereKey
+	deleteItems      = "DELETE FROM order_items" + whereKey
 )
 
 var (

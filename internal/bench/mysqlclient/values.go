@@ -30,6 +30,10 @@ func (c *client) encodeOrder(orderID int64) driver.Value {
 	return orderID
 }
 
+func formatDateTime(unixSeconds int64) string {
+	return time.Unix(unixSeconds, 0).UTC().Format(time.DateTime)
+}
+
 func formatCents(cents int64) string {
 	var buffer [24]byte
 	return string(append(strconv.AppendInt(buffer[:0], cents/100, 10), '.', byte('0'+cents/10%10), byte('0'+cents%10)))
