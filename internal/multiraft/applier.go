@@ -16,7 +16,14 @@ type StateMachine interface {
 	// Apply applies consecutive entries and ends their proposals, even if the
 	// group has been removed. It must not retain the slice.
 	Apply(entries []Entry)
+	// GetHint returns the value of LeaderHint for the entries applied so far. Any
+	// goroutine may call it, and it must not block.
+	GetHint() uint64
 }
+
+// LeaderHint is what a leader's state machine stated after it had applied at least
+// AppliedIndex. Its meaning is the state machine's own. It is zero if none has arrived.
+type LeaderHint struct{ AppliedIndex, Value uint64 }
 
 // Entry is a committed log entry.
 type Entry struct {
@@ -25,11 +32,8 @@ type Entry struct {
 	// Proposals is nil unless this replica proposed the entry. It has one element
 	// for each write, or one for the control command.
 	Proposals []*Proposal
-	// HasNoDuplicate is set if the leader has applied the entry without finding a
-	// duplicate key, so this replica need not look for one.
-	HasNoDuplicate bool
-	// FoundDuplicate is set by the state machine if an insert found its key present.
-	FoundDuplicate bool
+	// Hint is the last one received when the entry was queued.
+	Hint LeaderHint
 }
 
 // applyTask is either committed entries of group, or a function.
@@ -38,13 +42,8 @@ type applyTask struct {
 	message  *raftpb.Message
 	inflight []inflightEntry
 	function func()
-	// noDuplicates is the leader's statement when the task was queued.
-	noDuplicates   indexRange
-	duplicateIndex uint64 // The last entry with FoundDuplicate.
+	hint     LeaderHint
 }
-
-// indexRange holds the log indexes (after, last].
-type indexRange struct{ after, last uint64 }
 
 func (t applyTask) abandon() {
 	for _, entry := range t.inflight {
@@ -58,23 +57,10 @@ func (g *Group) queueApply(m *raftpb.Message) {
 	for count < len(g.inflight) && g.inflight[count].index <= lastIndex {
 		count++
 	}
-	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count], noDuplicates: g.getSkippedChecks(lastIndex)})
+	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count], hint: g.leaderHint})
 	if g.inflight = g.inflight[count:]; len(g.inflight) == 0 {
 		g.inflight = nil
 	}
-}
-
-// getSkippedChecks returns the entries in which the replica need not look for duplicates,
-// for a task that ends at lastIndex. A new member looks for them from the time that it
-// has caught up until it is a full voter. That loads the filters which a leader reads,
-// and it stays caught up only if it is fast enough to lead.
-func (g *Group) getSkippedChecks(lastIndex uint64) indexRange {
-	role := g.partition.FindReplica(g.replicaID).GetRole()
-	isJoining := role == protocol.ReplicaRole_ROLE_LEARNER || role == protocol.ReplicaRole_ROLE_INCOMING
-	if g.isWarmingUp = isJoining && (g.isWarmingUp || lastIndex >= g.noDuplicates.last); g.isWarmingUp {
-		return indexRange{}
-	}
-	return g.noDuplicates
 }
 
 func (n *Node) queueApplyTask(task applyTask) {
@@ -128,11 +114,6 @@ func (n *Node) runApplier() {
 				}
 				entries = task.decode(entries)
 				task.group.stateMachine.Apply(entries)
-				for entryIndex := range entries {
-					if entry := &entries[entryIndex]; entry.FoundDuplicate {
-						task.duplicateIndex = entry.Index
-					}
-				}
 				entries = resetSlice(entries)
 			}
 		}
@@ -147,7 +128,6 @@ func (n *Node) exchangeApplyTasks(finished []applyTask) []applyTask {
 	for _, task := range finished {
 		if g := task.group; g != nil && !g.removed {
 			g.applied = task.message.Entries[len(task.message.Entries)-1].GetIndex()
-			g.duplicateIndex = max(g.duplicateIndex, task.duplicateIndex)
 			g.release.addApplied(task.message.Entries, now)
 			g.deliverResponses(task.message.Responses)
 			g.evictEntries()
@@ -171,9 +151,8 @@ func (g *Group) evictEntries() {
 func (t applyTask) decode(entries []Entry) []Entry {
 	inflight := t.inflight
 	for _, raw := range t.message.Entries {
-		entries = append(entries, Entry{Index: raw.GetIndex(), Term: raw.GetTerm()})
+		entries = append(entries, Entry{Index: raw.GetIndex(), Term: raw.GetTerm(), Hint: t.hint})
 		entry := &entries[len(entries)-1]
-		entry.HasNoDuplicate = t.noDuplicates.after < entry.Index && entry.Index <= t.noDuplicates.last
 		if err := decodeEntry(raw, &entry.LogEntry); err != nil {
 			panic(fmt.Sprintf("partition %d: decode committed entry %d: %v", t.group.id, entry.Index, err))
 		}

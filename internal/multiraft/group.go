@@ -123,12 +123,9 @@ type Group struct {
 	lastQueued       entryID // The last entry of the log, written or not.
 	applied          uint64
 	release          release
-	// No applied entry above duplicateIndex found a duplicate key.
-	duplicateIndex uint64
-	noDuplicates   indexRange // As last stated by a leader.
-	isWarmingUp    bool       // See getSkippedChecks.
-	writeCount     int        // Log writes in progress.
-	recovery       recovery
+	leaderHint       LeaderHint
+	writeCount       int // Log writes in progress.
+	recovery         recovery
 
 	pending  []*Proposal
 	inflight []inflightEntry
@@ -157,14 +154,13 @@ type Group struct {
 func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	partition := config.Partition
 	g := &Group{
-		node:           n,
-		id:             partition.PartitionId,
-		replicaID:      partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
-		stateMachine:   config.StateMachine,
-		partition:      partition,
-		startTime:      time.Now(),
-		applied:        config.AppliedIndex,
-		duplicateIndex: config.AppliedIndex,
+		node:         n,
+		id:           partition.PartitionId,
+		replicaID:    partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
+		stateMachine: config.StateMachine,
+		partition:    partition,
+		startTime:    time.Now(),
+		applied:      config.AppliedIndex,
 	}
 	g.term.Store(math.MaxUint64)
 	g.status.Store(&Status{Recovering: config.Recover})
@@ -196,6 +192,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 		MaxInflightMsgs:           maxInflightCount,
 		MaxInflightBytes:          maxInflightBytes,
 		PreVote:                   true,
+		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 		Logger:                    newRaftLogger(),
 	})

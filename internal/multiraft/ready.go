@@ -117,9 +117,9 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		if len(m.Entries) == 0 {
 			g.release.index = g.applied
 		}
-		wire.Applied, wire.DuplicateIndex = g.release.index, g.duplicateIndex
+		wire.Applied, wire.Hint = g.release.index, g.stateMachine.GetHint()
 		if g.applied >= g.announceIndex {
-			// Followers apply writes after the leader, and so skip its duplicate checks.
+			// Followers apply writes after the leader, so that its hint covers them.
 			wire.Commit = min(wire.Commit, max(g.release.index, g.announceIndex))
 		}
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:

@@ -130,7 +130,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
-		g.noDuplicates = indexRange{wire.DuplicateIndex, wire.Applied}
+		g.leaderHint = LeaderHint{wire.Applied, wire.Hint}
 		return !g.node.stalled.Load()
 	case raftpb.MsgAppResp:
 		g.sendEmptyAppends = g.sendEmptyAppends || wire.Reject
@@ -140,7 +140,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		}
 		return true
 	case raftpb.MsgHeartbeat:
-		g.noDuplicates = indexRange{wire.DuplicateIndex, wire.Applied}
+		g.leaderHint = LeaderHint{wire.Applied, wire.Hint}
 		return g.admitHeartbeat(wire)
 	case raftpb.MsgHeartbeatResp:
 		sender.applied = wire.Applied

@@ -231,9 +231,9 @@ type RaftMessage struct {
 	// members, have acknowledged. Followers retain the log above them.
 	LiveMatch uint64 `protobuf:"varint,14,opt,name=live_match,json=liveMatch,proto3" json:"live_match,omitempty"`
 	AllMatch  uint64 `protobuf:"varint,15,opt,name=all_match,json=allMatch,proto3" json:"all_match,omitempty"`
-	// From the leader: no insert in the entries (duplicate_index, applied] found
-	// its key present.
-	DuplicateIndex uint64 `protobuf:"varint,16,opt,name=duplicate_index,json=duplicateIndex,proto3" json:"duplicate_index,omitempty"`
+	// From the leader: the statement of its state machine about the entries up to
+	// applied. For a store, no insert in the entries (hint, applied] found its key present.
+	Hint uint64 `protobuf:"varint,16,opt,name=hint,proto3" json:"hint,omitempty"`
 	// In a pre-vote or its response: the term of the entry at applied.
 	AppliedTerm   uint64 `protobuf:"varint,17,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -375,9 +375,9 @@ func (x *RaftMessage) GetAllMatch() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetDuplicateIndex() uint64 {
+func (x *RaftMessage) GetHint() uint64 {
 	if x != nil {
-		return x.DuplicateIndex
+		return x.Hint
 	}
 	return 0
 }
@@ -820,7 +820,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ahealthy\x18\x06 \x01(\bR\ahealthy\x12/\n" +
 	"\x13heartbeats_required\x18\a \x01(\bR\x12heartbeatsRequired\x121\n" +
 	"\bmessages\x18\b \x03(\v2\x15.hotsplit.RaftMessageR\bmessages\x12.\n" +
-	"\anotices\x18\t \x03(\v2\x14.hotsplit.RaftNoticeR\anotices\"\xe9\x03\n" +
+	"\anotices\x18\t \x03(\v2\x14.hotsplit.RaftNoticeR\anotices\"\xd4\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -839,8 +839,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\r \x01(\x04R\aapplied\x12\x1d\n" +
 	"\n" +
 	"live_match\x18\x0e \x01(\x04R\tliveMatch\x12\x1b\n" +
-	"\tall_match\x18\x0f \x01(\x04R\ballMatch\x12'\n" +
-	"\x0fduplicate_index\x18\x10 \x01(\x04R\x0eduplicateIndex\x12!\n" +
+	"\tall_match\x18\x0f \x01(\x04R\ballMatch\x12\x12\n" +
+	"\x04hint\x18\x10 \x01(\x04R\x04hint\x12!\n" +
 	"\fapplied_term\x18\x11 \x01(\x04R\vappliedTerm\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

@@ -76,7 +76,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Applied = m.Applied
 	r.LiveMatch = m.LiveMatch
 	r.AllMatch = m.AllMatch
-	r.DuplicateIndex = m.DuplicateIndex
+	r.Hint = m.Hint
 	r.AppliedTerm = m.AppliedTerm
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -379,7 +379,7 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if this.AllMatch != that.AllMatch {
 		return false
 	}
-	if this.DuplicateIndex != that.DuplicateIndex {
+	if this.Hint != that.Hint {
 		return false
 	}
 	if this.AppliedTerm != that.AppliedTerm {
@@ -746,8 +746,8 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.DuplicateIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateIndex))
+	if m.Hint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hint))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1343,8 +1343,8 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.AllMatch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllMatch))
 	}
-	if m.DuplicateIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateIndex))
+	if m.Hint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Hint))
 	}
 	if m.AppliedTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedTerm))
@@ -2104,9 +2104,9 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Hint", wireType)
 			}
-			m.DuplicateIndex = 0
+			m.Hint = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2116,7 +2116,7 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DuplicateIndex |= uint64(b&0x7F) << shift
+				m.Hint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3821,9 +3821,9 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Hint", wireType)
 			}
-			m.DuplicateIndex = 0
+			m.Hint = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3833,7 +3833,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DuplicateIndex |= uint64(b&0x7F) << shift
+				m.Hint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -58,7 +58,7 @@ func (r *replica) applyWrites(entries []multiraft.Entry) (int, error) {
 	err = r.commitEntry(&entries[len(entries)-1], func() error {
 		for entryIndex := range entries {
 			entry := &entries[entryIndex]
-			s.applier.SkipsDuplicateChecks, s.applier.FoundDuplicate = entry.HasNoDuplicate, false
+			s.applier.SkipsDuplicateChecks, s.applier.FoundDuplicate = r.canSkipDuplicateChecks(entry), false
 			for _, request := range requests[:len(entry.Writes)] {
 				response, err := r.evaluateWrite(entry, request)
 				if err != nil {
@@ -68,7 +68,10 @@ func (r *replica) applyWrites(entries []multiraft.Entry) (int, error) {
 					responses = append(responses, response)
 				}
 			}
-			entry.FoundDuplicate, requests = s.applier.FoundDuplicate, requests[len(entry.Writes):]
+			if s.applier.FoundDuplicate {
+				r.duplicates.recordDuplicate(entry.Index)
+			}
+			requests = requests[len(entry.Writes):]
 		}
 		return nil
 	})
@@ -118,7 +121,7 @@ func (r *replica) prefetchWrites(entries []multiraft.Entry) ([]multiraft.Entry, 
 		if err := entry.CheckKnown(); err != nil {
 			return nil, nil, err
 		}
-		s.applier.SkipsDuplicateChecks = entry.HasNoDuplicate
+		s.applier.SkipsDuplicateChecks = r.canSkipDuplicateChecks(entry)
 		for index := range entry.Writes {
 			request, err := s.requests.add(entry, index)
 			if err != nil {

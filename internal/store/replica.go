@@ -67,6 +67,7 @@ type replica struct {
 	// Reads report it as the partition's version, so an election does not invalidate a
 	// query. A change that did not raise it could let a query show part of a transaction.
 	changeIndex uint64 // Guarded by mu.
+	duplicates  duplicateTracker
 
 	tracker atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues  queues
@@ -156,6 +157,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r.replayIndex = stored.LastIndex
 	r.state.Store(state)
 	r.appliedIndex.Store(applied.Index)
+	r.duplicates.start(applied.Index)
 	r.sizeBytes.Store(applied.SizeBytes)
 	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
 	if r.group, err = s.node.AddGroup(config); err != nil {
