@@ -93,7 +93,7 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	}}
 	for index := range f.replicas {
 		db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}}))
-		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(db), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
+		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(statemachine.NewSeeker(db), func() {}), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
 	}
 	server.Handle(protocol.MethodWrite, f.handleWrite)
 	server.Handle(protocol.MethodRead, f.handleRead)

@@ -4,18 +4,21 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
-// StateMachine applies the committed entries of one group. One goroutine calls
-// the state machines of all groups.
+// StateMachine applies the committed entries of one group.
 type StateMachine interface {
-	// Apply applies consecutive entries and ends their proposals, even if the
-	// group has been removed. It must not retain the slice.
-	Apply(entries []Entry)
+	// Prefetch announces writes that a follower has received and will probably apply soon.
+	// It may be called at any time, and must not block.
+	Prefetch(writes [][]byte)
+	// Apply applies consecutive entries and ends their proposals, even if the group has been
+	// removed. It must not retain the slice. Calls for one group never overlap; see ApplyWorker
+	// for those of different groups.
+	Apply(worker *ApplyWorker, entries []Entry)
 	// GetHint returns the value of LeaderHint for the entries applied so far. Any
 	// goroutine may call it, and it must not block.
 	GetHint() uint64
@@ -36,13 +39,12 @@ type Entry struct {
 	Hint LeaderHint
 }
 
-// applyTask is either committed entries of group, or a function.
+// applyTask holds committed entries of one group.
 type applyTask struct {
-	group    *Group
-	message  *raftpb.Message
-	inflight []inflightEntry
-	function func()
-	hint     LeaderHint
+	message   *raftpb.Message
+	inflight  []inflightEntry
+	byteCount int
+	hint      LeaderHint
 }
 
 func (t applyTask) abandon() {
@@ -57,35 +59,30 @@ func (g *Group) queueApply(m *raftpb.Message) {
 	for count < len(g.inflight) && g.inflight[count].index <= lastIndex {
 		count++
 	}
-	g.node.queueApplyTask(applyTask{group: g, message: m, inflight: g.inflight[:count:count], hint: g.leaderHint})
+	task := applyTask{message: m, inflight: g.inflight[:count:count], hint: g.leaderHint}
+	for _, entry := range m.Entries {
+		task.byteCount += len(entry.Data)
+	}
+	g.node.appliers.addTask(g, task)
 	if g.inflight = g.inflight[count:]; len(g.inflight) == 0 {
 		g.inflight = nil
 	}
 }
 
-func (n *Node) queueApplyTask(task applyTask) {
-	if len(n.applyQueue) == 0 {
-		wait.Notify(n.applyWakeup)
+// queuePrefetch announces the entries that a follower appends. A leader's writes are prefetched
+// before they are proposed. A follower with a backlog would lose the rows before it needs them.
+func (g *Group) queuePrefetch(entries []*raftpb.Entry) {
+	if len(entries) == 0 || g.state == raft.StateLeader || g.applyQueue.byteCount > maxApplyBytes/2 {
+		return
 	}
-	n.applyQueue = append(n.applyQueue, task)
-}
-
-// RunOnApplier runs function between two calls of StateMachine.Apply and waits for it.
-func (n *Node) RunOnApplier(function func() error) error {
-	done := make(chan error, 1)
-	n.mu.Lock()
-	n.queueApplyTask(applyTask{function: func() { done <- function() }})
-	n.unlock()
-	select {
-	case err := <-done:
-		return err
-	case <-n.stop:
-		n.stopped.Wait()
-		if len(done) > 0 {
-			return <-done
+	g.node.callbacks = append(g.node.callbacks, func() {
+		for _, raw := range entries {
+			var entry protocol.LogEntry
+			if decodeEntry(raw, &entry) == nil {
+				g.stateMachine.Prefetch(entry.Writes)
+			}
 		}
-		return ErrStopped
-	}
+	})
 }
 
 // HasUnappliedEntries reports whether the replica knows of committed entries
@@ -96,46 +93,18 @@ func (g *Group) HasUnappliedEntries(appliedIndex uint64) bool {
 	return !g.removed && g.hardState.Commit > appliedIndex
 }
 
-func (n *Node) runApplier() {
-	var tasks []applyTask
-	var entries []Entry
-	for {
-		select {
-		case <-n.stop:
-			return
-		case <-n.applyWakeup:
-		}
-		for tasks = n.exchangeApplyTasks(tasks); len(tasks) > 0; tasks = n.exchangeApplyTasks(tasks) {
-			for index := range tasks {
-				task := &tasks[index]
-				if task.function != nil {
-					task.function()
-					continue
-				}
-				entries = task.decode(entries)
-				task.group.stateMachine.Apply(entries)
-				entries = resetSlice(entries)
-			}
-		}
+// finishApply reports applied tasks to Raft.
+func (g *Group) finishApply(tasks []applyTask) {
+	if g.removed {
+		return
 	}
-}
-
-// exchangeApplyTasks reports the finished tasks to Raft and returns the next ones.
-func (n *Node) exchangeApplyTasks(finished []applyTask) []applyTask {
-	n.mu.Lock()
-	defer n.unlock()
 	now := time.Now()
-	for _, task := range finished {
-		if g := task.group; g != nil && !g.removed {
-			g.applied = task.message.Entries[len(task.message.Entries)-1].GetIndex()
-			g.release.addApplied(task.message.Entries, now)
-			g.deliverResponses(task.message.Responses)
-			g.evictEntries()
-		}
+	for _, task := range tasks {
+		g.applied = task.message.Entries[len(task.message.Entries)-1].GetIndex()
+		g.release.addApplied(task.message.Entries, now)
+		g.deliverResponses(task.message.Responses)
 	}
-	next := n.applyQueue
-	n.applyQueue = resetSlice(finished)
-	return next
+	g.evictEntries()
 }
 
 // evictEntries releases the cached entries that neither the applier nor a live
@@ -148,13 +117,13 @@ func (g *Group) evictEntries() {
 	}
 }
 
-func (t applyTask) decode(entries []Entry) []Entry {
+func (t applyTask) decode(partitionID uint64, entries []Entry) []Entry {
 	inflight := t.inflight
 	for _, raw := range t.message.Entries {
 		entries = append(entries, Entry{Index: raw.GetIndex(), Term: raw.GetTerm(), Hint: t.hint})
 		entry := &entries[len(entries)-1]
 		if err := decodeEntry(raw, &entry.LogEntry); err != nil {
-			panic(fmt.Sprintf("partition %d: decode committed entry %d: %v", t.group.id, entry.Index, err))
+			panic(fmt.Sprintf("partition %d: decode committed entry %d: %v", partitionID, entry.Index, err))
 		}
 		if len(inflight) > 0 && inflight[0].index == entry.Index {
 			entry.Proposals, inflight = inflight[0].proposals, inflight[1:]

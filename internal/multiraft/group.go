@@ -122,6 +122,7 @@ type Group struct {
 	termStart        termStart
 	lastQueued       entryID // The last entry of the log, written or not.
 	applied          uint64
+	applyQueue       groupApplyQueue
 	release          release
 	leaderHint       LeaderHint
 	writeCount       int // Log writes in progress.

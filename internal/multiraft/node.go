@@ -2,8 +2,8 @@
 //
 // A Node has one mutex for the Raft state of all its groups. Whichever
 // goroutine has an event takes it, steps the groups and queues their output, so
-// a message costs no goroutine hand-off. Three goroutines do the rest: one packs
-// proposals and writes the log, one applies committed entries, and one ticks.
+// a message costs no goroutine hand-off. One goroutine packs proposals and writes
+// the log, one ticks, and a varying number of workers apply committed entries.
 //
 // Idle groups cost nothing. Liveness is tracked for each pair of stores, and
 // only groups with work to do are ticked. No clock is used for safety.
@@ -49,6 +49,8 @@ type Config struct {
 	Host     Host
 	Now      func() time.Time
 	Logger   *slog.Logger
+	// CPUCount is how many groups may apply entries from memory at once. Zero means one.
+	CPUCount int
 	// EntryCacheBytes bounds the log entries that all groups keep in memory.
 	EntryCacheBytes int64
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
@@ -74,7 +76,6 @@ type Node struct {
 
 	logWakeup    chan struct{}
 	urgentWakeup chan struct{}
-	applyWakeup  chan struct{}
 	stop         chan struct{}
 	stopped      sync.WaitGroup
 	stalled      atomic.Bool // A log write is overdue or has failed.
@@ -94,7 +95,7 @@ type Node struct {
 	logQueue        *logQueue
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
-	applyQueue      []applyTask
+	appliers        *applyScheduler
 	callbacks       []func() // Run after mu is released.
 	lastTick        time.Time
 	draining        bool
@@ -112,7 +113,6 @@ func NewNode(config Config) *Node {
 		pool:         transport.NewPool(config.Network),
 		logWakeup:    make(chan struct{}, 1),
 		urgentWakeup: make(chan struct{}, 1),
-		applyWakeup:  make(chan struct{}, 1),
 		stop:         make(chan struct{}),
 		groups:       map[uint64]*Group{},
 		peers:        map[uint64]*peer{},
@@ -120,6 +120,7 @@ func NewNode(config Config) *Node {
 		logQueue:     &logQueue{},
 		lastTick:     time.Now(),
 	}
+	n.appliers = newApplyScheduler(n)
 	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
 	return n
 }
@@ -129,7 +130,7 @@ func (n *Node) Start(server *transport.Server) {
 	server.Handle(protocol.MethodRaft, n.handleBatch)
 	server.Handle(protocol.MethodConfirm, n.handleConfirm)
 	n.stopped.Go(n.runLogWriter)
-	n.stopped.Go(n.runApplier)
+	n.appliers.start()
 	n.stopped.Go(n.runTicker)
 }
 
@@ -145,9 +146,7 @@ func (n *Node) Close() {
 	n.Halt()
 	close(n.stop)
 	n.stopped.Wait()
-	for _, task := range n.applyQueue {
-		task.abandon()
-	}
+	n.appliers.close()
 	n.pool.Close()
 	n.reads.pool.Close()
 }

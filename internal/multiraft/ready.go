@@ -76,6 +76,7 @@ func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardStat
 	// membership safety: a change is appended after the previous one committed.
 	if len(m.Entries) > 0 || isElection {
 		g.recordEntries(m.Entries)
+		g.queuePrefetch(m.Entries)
 		g.node.logQueue.requestCount += len(m.Entries)
 		g.node.logQueue.batch.Append(g.id, g.hardState, m.Entries)
 		g.queueLogWrite(m)

@@ -371,9 +371,12 @@ type AppliedState struct {
 	// An estimate; replicas may disagree after a split.
 	SizeBytes int64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// No later entry has changed the rows, locks, schemas or span. Zero means index.
-	ChangeIndex   uint64 `protobuf:"varint,5,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangeIndex uint64 `protobuf:"varint,5,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	// This many writes of the entry after index are also applied. An entry that writes
+	// too many bytes for one batch is committed in parts. It is zero in a snapshot.
+	PartialWriteCount uint32 `protobuf:"varint,6,opt,name=partial_write_count,json=partialWriteCount,proto3" json:"partial_write_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -437,6 +440,13 @@ func (x *AppliedState) GetSizeBytes() int64 {
 func (x *AppliedState) GetChangeIndex() uint64 {
 	if x != nil {
 		return x.ChangeIndex
+	}
+	return 0
+}
+
+func (x *AppliedState) GetPartialWriteCount() uint32 {
+	if x != nil {
+		return x.PartialWriteCount
 	}
 	return 0
 }
@@ -781,7 +791,7 @@ const file_replica_proto_rawDesc = "" +
 	"mergeRight\x12#\n" +
 	"\rmerge_aborted\x18\x03 \x01(\bR\fmergeAborted\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\x99\x01\n" +
+	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\xc9\x01\n" +
 	"\fAppliedState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
@@ -789,7 +799,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12!\n" +
-	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\"\x84\x02\n" +
+	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
+	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\"\x84\x02\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +

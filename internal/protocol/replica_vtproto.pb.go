@@ -153,6 +153,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.Term = m.Term
 	r.SizeBytes = m.SizeBytes
 	r.ChangeIndex = m.ChangeIndex
+	r.PartialWriteCount = m.PartialWriteCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -527,6 +528,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.ChangeIndex != that.ChangeIndex {
+		return false
+	}
+	if this.PartialWriteCount != that.PartialWriteCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -965,6 +969,11 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartialWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialWriteCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ChangeIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
@@ -1428,6 +1437,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.ChangeIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
+	}
+	if m.PartialWriteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialWriteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2142,6 +2154,25 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialWriteCount", wireType)
+			}
+			m.PartialWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialWriteCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3454,6 +3485,25 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialWriteCount", wireType)
+			}
+			m.PartialWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialWriteCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,11 +12,16 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
-// maxWrittenBytes bounds the memory of a small request that updates many large rows.
-const maxWrittenBytes = 128 << 20
+const (
+	// maxWrittenBytes bounds the memory of a small request that updates many large rows.
+	maxWrittenBytes = 128 << 20
+	// fullRunBytes of new rows make a run full. A commit's fixed cost is negligible by then.
+	fullRunBytes = 2 << 20
+)
 
-// Applier applies write requests. A store has one, used by one goroutine. The
-// requests between two calls of Commit are a run.
+// Applier applies write requests, for one goroutine at a time. The requests between two
+// calls of Commit are a run, and belong to one partition. An Applier keeps only buffers
+// from one run to the next, so any Applier can take a partition's next run.
 type Applier struct {
 	// SkipsDuplicateChecks makes inserts assume that their keys are absent. The
 	// store sets it for requests in which another replica found no duplicate.
@@ -24,12 +29,14 @@ type Applier struct {
 	// FoundDuplicate is set when an insert finds a key. The store clears it.
 	FoundDuplicate bool
 
-	prefetcher prefetcher
-	keyFilter  keyFilter
-	metadata   metadataWriter
-	writeSet   writeSet
-	evaluator  mutation.Evaluator
-	current    evaluation
+	// runBytes is the size of the rows that the run holds.
+	runBytes          int
+	uncommittedWrites []uncommittedWrite
+
+	metadata  metadataWriter
+	writeSet  writeSet
+	evaluator mutation.Evaluator
+	current   evaluation
 }
 
 // evaluation is the context of the request that is being applied. It
@@ -48,11 +55,12 @@ type evaluation struct {
 	readKeys      [][]byte // Collected only if isPreparing.
 }
 
-// NewApplier returns an Applier for db, which must use the default comparer.
-func NewApplier(db *pebble.DB) *Applier {
+// NewApplier returns an Applier for the database of seeker. It calls beforeSeek
+// whenever an evaluation may wait for the disk.
+func NewApplier(seeker *Seeker, beforeSeek func()) *Applier {
 	return &Applier{
-		metadata: metadataWriter{batch: db.NewBatch()},
-		writeSet: writeSet{db: db, absentKeys: map[string]struct{}{}},
+		metadata: metadataWriter{batch: seeker.db.NewBatch()},
+		writeSet: writeSet{seeker: seeker, beforeSeek: beforeSeek},
 	}
 }
 
@@ -70,9 +78,17 @@ func (a *Applier) Commit() error {
 		return err
 	}
 	err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-	a.metadata.batch = a.writeSet.db.NewBatch()
+	a.metadata.batch = a.writeSet.seeker.db.NewBatch()
+	for _, write := range a.uncommittedWrites {
+		write.markCommitted()
+	}
+	a.runBytes, a.uncommittedWrites = 0, a.uncommittedWrites[:0]
 	return err
 }
+
+// IsRunFull reports whether the caller must commit before the next request, to bound memory.
+// The size of the requests does not bound it: a small one can update a large row.
+func (a *Applier) IsRunFull() bool { return a.runBytes+a.metadata.batch.Len() >= fullRunBytes }
 
 // Apply evaluates request, whose key the partition must own, at the leader's
 // timestamp in UnixNano. It returns the change in the bytes of rows and index
@@ -104,18 +120,28 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		state.changes.addKey(write.Key, timestamp)
 		word, bit := state.getRunKeyBit(write.Key)
 		*word |= bit
-		state.rows.recordWrite(partition.Layout, write.Key, write.Value)
-		if write.Value != nil && state.keyScan.isCurrent() {
-			state.keyScan.AddKey(write.Key)
-		}
+		a.uncommittedWrites = append(a.uncommittedWrites, state.rows.recordWrite(partition.Layout, write.Key, write.Value))
 		if state.newest.isUsed.Load() {
 			state.newest.addWrite(partition.Layout, write.Key, write.Value)
 		}
 	}
+	a.releaseSupersededRows()
 	if hasExpired && request.GetDropTableId() == 0 {
 		state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool { return transaction.StartedAt < state.expiryFloor })
 	}
 	return response, sizeDelta, nil
+}
+
+// releaseSupersededRows frees the run's rows that the current request has overwritten for good.
+func (a *Applier) releaseSupersededRows() {
+	writes := a.writeSet.Writes
+	for index := a.current.firstWrite; index < len(writes); index++ {
+		a.runBytes += len(writes[index].Key) + len(writes[index].Value)
+		if previous := writes[index].Previous; previous >= 0 {
+			a.runBytes -= len(writes[previous].Value)
+			writes[previous].Value = nil
+		}
+	}
 }
 
 // IsCleanup reports whether request only ends a transaction or serves a backup:

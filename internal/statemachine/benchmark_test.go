@@ -25,15 +25,16 @@ func (f *fixture) newOrder(seller, id int64) *protocol.WriteRequest {
 
 // applyAll decodes and applies payloads as a store does, in runs of runLength requests.
 func (f *fixture) applyAll(payloads [][]byte, runLength int) {
-	requests := make([]protocol.WriteRequest, runLength)
+	requests, prefetcher := make([]protocol.WriteRequest, runLength), f.newPrefetcher()
 	for run := range slices.Chunk(payloads, runLength) {
 		var err error
+		var misses []CacheMiss
 		for index, payload := range run {
 			requests[index].ResetVT()
 			err = errors.Join(err, requests[index].UnmarshalVTUnsafe(payload))
-			f.applier.QueuePrefetch(f.state, &requests[index])
+			misses = f.state.AppendCacheMisses(misses, &requests[index], true)
 		}
-		err = errors.Join(err, f.applier.Prefetch(f.state, f.partition))
+		prefetcher.Load(f.partition.Layout, misses)
 		for index := range run {
 			response, _, applyErr := f.applier.Apply(f.state, f.partition, f.timestamp, &requests[index])
 			if applyErr != nil || response.Failure != nil {
@@ -42,9 +43,6 @@ func (f *fixture) applyAll(payloads [][]byte, runLength int) {
 		}
 		if err = errors.Join(err, f.applier.Commit()); err != nil {
 			f.Fatal(err)
-		}
-		if scan := f.startKeyScan(); scan != nil {
-			scan()
 		}
 	}
 }
@@ -66,7 +64,6 @@ func BenchmarkApply(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/run=%d", workload, runLength), func(b *testing.B) {
 				f := newFixture(b, benchmarkMemTable)
 				f.state.UseRowCache(NewRowCache(80 << 20))
-				f.applier.UseKeyFilter(40 << 20)
 				f.applyAll(encodeRequests(preloadCount, 1, func(id int64) *protocol.WriteRequest { return f.newOrder(id%sellerCount, id) }), 64)
 				random := rand.New(rand.NewPCG(1, 1))
 				payloads := encodeRequests(b.N, preloadCount+1, func(index int64) *protocol.WriteRequest {

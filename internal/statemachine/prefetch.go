@@ -2,127 +2,122 @@ package statemachine
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-	"unsafe"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/workerpool"
 )
 
 const (
-	// workerDuration is the expected seek time that justifies one more goroutine.
-	workerDuration = 400 * time.Microsecond
-	// maxPrefetchWorkers may exceed the CPUs, so that disk reads overlap.
-	maxPrefetchWorkers = 8
-	keysPerClaim       = 4
+	// prefetchWorkerCount is a queue depth at which a solid-state disk is near its peak rate.
+	prefetchWorkerCount = 32
+	// maxWorkersPerPrefetch leaves workers for the other partitions.
+	maxWorkersPerPrefetch = 8
+	maxQueuedPrefetches   = 1024
+	// keysPerChunk share one iterator.
+	keysPerChunk = 8
 )
 
-// prefetcher seeks the keys that a run will read before the run is evaluated. The
-// seeks are independent, so they can use several CPUs, and they need no lock on the
-// partition, so its reads do not wait for them. Rows go to the row cache, and the
-// keys without a row to writeSet.absentKeys. Evaluation seeks whatever is in neither,
-// so a prefetch changes no result.
-type prefetcher struct {
-	lookups []lookup
-	// seekDuration is a moving average for one key.
-	seekDuration time.Duration
+// Prefetcher loads the row cache with the rows that writes will read, and with the absence of
+// the keys that they will insert. Its seeks need no lock on a partition, so they overlap with
+// each other, with replication and with reads. Evaluation seeks whatever is not cached, so a
+// prefetch changes no result, and one that fails or is dropped only costs time. It is safe for
+// concurrent use. See journal/parallel-apply.md.
+type Prefetcher struct {
+	seeker  *Seeker
+	workers *workerpool.Pool
 }
 
-type lookup struct {
-	key      []byte
-	isAbsent bool
+// NewPrefetcher returns a Prefetcher, which must be closed before the database of seeker.
+func NewPrefetcher(seeker *Seeker) *Prefetcher {
+	return &Prefetcher{seeker, workerpool.New(prefetchWorkerCount, maxQueuedPrefetches)}
 }
 
-// QueuePrefetch adds the keys that request names to the next Prefetch. It retains
-// them until Commit, and observes SkipsDuplicateChecks.
-func (a *Applier) QueuePrefetch(state *State, request *protocol.WriteRequest) {
-	queue := func(key []byte) { a.prefetcher.lookups = append(a.prefetcher.lookups, lookup{key: key}) }
-	queueUnlessCached := func(key []byte) {
-		if isHit, _ := state.rows.get(key, nil); !isHit {
-			queue(key)
+// Close waits for the prefetches that have started.
+func (p *Prefetcher) Close() { p.workers.Close() }
+
+// AppendCacheMisses appends the keys that request names and the row cache lacks. They alias
+// request. It needs no access to the State, so it may be called at any time.
+func (s *State) AppendCacheMisses(misses []CacheMiss, request *protocol.WriteRequest, checksDuplicates bool) []CacheMiss {
+	if s.rows.cache == nil {
+		return misses
+	}
+	addKey := func(key []byte) {
+		if miss, isHit := s.rows.get(key, nil); !isHit {
+			misses = append(slices.Grow(misses, 4), miss)
 		}
 	}
 	for _, encoded := range request.Mutations {
-		if encoded.Kind != protocol.MutationKind_MUTATION_INSERT {
-			queueUnlessCached(encoded.Key)
-		} else if !a.SkipsDuplicateChecks {
-			queue(encoded.Key)
+		if checksDuplicates || encoded.Kind != protocol.MutationKind_MUTATION_INSERT {
+			addKey(encoded.Key)
 		}
 	}
 	for _, check := range request.RowChecks {
-		queueUnlessCached(check.Key)
+		addKey(check.Key)
+	}
+	return misses
+}
+
+// StartLoading loads misses in the background. It takes ownership of them, and does not block.
+func (p *Prefetcher) StartLoading(layout *protocol.KeyLayout, misses []CacheMiss) {
+	if len(misses) > 0 {
+		job := p.newJob(layout, misses)
+		p.addWorkers(job, job.countChunks())
 	}
 }
 
-// Prefetch seeks the queued keys that partition owns. It must precede the first Apply
-// of a run, and may be concurrent with PlanRead. An error is a storage error.
-func (a *Applier) Prefetch(state *State, partition *protocol.Descriptor) error {
-	p := &a.prefetcher
-	defer func() {
-		if clear(p.lookups); cap(p.lookups) > maxRetainedWrites {
-			p.lookups = nil
-		}
-		p.lookups = p.lookups[:0]
-	}()
-	p.lookups = slices.DeleteFunc(p.lookups, func(l lookup) bool { return !partition.ContainsKey(l.key) || state.keyScan.excludesKey(l.key) })
-	slices.SortFunc(p.lookups, func(left, right lookup) int { return bytes.Compare(left.key, right.key) })
-	p.lookups = slices.CompactFunc(p.lookups, func(left, right lookup) bool { return bytes.Equal(left.key, right.key) })
-	if len(p.lookups) == 0 {
-		return nil
-	}
-
-	var claimedCount atomic.Int64
-	var workers sync.WaitGroup
-	var errs [maxPrefetchWorkers]error
-	workerCount := min(int(p.seekDuration*time.Duration(len(p.lookups))/workerDuration), len(p.lookups)/keysPerClaim, maxPrefetchWorkers)
-	for index := 1; index < workerCount; index++ {
-		workers.Go(func() { _, errs[index] = p.seekKeys(a.writeSet.db, state, partition, &claimedCount) })
-	}
-	start := time.Now()
-	seekCount, err := p.seekKeys(a.writeSet.db, state, partition, &claimedCount)
-	if seekCount > 0 {
-		// A sample counts in proportion to its keys, so one preempted seek starts no workers.
-		weight := time.Duration(max(seekCount, 256))
-		p.seekDuration += (time.Since(start) - p.seekDuration*time.Duration(seekCount)) / weight
-	}
-	workers.Wait()
-	if err = errors.Join(err, errors.Join(errs[:]...)); err != nil {
-		return err
-	}
-	for _, l := range p.lookups {
-		if l.isAbsent {
-			state.absentSeekCount++
-			a.writeSet.absentKeys[unsafe.String(unsafe.SliceData(l.key), len(l.key))] = struct{}{}
-		}
-	}
-	return nil
+// Load is like StartLoading, but takes part in the work and waits for its end.
+func (p *Prefetcher) Load(layout *protocol.KeyLayout, misses []CacheMiss) {
+	job := p.newJob(layout, misses)
+	p.addWorkers(job, job.countChunks()-1)
+	job.loadChunks()
+	job.unfinishedChunks.Wait()
 }
 
-// seekKeys performs lookups until all are claimed, and returns how many it performed.
-func (p *prefetcher) seekKeys(db *pebble.DB, state *State, partition *protocol.Descriptor, claimedCount *atomic.Int64) (seekCount int, err error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return 0, err
+func (p *Prefetcher) newJob(layout *protocol.KeyLayout, misses []CacheMiss) *prefetchJob {
+	slices.SortFunc(misses, func(left, right CacheMiss) int { return bytes.Compare(left.key, right.key) })
+	misses = slices.CompactFunc(misses, func(left, right CacheMiss) bool { return bytes.Equal(left.key, right.key) })
+	job := &prefetchJob{seeker: p.seeker, layout: layout, misses: misses}
+	job.unfinishedChunks.Add(job.countChunks())
+	return job
+}
+
+func (p *Prefetcher) addWorkers(job *prefetchJob, count int) {
+	for range min(count, maxWorkersPerPrefetch) {
+		p.workers.Submit(job.loadChunks)
 	}
-	for err == nil {
-		first := int(claimedCount.Add(keysPerClaim)) - keysPerClaim
-		if first >= len(p.lookups) {
-			break
+}
+
+type prefetchJob struct {
+	seeker           *Seeker
+	layout           *protocol.KeyLayout
+	misses           []CacheMiss
+	claimedCount     atomic.Int64 // Of misses.
+	unfinishedChunks sync.WaitGroup
+}
+
+func (j *prefetchJob) countChunks() int { return (len(j.misses) + keysPerChunk - 1) / keysPerChunk }
+
+// loadChunks returns once all chunks are claimed.
+func (j *prefetchJob) loadChunks() {
+	var keys [][]byte
+	for {
+		first := int(j.claimedCount.Add(keysPerChunk)) - keysPerChunk
+		if first >= len(j.misses) {
+			return
 		}
-		for index := first; index < min(first+keysPerClaim, len(p.lookups)) && err == nil; index++ {
-			l := &p.lookups[index]
-			var value []byte
-			if value, err = seekValue(iterator, l.key); value != nil {
-				state.rows.fill(partition.Layout, l.key, value, anyVersion)
-			}
-			l.isAbsent = value == nil
-			seekCount++
+		// If the workers are behind, the write has been applied by now.
+		chunk := slices.DeleteFunc(j.misses[first:min(first+keysPerChunk, len(j.misses))], CacheMiss.isStale)
+		keys = slices.Grow(keys[:0], len(chunk))
+		for _, miss := range chunk {
+			keys = append(keys, miss.key)
 		}
+		if len(keys) > 0 {
+			// After an error the evaluation seeks again, and reports it.
+			_ = j.seeker.seekKeys(keys, func(index int, value []byte) { chunk[index].fill(j.layout, value) })
+		}
+		j.unfinishedChunks.Done()
 	}
-	return seekCount, errors.Join(err, iterator.Close())
 }

@@ -30,9 +30,7 @@ type ReadPlan struct {
 	newest    newestPlan
 	cursor    *protocol.ChangeCursor // Nil unless the request tracks changes.
 	changes   *changePlan            // Nil unless the request is a ChangeCheck.
-	// rows receives the row of a point read that missed it at cacheVersion.
-	rows         cachedRows
-	cacheVersion uint64
+	cacheMiss CacheMiss              // Receives the row of a point read of one key.
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
@@ -75,8 +73,7 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	response, _ := toReadResponse(nil, err)
 	if err == nil && request.Scan == nil && len(request.MoreKeys) == 0 {
-		plan.rows = s.rows
-		_, plan.cacheVersion = s.rows.get(request.Key, func(value []byte) {
+		plan.cacheMiss, _ = s.rows.get(request.Key, func(value []byte) {
 			response = &protocol.ReadResponse{ChangeCursor: plan.cursor}
 			appendRow(response, value)
 		})
@@ -114,7 +111,7 @@ func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.
 	return schema, nil
 }
 
-// Execute reads from iterator, which must be unbounded and must have been
+// Execute reads from iterator, which must be unbounded or from Seeker.NewIterator, and
 // opened on the applied state that PlanRead checked. An error is a storage error.
 func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadResponse, err error) {
 	switch scan := p.request.Scan; {
@@ -139,7 +136,7 @@ func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, e
 		if err != nil {
 			return nil, err
 		}
-		p.rows.fill(p.partition.Layout, key, value, p.cacheVersion)
+		p.cacheMiss.fill(p.partition.Layout, value)
 		appendRow(response, value)
 		if len(rest) == 0 || len(response.Rows) >= maxPageBytes || response.RowCount == maxPageVisitedKeys || !p.partition.ContainsKey(rest[0]) {
 			return response, nil

@@ -24,13 +24,19 @@ const (
 	// An entry is: epoch (8 bytes) | key length (2) | value length (2) | key | value.
 	entryHeaderBytes = 12
 	maxEntryBytes    = 8 << 10
-	// anyVersion is the version with which the applier fills, since no write can overtake it.
-	anyVersion = math.MaxUint64
+	// absentLength is the value length of a key that has no row.
+	absentLength = math.MaxUint16
+
+	versionsPerShard = 256
+	// A version counts the writes of some keys in units of versionStep, and below that
+	// the ones that are not committed yet.
+	versionStep = 1 << 32
 )
 
-// RowCache holds recently read or written rows of all partitions of a store, so
-// that an update or a point read costs a hash lookup instead of a seek. It has no
-// pointers for the collector to follow, and is safe for concurrent use. See journal/apply.md.
+// RowCache holds recently read or written rows of all partitions of a store, and keys
+// that have no row, so that a write or a point read costs a hash lookup instead of a seek.
+// It has no pointers for the collector to follow, and is safe for concurrent use.
+// See journal/apply.md.
 type RowCache struct {
 	shards    [rowCacheShardCount]rowCacheShard
 	ringBytes int
@@ -48,9 +54,8 @@ type rowCacheShard struct {
 	ring    []byte
 	// head is the position of the next entry, which is stored at head%len(ring).
 	head       uint64
-	writeCount uint64
 	hasWrapped bool
-	_          [48]byte // Separates the shards' cache lines.
+	versions   [versionsPerShard]atomic.Uint64 // Raised under mu.
 }
 
 // cachedRows is one State's part of a RowCache. The zero value caches nothing.
@@ -61,8 +66,23 @@ type rowCacheShard struct {
 // a split share the parent's, because each key has only one owner among them.
 type cachedRows struct {
 	cache *RowCache
-	epoch uint64
+	epoch atomic.Uint64
 }
+
+// CacheMiss is a key that the row cache lacked, and the permission to cache its row.
+// The zero value caches nothing.
+//
+// Invariant: fill caches a row only if no write of its key was uncommitted at the miss or
+// has been recorded since. Any iterator opened after the miss then has the current row.
+// Otherwise a slow read could bring back an overwritten one.
+type CacheMiss struct {
+	key                  []byte
+	cache                *RowCache
+	epoch, hash, version uint64
+}
+
+// uncommittedWrite keeps a key from being filled until the database has its new row.
+type uncommittedWrite struct{ version *atomic.Uint64 }
 
 // NewRowCache returns a cache that uses at most capacityBytes.
 func NewRowCache(capacityBytes int64) *RowCache {
@@ -73,70 +93,102 @@ func NewRowCache(capacityBytes int64) *RowCache {
 // UseRowCache makes a State that Load returned, and its descendants, use cache.
 func (s *State) UseRowCache(cache *RowCache) {
 	if cache != nil {
-		s.rows = cachedRows{cache, cache.lastEpoch.Add(1)}
+		s.rows.cache = cache
+		s.rows.startEpoch()
 	}
 }
 
-// lockShard returns the locked shard of key, and the key's hash.
-func (c cachedRows) lockShard(key []byte) (*rowCacheShard, uint64) {
-	hash := xxh3.Hash(key) ^ c.epoch*0x9e3779b97f4a7c15
-	shard := &c.cache.shards[hash%rowCacheShardCount]
-	shard.mu.Lock()
-	return shard, hash
+// startEpoch discards the State's entries.
+func (c *cachedRows) startEpoch() {
+	if c.cache != nil {
+		c.epoch.Store(c.cache.lastEpoch.Add(1))
+	}
+}
+
+func (c *cachedRows) shareEpoch(parent *cachedRows) {
+	c.cache = parent.cache
+	c.epoch.Store(parent.epoch.Load())
+}
+
+func (c *cachedRows) hashKey(key []byte) (epoch, hash uint64) {
+	epoch = c.epoch.Load()
+	return epoch, xxh3.Hash(key) ^ epoch*0x9e3779b97f4a7c15
+}
+
+func (c *RowCache) locateHash(hash uint64) (shard *rowCacheShard, version *atomic.Uint64) {
+	shard = &c.shards[hash%rowCacheShardCount]
+	return shard, &shard.versions[hash/rowCacheShardCount%versionsPerShard]
 }
 
 // get calls visit, if it is not nil, with the cached value of key, which it must not
-// retain. After a miss, version is the argument for fill.
-func (c cachedRows) get(key []byte, visit func(value []byte)) (isHit bool, version uint64) {
+// retain. The value is nil if the key has no row.
+func (c *cachedRows) get(key []byte, visit func(value []byte)) (miss CacheMiss, isHit bool) {
 	if c.cache == nil {
-		return false, 0
+		return miss, false
 	}
-	shard, hash := c.lockShard(key)
+	epoch, hash := c.hashKey(key)
+	shard, version := c.cache.locateHash(hash)
+	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	slot, value := shard.find(hash, c.epoch, key)
+	slot, value := shard.find(hash, epoch, key)
 	if slot == nil {
-		return false, shard.writeCount
+		return CacheMiss{key, c.cache, epoch, hash, version.Load()}, false
 	}
 	if visit != nil {
 		visit(value)
 	}
-	return true, 0
+	return miss, true
 }
 
-// fill caches a row that was read from the applied state in which get missed it,
-// unless a write since then may have changed it.
-func (c cachedRows) fill(layout *protocol.KeyLayout, key, value []byte, version uint64) {
-	if c.cache == nil || value == nil {
+// isStale reports whether fill can no longer cache the row.
+func (m CacheMiss) isStale() bool {
+	_, version := m.cache.locateHash(m.hash)
+	return m.version%versionStep != 0 || version.Load() != m.version
+}
+
+// fill caches value, which is nil without a row, from an iterator that was opened after the miss.
+func (m CacheMiss) fill(layout *protocol.KeyLayout, value []byte) {
+	if m.cache == nil {
 		return
 	}
-	if bit := getTableBit(layout, key); c.cache.readTables.Load()&bit != bit {
-		c.cache.readTables.Or(bit)
+	if bit := getTableBit(layout, m.key); value != nil && m.cache.readTables.Load()&bit != bit {
+		m.cache.readTables.Or(bit)
 	}
-	shard, hash := c.lockShard(key)
+	shard, _ := m.cache.locateHash(m.hash)
+	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	if slot, _ := shard.find(hash, c.epoch, key); slot == nil && (version == shard.writeCount || version == anyVersion) {
-		shard.insert(hash, c.epoch, key, value, c.cache.ringBytes)
+	if slot, _ := shard.find(m.hash, m.epoch, m.key); slot == nil && !m.isStale() {
+		shard.insert(m.hash, m.epoch, m.key, value, m.cache.ringBytes)
 	}
 }
 
 // recordWrite replaces or removes the entry of key. A nil value is a deletion.
-func (c cachedRows) recordWrite(layout *protocol.KeyLayout, key, value []byte) {
+func (c *cachedRows) recordWrite(layout *protocol.KeyLayout, key, value []byte) uncommittedWrite {
 	if c.cache == nil {
-		return
+		return uncommittedWrite{}
 	}
-	shard, hash := c.lockShard(key)
+	epoch, hash := c.hashKey(key)
+	shard, version := c.cache.locateHash(hash)
+	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	shard.writeCount++
-	slot, cached := shard.find(hash, c.epoch, key)
-	if slot != nil && value != nil && len(value) == len(cached) {
+	version.Add(versionStep + 1)
+	slot, cached := shard.find(hash, epoch, key)
+	if cached != nil && value != nil && len(value) == len(cached) {
 		copy(cached, value)
-		return
+		return uncommittedWrite{version}
 	}
 	if slot != nil {
 		*slot = 0
 	}
 	if value != nil && (!shard.hasWrapped || c.cache.readTables.Load()&getTableBit(layout, key) != 0) {
-		shard.insert(hash, c.epoch, key, value, c.cache.ringBytes)
+		shard.insert(hash, epoch, key, value, c.cache.ringBytes)
+	}
+	return uncommittedWrite{version}
+}
+
+func (w uncommittedWrite) markCommitted() {
+	if w.version != nil {
+		w.version.Add(math.MaxUint64) // Subtracts one.
 	}
 }
 
@@ -157,7 +209,7 @@ func (s *rowCacheShard) getBucket(hash uint64) *[slotsPerBucket]uint64 {
 // if that exceeds the length of the ring.
 func (s *rowCacheShard) getAge(slot uint64) uint64 { return s.head - slot&positionMask }
 
-// find returns the slot of key and its value inside the ring, or nil.
+// find returns the slot of key, or nil, and its value inside the ring, which is nil without a row.
 func (s *rowCacheShard) find(hash, epoch uint64, key []byte) (slot *uint64, value []byte) {
 	if s.ring == nil {
 		return nil, nil
@@ -170,7 +222,10 @@ func (s *rowCacheShard) find(hash, epoch uint64, key []byte) (slot *uint64, valu
 		entry := s.ring[candidate&positionMask%uint64(len(s.ring)):]
 		keyEnd := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[8:]))
 		if binary.LittleEndian.Uint64(entry) == epoch && bytes.Equal(entry[entryHeaderBytes:keyEnd], key) {
-			return &bucket[index], entry[keyEnd : keyEnd+int(binary.LittleEndian.Uint16(entry[10:]))]
+			if length := binary.LittleEndian.Uint16(entry[10:]); length != absentLength {
+				value = entry[keyEnd:][:length]
+			}
+			return &bucket[index], value
 		}
 	}
 	return nil, nil
@@ -191,7 +246,11 @@ func (s *rowCacheShard) insert(hash, epoch uint64, key, value []byte, ringBytes 
 	}
 	entry := binary.LittleEndian.AppendUint64(s.ring[s.head%capacity:][:0], epoch)
 	entry = binary.LittleEndian.AppendUint16(entry, uint16(len(key)))
-	entry = binary.LittleEndian.AppendUint16(entry, uint16(len(value)))
+	valueLength := uint16(len(value))
+	if value == nil {
+		valueLength = absentLength
+	}
+	entry = binary.LittleEndian.AppendUint16(entry, valueLength)
 	copy(entry[len(entry):size], key)
 	copy(entry[len(entry)+len(key):size], value)
 

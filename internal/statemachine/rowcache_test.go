@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -17,15 +16,16 @@ import (
 // splitFixture is a fixture whose partition can be split in two and merged again.
 type splitFixture struct {
 	*fixture
-	pieces []*protocol.Descriptor
-	states []*State
-	cache  *RowCache // Nil for the reference, which has no filter and no prefetch either.
+	pieces     []*protocol.Descriptor
+	states     []*State
+	cache      *RowCache // Nil for the reference.
+	prefetcher *Prefetcher
 }
 
 func newSplitFixture(t *testing.T, cache *RowCache) *splitFixture {
 	f := newFixture(t, smallMemTable)
 	f.state.UseRowCache(cache)
-	return &splitFixture{f, []*protocol.Descriptor{f.partition}, []*State{f.state}, cache}
+	return &splitFixture{f, []*protocol.Descriptor{f.partition}, []*State{f.state}, cache, f.newPrefetcher()}
 }
 
 func (f *splitFixture) selectPiece(index int) {
@@ -61,52 +61,40 @@ func (f *splitFixture) installSnapshot(index int, row *protocol.Mutation) {
 }
 
 func (f *splitFixture) applyRun(requests []*protocol.WriteRequest) (responses []string) {
-	if f.cache != nil {
-		for _, request := range requests {
-			f.applier.QueuePrefetch(f.state, request)
-		}
-		f.applier.prefetcher.seekDuration = time.Millisecond // Starts workers.
-		require.NoError(f, f.applier.Prefetch(f.state, f.partition))
-	}
+	f.prefetcher.Load(f.partition.Layout, f.listCacheMisses(requests[:len(requests)/2]...))
 	for _, request := range requests {
 		response, sizeDelta, err := f.applier.Apply(f.state, f.partition, f.timestamp, request)
 		require.NoError(f, err)
 		responses = append(responses, fmt.Sprint(response, sizeDelta))
 	}
+	// The database still has the old rows.
+	f.prefetcher.Load(f.partition.Layout, f.listCacheMisses(requests...))
 	require.NoError(f, f.applier.Commit())
 	return responses
 }
 
-// startKeyScan returns a function that runs the scan which is due, or nil.
-func (f *fixture) startKeyScan() func() {
-	if allocate := f.applier.StartKeyFilterAllocation(f.state); allocate != nil {
-		allocate(func() {})
+func (f *fixture) listCacheMisses(requests ...*protocol.WriteRequest) (misses []CacheMiss) {
+	for _, request := range requests {
+		misses = f.state.AppendCacheMisses(misses, request, true)
 	}
-	scan := f.applier.StartKeyScan(f.state, 0)
-	if scan == nil {
-		return nil
-	}
-	bounds := &pebble.IterOptions{LowerBound: f.partition.Start, UpperBound: f.partition.End}
-	return func() {
-		iterator, err := f.db.NewIter(bounds)
-		require.NoError(f, err)
-		for valid := iterator.First(); valid && scan.AddKey(iterator.Key()); {
-			valid = iterator.Next()
-		}
-		scan.Finish(iterator.Close() == nil)
-	}
+	return misses
+}
+
+func (f *fixture) newPrefetcher() *Prefetcher {
+	prefetcher := NewPrefetcher(NewSeeker(f.db))
+	f.Cleanup(prefetcher.Close)
+	return prefetcher
 }
 
 func newPointRead(key []byte) *protocol.ReadRequest {
 	return &protocol.ReadRequest{Key: key, TableId: 20, TableVersion: 1}
 }
 
-func TestCacheFilterAndPrefetchChangeNoResult(t *testing.T) {
-	var hitCount, excludedCount, clearCount int
+func TestCacheAndPrefetchChangeNoResult(t *testing.T) {
+	var hitCount int
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		reference, accelerated := newSplitFixture(t, nil), newSplitFixture(t, NewRowCache(int64(seed%3)*100<<10))
-		accelerated.applier.UseKeyFilter(400 << (seed % 4))
 		drawRow := func() *protocol.Mutation {
 			seller, id := random.Int64N(16), random.Int64N(40)
 			row := newInsert(reference.orders, seller, id, 0)
@@ -116,7 +104,7 @@ func TestCacheFilterAndPrefetchChangeNoResult(t *testing.T) {
 			})
 			return row
 		}
-		var finishScan, finishRead func()
+		var finishRead func()
 		for range 300 {
 			index := random.IntN(len(reference.pieces))
 			reference.selectPiece(index)
@@ -128,9 +116,10 @@ func TestCacheFilterAndPrefetchChangeNoResult(t *testing.T) {
 			case draw < 6 && reference.partition.ContainsKey(row.Key):
 				reference.installSnapshot(index, row)
 				accelerated.installSnapshot(index, row)
-			case draw < 20 && finishScan != nil:
-				finishScan()
-				finishScan = nil
+			case draw < 20:
+				// It runs beside the following steps, and the piece may not own the keys.
+				misses := accelerated.listCacheMisses(newRequest(row), newRequest(drawRow()))
+				accelerated.prefetcher.StartLoading(accelerated.partition.Layout, misses)
 			case draw < 40 && finishRead != nil:
 				finishRead()
 				finishRead = nil
@@ -163,24 +152,16 @@ func TestCacheFilterAndPrefetchChangeNoResult(t *testing.T) {
 						first.Kind = protocol.MutationKind_MUTATION_REPLACE
 						request.Mutations = append(request.Mutations, drawRow()) // A duplicate undoes both.
 					}
-					if requests = append(requests, request); accelerated.state.keyScan.excludesKey(request.Key) {
-						excludedCount++
-					}
+					requests = append(requests, request)
 				}
 				require.Equal(t, reference.applyRun(requests), accelerated.applyRun(requests), "seed %d", seed)
-				if finishScan == nil {
-					finishScan = accelerated.startKeyScan()
-				}
 			}
 		}
 		if finishRead != nil {
 			finishRead()
 		}
-		clearCount += int(accelerated.applier.keyFilter.generation)
 	}
 	require.Positive(t, hitCount)
-	require.Positive(t, excludedCount)
-	require.Positive(t, clearCount)
 }
 
 func TestReadDoesNotCacheRowDeletedDuringIt(t *testing.T) {

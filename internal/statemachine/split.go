@@ -8,8 +8,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-// Split returns one State for each piece; pieces[0] keeps the partition id of
-// state, which must not be used afterwards. Schemas, the barrier, deduplication
+// Split returns one State for each piece; pieces[0] keeps the partition id, and
+// its State is state itself. Schemas, the barrier, deduplication
 // records and abort records are copied. Locks and commit records follow their keys.
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
 	states := []*State{state}
@@ -27,7 +27,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 			child.outcomes[id] = &outcomes[index]
 			a.saveOutcome(child, id, &outcomes[index])
 		}
-		child.rows, child.keyScan = state.rows, state.keyScan
+		child.rows.shareEpoch(&state.rows)
 		a.copyMetadata(child, state, piece)
 		a.putBarrier(child, state.barrier)
 		states = append(states, child)
@@ -44,8 +44,8 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 	return states, nil
 }
 
-// Merge returns the State of merged, which keeps the partition id of left, and
-// deletes the metadata of right. Neither may be used afterwards.
+// Merge makes left the State of merged, which keeps its partition id, and returns it.
+// It deletes the metadata of right, which must not be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
 	left.newest, left.changes = &newestCache{}, &changeLog{}
 	for id, recorded := range right.outcomes {
@@ -59,8 +59,7 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 		left.outcomes[id] = &united
 		a.saveOutcome(left, id, &united)
 	}
-	left.keyScan = nil
-	left.UseRowCache(left.rows.cache)
+	left.rows.startEpoch()
 	a.copyMetadata(left, right, merged)
 	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
 	// Every kind byte is below 0xff.

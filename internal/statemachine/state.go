@@ -2,8 +2,7 @@
 // reads, scans, two-phase commit steps and schema changes.
 //
 // Apply is deterministic: replicas that apply the same requests with the same
-// timestamps hold the same keys, metadata included. No goroutine outlives
-// the call that starts it. The store serializes access to a State:
+// timestamps hold the same keys, metadata included. The store serializes access to a State:
 // exclusively from Apply, Split or Merge through Commit, shared for PlanRead. A read
 // may be planned during the Commit of writes; see MayReadLastRun.
 package statemachine
@@ -52,10 +51,6 @@ type State struct {
 	rows    cachedRows
 	// lastRunKeys has the bit of each key that the last run wrote; see getRunKeyBit.
 	lastRunKeys [32]uint64
-
-	// Only the Applier uses these, so it needs no exclusive access for them.
-	keyScan         *KeyScan // The latest that includes the partition's keys, or nil.
-	absentSeekCount int64    // Since keyScan began.
 }
 
 // GetMetadataSpan returns the span of all persisted state of a partition other

@@ -18,13 +18,11 @@ const maxRetainedWrites = 8192
 // memtable entry for each run instead of one for each request.
 type writeSet struct {
 	mutation.Buffer[int64] // Each write is annotated with its change in stored bytes.
-	db                     *pebble.DB
+	seeker                 *Seeker
+	// beforeSeek is called before each access to the database, which may wait for the disk.
+	beforeSeek func()
 
-	// absentKeys had no row in db at the start of the run. The strings alias the requests.
-	absentKeys map[string]struct{}
-
-	iterator *pebble.Iterator // Reused for all point reads of a run.
-	values   []byte           // Copies of the values that the current request has read.
+	values []byte // Copies of the values that the current request has read.
 
 	sorted []*mutation.Write[int64] // A buffer of flush.
 
@@ -39,25 +37,19 @@ func (w *writeSet) get(state *State, key []byte) (value []byte, err error) {
 	if index := w.Find(key); index >= 0 {
 		return w.Writes[index].Value, nil
 	}
-	if _, isAbsent := w.absentKeys[string(key)]; isAbsent || state.keyScan.excludesKey(key) {
-		return nil, nil
-	}
-	if isHit, _ := state.rows.get(key, func(cached []byte) { value = w.copyValue(cached) }); isHit {
+	if _, isHit := state.rows.get(key, func(cached []byte) { value = w.copyValue(cached) }); isHit {
 		return value, nil
 	}
-	if w.iterator == nil {
-		if w.iterator, err = w.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return nil, err
-		}
-	}
-	if value, err = seekValue(w.iterator, key); value == nil {
-		return nil, err
-	}
-	return w.copyValue(value), err
+	w.beforeSeek()
+	err = w.seeker.seekKeys([][]byte{key}, func(_ int, stored []byte) { value = w.copyValue(stored) })
+	return value, err
 }
 
-// copyValue returns a copy of value, which is not nil even if it is empty.
+// copyValue returns a copy of value, which is nil only if value is.
 func (w *writeSet) copyValue(value []byte) []byte {
+	if value == nil {
+		return nil
+	}
 	if len(value) >= cap(w.values)-len(w.values) {
 		w.values = make([]byte, 0, max(len(value), 16<<10))
 	}
@@ -87,15 +79,16 @@ func getValue(iterator *pebble.Iterator) ([]byte, error) {
 // newIterator returns an iterator that sees the pending writes. A request must
 // call it before its first write, because Truncate cannot undo what it copies.
 func (w *writeSet) newIterator() (*pebble.Iterator, error) {
+	w.beforeSeek()
 	if w.indexedBatch == nil {
-		w.indexedBatch = w.db.NewIndexedBatch()
+		w.indexedBatch = w.seeker.db.NewIndexedBatch()
 	}
 	for ; w.indexedCount < len(w.Writes); w.indexedCount++ {
 		if err := addWrite(w.indexedBatch, &w.Writes[w.indexedCount]); err != nil {
 			return nil, err
 		}
 	}
-	return w.indexedBatch.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	return w.indexedBatch.NewIter(nil)
 }
 
 func addWrite(batch *pebble.Batch, pending *mutation.Write[int64]) error {
@@ -124,16 +117,12 @@ func (w *writeSet) flush(batch *pebble.Batch) (err error) {
 	}
 	clear(w.sorted)
 	w.sorted = w.sorted[:0]
-	if w.iterator != nil {
-		err = errors.Join(err, w.iterator.Close())
-	}
 	if w.indexedBatch != nil {
 		err = errors.Join(err, w.indexedBatch.Close())
 	}
-	w.iterator, w.indexedBatch, w.indexedCount = nil, nil, 0
-	clear(w.absentKeys)
+	w.indexedBatch, w.indexedCount = nil, 0
 	if cap(w.Writes) > maxRetainedWrites {
-		w.Buffer, w.absentKeys, w.sorted = mutation.Buffer[int64]{}, map[string]struct{}{}, nil
+		w.Buffer, w.sorted = mutation.Buffer[int64]{}, nil
 	} else {
 		w.Truncate(0)
 	}

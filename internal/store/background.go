@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -119,10 +118,4 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 		f.burst.yieldIfDue()
 	}
 	return f.File.Write(data)
-}
-
-// recordPebbleMetrics updates what the store derives from Pebble's metrics.
-func (s *Store) recordPebbleMetrics(metrics *pebble.Metrics) {
-	s.metrics.tableBytes.Store(metrics.DiskSpaceUsage())
-	s.isPebbleBehind.Store(metrics.MemTable.Size > maxPacedMemTables*uint64(s.config.getMemTableBytes()) || metrics.Levels[0].Sublevels > maxPacedSublevels)
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/hotsplit/hotsplit/internal/blocksummary"
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
@@ -22,13 +25,14 @@ const (
 	maxMemTableBytes = 64 << 20
 	// cachePercent of the memory budget goes to the block cache, from which Pebble
 	// also takes the memtables.
-	cachePercent      = 38
+	cachePercent      = 42
 	rowCachePercent   = 8
-	keyFilterPercent  = 4
 	entryCachePercent = 4
-	// tableBlockBytes is large because copies, compactions and the garbage collector pay
-	// for each block. See journal/background-work.md.
-	tableBlockBytes = 32 << 10
+	// A cold point read decompresses one whole block, while copies, compactions and the indexes
+	// pay for each block. See journal/table-layout.md.
+	tableBlockBytes = 16 << 10
+	// maxFilterDivisor relates the tables to their Bloom filters, for the narrowest rows.
+	maxFilterDivisor = 16
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey       = 10
 	diskFullRetryInterval = 500 * time.Millisecond
@@ -42,15 +46,17 @@ func (c *Config) getMemTableBytes() int64 {
 	return min(c.MemoryBytes/15, maxMemTableBytes) / 16 * int64(16-c.Identity.StoreId%5)
 }
 
+func (c *Config) getBlockCacheBytes() int64 { return c.MemoryBytes * cachePercent / 100 }
+
 func (s *Store) buildPebbleOptions() *pebble.Options {
 	memTableBytes := s.config.getMemTableBytes()
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		// Pebble retries a failed flush at once, which would spin on a full disk.
-		FS:                          vfs.OnDiskFull(pacedFS{s.config.FS, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
+		FS:                          vfs.OnDiskFull(pacedFS{countedFS{s.config.FS, &s.metrics.engine}, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
-		CacheSize:                   s.config.MemoryBytes * cachePercent / 100,
+		CacheSize:                   s.config.getBlockCacheBytes(),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -59,8 +65,13 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(s.config.CPUCount/2, 4)) },
 		Logger:                      pebbleLogger{s},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{
+			func() pebble.BlockPropertyCollector { return blocksummary.NewCollector(s.layouts.getLayout) },
+		},
 		EventListener: &pebble.EventListener{
-			FlushEnd: func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },
+			WriteStallBegin: s.metrics.engine.beginStall,
+			WriteStallEnd:   s.metrics.engine.endStall,
+			FlushEnd:        func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },
 			BackgroundError: func(err error) {
 				if errors.Is(err, syscall.ENOSPC) {
 					diskFullLog.Do(func() { s.logger.Error("the disk is full", "error", err) })
@@ -75,7 +86,11 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	}
 	// Without the write-ahead log, a flushable ingest would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.TargetFileSizes[0] = max(memTableBytes/8, 64<<10)
+	// A file's Bloom filter is read whole, so files are small. Only the fourth level below
+	// level 0, with hundreds of gigabytes, needs larger ones to stay within MaxOpenFiles.
+	for index, factor := range [...]int64{1, 2, 2, 2, 8, 16, 16} {
+		options.TargetFileSizes[index] = factor * max(memTableBytes/8, 64<<10)
+	}
 	for index := range options.Levels {
 		options.Levels[index].BlockSize = tableBlockBytes
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
@@ -83,6 +98,29 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	}
 	options.EnsureDefaults()
 	return options
+}
+
+// recordPebbleMetrics updates what the store derives from Pebble's metrics.
+func (s *Store) recordPebbleMetrics(metrics *pebble.Metrics) {
+	s.metrics.tableBytes.Store(metrics.DiskSpaceUsage())
+	s.isPebbleBehind.Store(metrics.MemTable.Size > maxPacedMemTables*uint64(s.config.getMemTableBytes()) ||
+		metrics.Levels[0].Sublevels > maxPacedSublevels)
+	maxFilterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / maxFilterDivisor
+	s.seeker.UsesLastLevelFilters.Store(maxFilterBytes <= s.config.getBlockCacheBytes()/2)
+}
+
+// layoutRegistry holds the key layouts of the table groups that the store has had replicas of.
+// Pebble reads it while it writes table files. It is safe for concurrent use.
+type layoutRegistry struct{ byGroupID sync.Map }
+
+func (r *layoutRegistry) addPartition(partition *protocol.Descriptor) {
+	r.byGroupID.Store(hashvector.GetGroupID(partition.Start), partition.Layout)
+}
+
+func (r *layoutRegistry) getLayout(groupID uint32) *protocol.KeyLayout {
+	stored, _ := r.byGroupID.Load(groupID)
+	layout, _ := stored.(*protocol.KeyLayout)
+	return layout
 }
 
 // markIfCorrupt makes the next start discard the store if err reports corrupt tables.

@@ -294,7 +294,7 @@ func (r *replica) applyMerge(entry *multiraft.Entry) error {
 	right.stop()
 	right.isDestroyed = true
 	err := r.commitState(entry, &protocol.ReplicaState{Partition: merged}, func() (err error) {
-		if r.machine, err = s.applier.Merge(r.machine, right.machine, merged); err != nil {
+		if _, err = s.applier.Merge(r.machine, right.machine, merged); err != nil {
 			return err
 		}
 		r.sizeBytes.Add(right.sizeBytes.Load())

@@ -9,15 +9,19 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
+const metricPrefix = "hotsplit_store_"
+
 // metrics holds plain counters, which Prometheus reads only when it scrapes.
 type metrics struct {
-	writeCount    atomic.Uint64
-	readCount     atomic.Uint64
-	splitCount    atomic.Uint64
-	mergeCount    atomic.Uint64
-	snapshotCount atomic.Uint64
-	tableBytes    atomic.Uint64
-	failures      *prometheus.CounterVec
+	writeCount     atomic.Uint64
+	readCount      atomic.Uint64
+	splitCount     atomic.Uint64
+	mergeCount     atomic.Uint64
+	snapshotCount  atomic.Uint64
+	tableBytes     atomic.Uint64
+	applyMissCount atomic.Uint64
+	engine         engineCounters
+	failures       *prometheus.CounterVec
 }
 
 func (m *metrics) countFailure(code protocol.FailureCode) {
@@ -26,13 +30,12 @@ func (m *metrics) countFailure(code protocol.FailureCode) {
 
 func (s *Store) registerMetrics() {
 	factory, m := promauto.With(s.config.Metrics), &s.metrics
-	const prefix = "hotsplit_store_"
-	m.failures = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Reads and writes answered with a failure."}, []string{"code"})
+	m.failures = factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "failures_total", Help: "Reads and writes answered with a failure."}, []string{"code"})
 	addCounter := func(name, help string, counter *atomic.Uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, func() float64 { return float64(counter.Load()) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(counter.Load()) })
 	}
 	addGauge := func(name, help string, get func() uint64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(get()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(get()) })
 	}
 	countReplicas := func(isCounted func(*replica) bool) func() uint64 {
 		return func() (count uint64) {
@@ -49,6 +52,10 @@ func (s *Store) registerMetrics() {
 	addCounter("splits_total", "Splits applied.", &m.splitCount)
 	addCounter("merges_total", "Merges applied.", &m.mergeCount)
 	addCounter("snapshots_total", "Snapshots installed.", &m.snapshotCount)
+	addCounter("apply_cache_misses_total", "Keys that were not prefetched by the time of their apply.", &m.applyMissCount)
+	if s.config.Metrics != nil {
+		s.config.Metrics.MustRegister(prometheus.CollectorFunc(s.collectEngineMetrics))
+	}
 	addGauge("table_bytes", "Disk space of the tables.", m.tableBytes.Load)
 	addGauge("log_bytes", "Disk space of the Raft log.", func() uint64 { _, diskBytes := s.log.GetUsage(); return diskBytes })
 	addGauge("requests_in_progress", "Admitted reads and writes.", func() uint64 { count, _ := s.gates.countRequests(); return count })

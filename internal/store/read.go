@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,15 +15,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
-const (
-	// A point read that takes coldReadDuration in Pebble probably waited for the disk. For
-	// coldReadPeriod after it, reads that miss the row cache get their own goroutines so that they overlap.
-	coldReadDuration = 150 * time.Microsecond
-	coldReadPeriod   = 20 * time.Millisecond
-)
+// pointReaderCount bounds the point reads that wait for the disk at once, each on a thread.
+const pointReaderCount = 64
 
-// errCommitPending reports that a read must be planned again under replica.commitMu.
-var errCommitPending = errors.New("the rows to read may be in a batch that is being committed")
+// errReplicaBusy reports that planning a read must wait for the replica's run of entries.
+var errReplicaBusy = errors.New("the replica is applying entries")
 
 // read is a ReadRequest in progress.
 type read struct {
@@ -76,52 +71,60 @@ func (q *read) start(payload []byte) {
 // Reject implements multiraft.ReadOwner.
 func (q *read) Reject() { q.refuse(q.replica.newRefusal(false)) }
 
-// Confirm implements multiraft.ReadOwner.
+// Confirm implements multiraft.ReadOwner. Its caller serves a connection and has other partitions'
+// reads to confirm, so it waits neither for the replica's lock nor for the disk.
 func (q *read) Confirm(readIndex uint64) {
 	q.readIndex = readIndex
-	s := q.store
-	if q.replica.appliedIndex.Load() < readIndex && q.waitForApply() {
-		return
-	}
-	// The caller has other partitions' reads to confirm, so it must not block.
-	if q.replica.isLocked() {
-		q.executeAsync()
-		return
-	}
+	s, r := q.store, q.replica
 	if !s.enter() {
 		q.Reject()
 		return
 	}
 	defer s.tasks.Done()
-	plan, iterator, response, err := q.plan()
-	if errors.Is(err, errCommitPending) {
-		q.executeAsync()
+	if r.appliedIndex.Load() < readIndex || !r.mu.TryRLock() {
+		s.tasks.Go(q.execute)
 		return
 	}
-	if iterator == nil {
+	plan, iterator, response, err := q.planAndUnlock()
+	if errors.Is(err, errReplicaBusy) {
+		s.tasks.Go(q.execute)
+		return
+	}
+	q.dispatch(plan, iterator, response, err)
+}
+
+// execute is the part of Confirm that may block.
+func (q *read) execute() {
+	r := q.replica
+	if r.appliedIndex.Load() < q.readIndex && q.waitForApply() {
+		return
+	}
+	r.mu.RLock()
+	plan, iterator, response, err := q.planAndUnlock()
+	if errors.Is(err, errReplicaBusy) {
+		r.commitMu.RLock()
+		r.mu.RLock()
+		plan, iterator, response, err = q.planAndUnlock()
+		r.commitMu.RUnlock()
+	}
+	q.dispatch(plan, iterator, response, err)
+}
+
+// dispatch completes the read, on another goroutine if it needs the tables. The caller has entered the store.
+func (q *read) dispatch(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+	switch {
+	case iterator == nil:
 		q.complete(plan, nil, response, err)
-	} else {
-		q.readStorage(plan, iterator)
+	case statemachine.IsPointRead(&q.request):
+		q.submitPointRead(plan, iterator)
+	default:
+		q.submitScan(plan, iterator)
 	}
 }
 
-// readStorage completes a read that planning could not answer from memory. One that
-// may take long gets its own goroutine. The caller has entered the store.
-func (q *read) readStorage(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
-	if !statemachine.IsPointRead(&q.request) {
-		q.submitScan(plan, iterator)
-		return
-	}
-	s := q.store
-	start := time.Since(s.start)
-	if int64(start) < s.coldReadUntil.Load() {
-		s.tasks.Go(func() { q.complete(plan, iterator, nil, nil) })
-		return
-	}
-	q.complete(plan, iterator, nil, nil)
-	if end := time.Since(s.start); end-start > coldReadDuration {
-		s.coldReadUntil.Store(int64(end + coldReadPeriod))
-	}
+func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+	// The pool accepts it, because it is closed only after the store's tasks have ended.
+	q.store.pointReaders.Submit(func() { q.complete(plan, iterator, nil, nil) })
 }
 
 // waitForApply queues the read unless the replica has reached its index or stopped.
@@ -136,27 +139,7 @@ func (q *read) waitForApply() bool {
 	return true
 }
 
-func (q *read) executeAsync() {
-	if !q.store.spawn(q.execute) {
-		q.Reject()
-	}
-}
-
-func (q *read) execute() {
-	plan, iterator, response, err := q.plan()
-	if errors.Is(err, errCommitPending) {
-		q.replica.commitMu.RLock()
-		plan, iterator, response, err = q.plan()
-		q.replica.commitMu.RUnlock()
-	}
-	if iterator != nil && !statemachine.IsPointRead(&q.request) {
-		q.submitScan(plan, iterator)
-		return
-	}
-	q.complete(plan, iterator, response, err)
-}
-
-// complete answers the request with the results of plan.
+// complete answers the request with the results of planAndUnlock.
 func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
 		if q.request.Scan != nil {
@@ -178,11 +161,11 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 	q.finish(response)
 }
 
-// plan returns either a response, or a plan and an iterator at the applied state
+// planAndUnlock returns either a response, or a plan and an iterator at the applied state
 // against which the plan was checked. It sets changeIndex to that of the state.
-func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+// The caller holds a read lock on replica.mu.
+func (q *read) planAndUnlock() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	r := q.replica
-	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if r.stopped.Load() {
 		return plan, nil, &protocol.ReadResponse{Failure: r.newRefusal(false)}, nil
@@ -195,9 +178,9 @@ func (q *read) plan() (plan statemachine.ReadPlan, iterator *pebble.Iterator, re
 		return plan, nil, response, nil
 	}
 	if r.committingIndex != 0 && r.machine.MayReadLastRun(&q.request) {
-		return plan, nil, nil, errCommitPending
+		return plan, nil, nil, errReplicaBusy
 	}
-	iterator, err = r.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err = r.store.seeker.NewIterator(&q.request)
 	return plan, iterator, nil, err
 }
 

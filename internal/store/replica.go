@@ -58,7 +58,7 @@ type replica struct {
 	// index, and Pebble may lack the last run.
 	mu              sync.RWMutex
 	committingIndex uint64
-	machine         *statemachine.State
+	machine         *statemachine.State // The pointer is immutable.
 	appliedTerm     uint64
 	readWaiters     []*read
 	recountCount    int // Corrections of sizeBytes.
@@ -68,6 +68,10 @@ type replica struct {
 	// query. A change that did not raise it could let a query show part of a transaction.
 	changeIndex uint64 // Guarded by mu.
 	duplicates  duplicateTracker
+	// partialWriteCount writes of the next entry were applied before the process started. That entry is
+	// committed, and no read or view sees the replica before the rest is applied: a leader first applies
+	// an entry of its own term, and openView refuses. Guarded by mu.
+	partialWriteCount int
 
 	tracker atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues  queues
@@ -87,15 +91,6 @@ type replica struct {
 }
 
 func (r *replica) getPartition() *protocol.Descriptor { return r.state.Load().Partition }
-
-// isLocked reports whether a read would wait for the applier.
-func (r *replica) isLocked() bool {
-	isFree := r.mu.TryRLock()
-	if isFree {
-		r.mu.RUnlock()
-	}
-	return !isFree
-}
 
 // isReplaying reports whether the log has unapplied entries that an earlier
 // process may have applied.
@@ -151,8 +146,9 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r = &replica{
 		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,
 		appliedKey: getRecordKey(partition.PartitionId, kindApplied), machine: machine, appliedTerm: applied.Term,
-		changeIndex: cmp.Or(applied.ChangeIndex, applied.Index),
+		changeIndex: cmp.Or(applied.ChangeIndex, applied.Index), partialWriteCount: int(applied.PartialWriteCount),
 	}
+	s.layouts.addPartition(partition)
 	stored, _ := s.log.GetState(r.id)
 	r.replayIndex = stored.LastIndex
 	r.state.Store(state)

@@ -11,7 +11,7 @@ const (
 	maxSpareMutations = 8
 )
 
-// runRequests holds the requests of the entries that the applier is working on.
+// runRequests holds the requests of the entries of a writeRun.
 // It reuses the messages that it decodes, which are most of a follower's allocations.
 type runRequests struct {
 	all            []*protocol.WriteRequest
@@ -37,12 +37,17 @@ func (r *runRequests) add(entry *multiraft.Entry, index int) (request *protocol.
 	return request, err
 }
 
+// resetRequest prepares request for reuse, and drops the references that ResetVT keeps to its payload.
+func resetRequest(request *protocol.WriteRequest) {
+	request.ResetVT()
+	request.Key, request.RowChecks, request.RangeChecks = nil, nil, nil
+}
+
 // reset ends the run. It keeps no reference to a log entry.
 func (r *runRequests) reset() {
 	for _, request := range r.decoded {
 		if len(r.spare) < maxSpareRequests && len(request.Mutations) <= maxSpareMutations {
-			request.ResetVT()
-			request.Key, request.RowChecks, request.RangeChecks = nil, nil, nil
+			resetRequest(request)
 			r.spare = append(r.spare, request)
 		}
 	}

@@ -30,6 +30,7 @@ type spool struct {
 }
 
 func (s *Store) newSpool(partition *protocol.Descriptor) *spool {
+	s.layouts.addPartition(partition)
 	spans := getReplicatedSpans(partition)
 	return &spool{store: s, metadata: spans[0], rows: spans[1]}
 }

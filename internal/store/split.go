@@ -67,7 +67,6 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 		if machines, err = s.applier.Split(r.machine, pieces); err != nil {
 			return err
 		}
-		r.machine = machines[0]
 		r.sizeBytes.Store(sizes[0])
 		for index := 1; index < len(pieces) && err == nil; index++ {
 			states[index], applied[index], err = s.putNewReplica(s.applier.Batch(), pieces[index], sizes[index])

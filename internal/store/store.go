@@ -9,8 +9,9 @@
 // a batch happens before that batch is flushed: no log truncation, no log
 // deletion and no ingest.
 //
-// The set of replicas and their descriptors change only on multiraft's applier
-// goroutine.
+// Partitions apply their writes in parallel. The set of replicas and their descriptors
+// change only "on the applier": in a control entry or in Node.RunOnApplier, each of which
+// excludes all other applying.
 package store
 
 import (
@@ -18,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/workerpool"
 )
 
 // closeFlushTimeout bounds the flush that shortens the next start.
@@ -45,12 +48,14 @@ type Store struct {
 	writerOptions sstable.WriterOptions
 	log           *raftlog.Log
 	node          *multiraft.Node
-	applier       *statemachine.Applier
+	layouts       layoutRegistry
+	seeker        *statemachine.Seeker
+	prefetcher    *statemachine.Prefetcher
+	applier       *statemachine.Applier // For control entries.
+	writeRuns     sync.Pool             // Of *writeRun.
+	pointReaders  *workerpool.Pool
 	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges.
-	// requests and responses are buffers of the applier.
-	requests  runRequests
-	responses []*protocol.WriteResponse
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
 
@@ -68,12 +73,10 @@ type Store struct {
 	version   savedVersion
 
 	maintenanceWakeup chan struct{}
-	// coldReadUntil is the time, since start, until which reads are expected to wait for the disk.
-	coldReadUntil  atomic.Int64
-	start          time.Time
-	isPebbleBehind atomic.Bool
-	diskFull       atomic.Bool
-	stopping       atomic.Bool
+	start             time.Time
+	isPebbleBehind    atomic.Bool
+	diskFull          atomic.Bool
+	stopping          atomic.Bool
 
 	ctx      context.Context // Ends when the store fails or closes.
 	cancel   context.CancelFunc
@@ -107,13 +110,17 @@ func Open(config Config) (*Store, error) {
 		s.cancel()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
-	s.applier = statemachine.NewApplier(s.db)
-	s.applier.UseKeyFilter(config.MemoryBytes * keyFilterPercent / 100)
+	s.seeker = statemachine.NewSeeker(s.db)
+	s.prefetcher = statemachine.NewPrefetcher(s.seeker)
+	s.applier = statemachine.NewApplier(s.seeker, func() {})
+	s.writeRuns.New = func() any { return s.newWriteRun() }
+	s.pointReaders = workerpool.New(pointReaderCount, math.MaxInt) // Admission bounds the queue.
+	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
-		EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
+		CPUCount: config.CPUCount, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
@@ -255,6 +262,8 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	s.tasksMu.Unlock()
 	s.tasks.Wait()
+	s.pointReaders.Close()
+	s.prefetcher.Close()
 	s.sources.closeIdle(0)
 	s.exports.closeIdle(0)
 	if isHealthy {

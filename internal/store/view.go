@@ -23,6 +23,9 @@ func (r *replica) openView() (opened view, err error) {
 		if r.stopped.Load() {
 			return fmt.Errorf("the replica of partition %d has stopped", r.id)
 		}
+		if r.partialWriteCount > 0 {
+			return fmt.Errorf("the replica of partition %d has yet to finish an entry", r.id)
+		}
 		opened = r.openViewOnApplier()
 		return nil
 	})

@@ -81,7 +81,7 @@ func (w *write) propose() {
 	// The partition may have split while the write waited for admission.
 	if r := w.replica; !r.getPartition().ContainsKey(w.request.Key) {
 		w.finish(&protocol.WriteResponse{Failure: w.store.newNotOwnerFailure(w.request.Key)})
-	} else if !r.group.Propose(&w.proposal) {
+	} else if r.startPrefetch(&w.request, true); !r.group.Propose(&w.proposal) {
 		w.Refuse(false)
 	}
 }
