@@ -28,7 +28,7 @@ use_large_data() {
 }
 case $scenario in
 sale) use_twelve_stores ;;
-no-split) use_twelve_stores && cluster+=(--auto-split=false) ;;
+no-split) use_twelve_stores && cluster+=(--auto-split=false --spread-size 0) ;;
 uniform) use_twelve_stores --hot-share 0 --zipf 0 --hot-preload 0 --preload 400000 ;;
 step) use_step ;;
 small-seller) use_step --hot-preload 1000 ;;

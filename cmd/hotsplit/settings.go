@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/hotsplit/hotsplit/internal/controller"
@@ -13,18 +15,23 @@ import (
 type settingsView struct {
 	ReplicationFactor       uint32  `json:"replication_factor"`
 	MaxPartitionBytes       uint64  `json:"max_partition_bytes"`
+	SpreadValueBytes        uint64  `json:"spread_value_bytes"`
 	IsAutoSplit             bool    `json:"auto_split"`
 	StoreDeadTimeoutSeconds float64 `json:"store_dead_timeout_seconds"`
 }
 
 func newSettingsView(settings *protocol.ClusterSettings) settingsView {
-	return settingsView{settings.ReplicationFactor, settings.MaxPartitionBytes, !settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds()}
+	return settingsView{
+		settings.ReplicationFactor, settings.MaxPartitionBytes, controller.GetSpreadValueBytes(settings),
+		!settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds(),
+	}
 }
 
 // settingsFlags are the cluster settings, as flags of "controller" and "settings".
 type settingsFlags struct {
 	replicationFactor uint32
 	maxPartitionBytes int64
+	spreadValueBytes  *uint64
 	disableAutoSplit  bool
 	storeDeadTimeout  time.Duration
 }
@@ -33,6 +40,7 @@ func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Uint32Var(&f.replicationFactor, "replication-factor", controller.DefaultReplicationFactor, "replicas of each partition: 3 or 5, or 1 for development")
 	addSplitFlags(command, &f.maxPartitionBytes, &f.disableAutoSplit)
+	addSpreadFlag(command, &f.spreadValueBytes)
 	flags.DurationVar(&f.storeDeadTimeout, "store-dead-timeout", controller.DefaultStoreDeadTimeout, "replace a store's replicas after this long without a heartbeat")
 }
 
@@ -43,6 +51,19 @@ func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAuto
 	flags.Lookup("auto-split").NoOptDefVal = "true"
 }
 
+// addSpreadFlag leaves *spreadValueBytes nil unless the flag is given.
+func addSpreadFlag(command *cobra.Command, spreadValueBytes **uint64) {
+	const usage = "spread a first-column value of this `size` before it is hot; 0 turns it off (default 64MiB)"
+	command.Flags().Func("spread-size", usage, func(text string) error {
+		byteCount, err := humanize.ParseBytes(text)
+		if err != nil {
+			return errors.New("expected a size, such as 64MiB, or 0")
+		}
+		*spreadValueBytes = &byteCount
+		return nil
+	})
+}
+
 // applyTo overwrites the settings whose flags were given.
 func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.ClusterSettings) *protocol.ClusterSettings {
 	flags := command.Flags()
@@ -51,6 +72,9 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	}
 	if flags.Changed("max-partition-size") {
 		settings.MaxPartitionBytes = uint64(f.maxPartitionBytes)
+	}
+	if f.spreadValueBytes != nil {
+		settings.SpreadValueBytes = f.spreadValueBytes
 	}
 	if flags.Changed("auto-split") {
 		settings.AutoSplitDisabled = f.disableAutoSplit

@@ -22,6 +22,9 @@ func (c *Cluster) defineNodes() error {
 		if o.MaxPartitionBytes > 0 {
 			arguments = append(arguments, "--max-partition-size", strconv.FormatInt(o.MaxPartitionBytes, 10))
 		}
+		if o.SpreadValueBytes != nil {
+			arguments = append(arguments, "--spread-size", strconv.FormatUint(*o.SpreadValueBytes, 10))
+		}
 		if o.DisableAutoSplit {
 			arguments = append(arguments, "--auto-split=false")
 		}

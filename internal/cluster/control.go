@@ -49,6 +49,9 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 	if c.options.MaxPartitionBytes > 0 {
 		settings.MaxPartitionBytes = uint64(c.options.MaxPartitionBytes)
 	}
+	if c.options.SpreadValueBytes != nil {
+		settings.SpreadValueBytes = c.options.SpreadValueBytes
+	}
 	if settings.EqualVT(status.Settings) {
 		return nil
 	}

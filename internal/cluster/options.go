@@ -36,6 +36,8 @@ type Options struct {
 	StoreMemoryBytes  int64
 	MaxPartitionBytes int64
 	DisableAutoSplit  bool
+	// SpreadValueBytes is nil for the cluster's current or default setting.
+	SpreadValueBytes *uint64
 
 	// ExtraArguments are appended to the command line of each node of a role.
 	ExtraArguments map[Role][]string

@@ -17,6 +17,7 @@ type directoryEntry struct {
 	sizeBytes uint64
 	// isSizeEstimated is set from a split or merge until the next report.
 	isSizeEstimated bool
+	largeValues     []*protocol.LargeValue
 	load            *protocol.PartitionLoad
 	loadTime        time.Time // When load was reported.
 	// isReported is set once the leader hint is from this term. Until then a new

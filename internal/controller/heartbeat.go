@@ -79,6 +79,7 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 	}
 	hasStaleReplicas := int(request.Statistics.GetReplicaCount()) != s.directory.replicaCounts[state.record.StoreId]
 	response.FullReportRequired = state.fullReportTime.IsZero() || hasStaleReplicas && now.Sub(state.fullReportTime) > staleReplicaCheckInterval
+	response.LargeValueBytes = GetSpreadValueBytes(s.cluster.Settings)
 	response.ForgottenStoreIds, response.ClusterVersion = s.forgottenStoreIDs, uint32(s.getClusterVersion())
 	return response, nil
 }
@@ -160,7 +161,7 @@ func (s *service) mergeReport(report *protocol.PartitionReport, now time.Time) {
 		return
 	}
 	entry.sizeBytes, entry.isSizeEstimated, entry.leaderLossTime = report.SizeBytes, false, time.Time{}
-	entry.hintTime, entry.laggingStoreIDs = now, report.LaggingStoreIds
+	entry.hintTime, entry.laggingStoreIDs, entry.largeValues = now, report.LaggingStoreIds, report.LargeValues
 	if report.Load == nil && now.Sub(entry.leaderChangeTime) < leaderWarmupDuration {
 		return
 	}

@@ -38,8 +38,7 @@ func (s *service) runPlanner() {
 			s.mu.Unlock()
 			continue
 		}
-		settings := s.cluster.Settings
-		if current := (placement.Config{MaxPartitionBytes: settings.MaxPartitionBytes, DisableLoadSplits: settings.AutoSplitDisabled}); current != config {
+		if current := newPlacementConfig(s.cluster.Settings); current != config {
 			config, planner = current, placement.NewPlanner(current)
 		}
 		for _, partitionID := range s.manualMoves {
@@ -104,7 +103,9 @@ func (s *service) fillView(view *placement.Cluster) {
 		})
 	}
 	s.directory.byStart.Ascend(func(entry *directoryEntry) bool {
-		view.Partitions = append(view.Partitions, placement.Partition{Route: entry.route, SizeBytes: entry.sizeBytes, Load: entry.getLoad(view.Now)})
+		view.Partitions = append(view.Partitions, placement.Partition{
+			Route: entry.route, SizeBytes: entry.sizeBytes, Load: entry.getLoad(view.Now), LargeValues: entry.largeValues,
+		})
 		return true
 	})
 	view.Groups = make(map[uint32]placement.Group, len(s.groups))

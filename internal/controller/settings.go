@@ -16,6 +16,7 @@ import (
 // Defaults of protocol.ClusterSettings.
 const (
 	DefaultReplicationFactor = 3
+	DefaultSpreadValueBytes  = 64 << 20
 	DefaultStoreDeadTimeout  = 30 * time.Second
 )
 
@@ -24,7 +25,9 @@ const minPartitionBytes = 16 << 10
 // completeSettings returns a validated copy of settings, which may be nil, with
 // defaults in place of zeros.
 func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSettings, error) {
+	spreadValueBytes := GetSpreadValueBytes(settings)
 	settings = &protocol.ClusterSettings{
+		SpreadValueBytes:            &spreadValueBytes,
 		ReplicationFactor:           cmp.Or(settings.GetReplicationFactor(), DefaultReplicationFactor),
 		MaxPartitionBytes:           cmp.Or(settings.GetMaxPartitionBytes(), placement.DefaultMaxPartitionBytes),
 		AutoSplitDisabled:           settings.GetAutoSplitDisabled(),
@@ -35,16 +38,36 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid replication factor %d: expected 3 or 5, or 1 for development", factor)
 	case settings.MaxPartitionBytes < minPartitionBytes:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid maximum partition size %d: expected at least %d bytes", settings.MaxPartitionBytes, minPartitionBytes)
+	case spreadValueBytes != 0 && spreadValueBytes < minPartitionBytes:
+		return nil, sqlerror.New(sqlerror.WrongArguments,
+			"invalid spread size %d: expected 0 or at least %d bytes", spreadValueBytes, minPartitionBytes)
 	case time.Duration(settings.StoreDeadTimeoutNanoseconds) < storeDownTimeout:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid store dead timeout %v: expected at least %v", time.Duration(settings.StoreDeadTimeoutNanoseconds), storeDownTimeout)
 	}
 	return settings, nil
 }
 
+// GetSpreadValueBytes returns the setting, or its default if settings has none.
+func GetSpreadValueBytes(settings *protocol.ClusterSettings) uint64 {
+	if settings == nil || settings.SpreadValueBytes == nil {
+		return DefaultSpreadValueBytes
+	}
+	return *settings.SpreadValueBytes
+}
+
+func newPlacementConfig(settings *protocol.ClusterSettings) placement.Config {
+	return placement.Config{
+		MaxPartitionBytes: settings.MaxPartitionBytes,
+		SpreadValueBytes:  GetSpreadValueBytes(settings),
+		DisableLoadSplits: settings.AutoSplitDisabled,
+	}
+}
+
 // FormatSettings describes settings in one line.
 func FormatSettings(settings *protocol.ClusterSettings) string {
-	return fmt.Sprintf("replication factor %d, max partition size %s, auto-split %t, store dead timeout %v",
+	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v",
 		settings.GetReplicationFactor(), humanize.IBytes(settings.GetMaxPartitionBytes()),
+		humanize.IBytes(GetSpreadValueBytes(settings)),
 		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()))
 }
 

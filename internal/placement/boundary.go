@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -29,6 +30,30 @@ func getPrefixSpan(layout *protocol.KeyLayout, prefix []byte, columnCount int) s
 	return span{hashvector.NormalizeBoundary(prefix), end}
 }
 
+// valuePrefixLength is the length of the group id and a first hash that another follows.
+const valuePrefixLength = hashvector.GroupPrefixLength + 8
+
+// getValueSpan returns the span of a first-column value in a layout of several columns.
+func getValueSpan(prefix []byte) span {
+	return getPrefixSpan(nil, prefix, 0) // Only a last hash has padding bits.
+}
+
+// listInnerKeys returns the split keys that isolate the span within the partition.
+func (s span) listInnerKeys(descriptor *protocol.Descriptor) [][]byte {
+	return slices.DeleteFunc([][]byte{s.start, s.end}, func(key []byte) bool { return !isInnerKey(descriptor, key) })
+}
+
+// findContainingValue returns the prefix of the first-column value that contains the whole
+// partition and can be cut on a second column, or nil.
+func findContainingValue(descriptor *protocol.Descriptor) []byte {
+	prefix := make([]byte, valuePrefixLength)
+	copy(prefix, descriptor.Start)
+	if descriptor.Layout.GetColumnCount() < 2 || !getValueSpan(prefix).containsPartition(descriptor) {
+		return nil
+	}
+	return prefix
+}
+
 func (s span) containsKey(key []byte) bool {
 	return bytes.Compare(s.start, key) <= 0 && bytes.Compare(key, s.end) < 0
 }
@@ -49,6 +74,24 @@ func readHash(boundary, prefix []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
+// getHashRange returns the closed range of the hashes that follow prefix in the partition.
+func getHashRange(descriptor *protocol.Descriptor, prefix []byte) (firstHash, lastHash uint64) {
+	lastHash = math.MaxUint64
+	if bytes.HasPrefix(descriptor.Start, prefix) {
+		firstHash = readHash(descriptor.Start, prefix)
+	}
+	if bytes.HasPrefix(descriptor.End, prefix) {
+		lastHash = max(1, readHash(descriptor.End, prefix)) - 1
+	}
+	return firstHash, lastHash
+}
+
+// getHashShare returns the fraction of the keys under prefix that the partition, which overlaps them, owns.
+func getHashShare(descriptor *protocol.Descriptor, prefix []byte) float64 {
+	firstHash, lastHash := getHashRange(descriptor, prefix)
+	return max(0, float64(lastHash)-float64(firstHash)) / math.MaxUint64
+}
+
 // divideRange returns the boundaries that cut the partition's keys under prefix
 // into up to pieceCount equal ranges of the next column's hash. prefix holds the
 // group id and columnCount hashes.
@@ -56,13 +99,7 @@ func divideRange(descriptor *protocol.Descriptor, prefix []byte, columnCount, pi
 	if columnCount >= int(descriptor.Layout.ColumnCount) || pieceCount < 2 {
 		return nil
 	}
-	firstHash, lastHash := uint64(0), uint64(math.MaxUint64)
-	if bytes.HasPrefix(descriptor.Start, prefix) {
-		firstHash = readHash(descriptor.Start, prefix)
-	}
-	if bytes.HasPrefix(descriptor.End, prefix) {
-		lastHash = max(1, readHash(descriptor.End, prefix)) - 1
-	}
+	firstHash, lastHash := getHashRange(descriptor, prefix)
 	if lastHash <= firstHash {
 		return nil
 	}

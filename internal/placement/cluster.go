@@ -54,6 +54,8 @@ type Partition struct {
 	// Load is nil if the partition is idle or has not reported since it was
 	// split. It stays set across a change of leader.
 	Load *protocol.PartitionLoad
+	// LargeValues lists the first-column values above Config.SpreadValueBytes.
+	LargeValues []*protocol.LargeValue
 }
 
 // Group holds the settings of one table group.
@@ -91,6 +93,9 @@ type Config struct {
 	// MaxPartitionBytes is the size above which a partition splits. Zero means
 	// DefaultMaxPartitionBytes.
 	MaxPartitionBytes uint64
+	// SpreadValueBytes is the size from which a first-column value is cut and spread
+	// without being hot. Zero turns that off.
+	SpreadValueBytes uint64
 	// DisableLoadSplits leaves only size splits. Moves and merges continue.
 	DisableLoadSplits bool
 	// HalveHotValues cuts a hot partition in two and measures again, instead of

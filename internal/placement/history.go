@@ -58,8 +58,8 @@ type partitionHistory struct {
 	failureCounts                      [classCount]uint8
 	retryTimes                         [classCount]time.Duration
 
-	nextRepairTime            time.Duration
-	cooldown, cooldownEndTime time.Duration
+	nextRepairTime, nextSpreadTime time.Duration
+	cooldown, cooldownEndTime      time.Duration
 }
 
 // operatorClass separates the retry delays, so that a failing routine operator

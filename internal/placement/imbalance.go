@@ -58,6 +58,9 @@ func (r *round) listSources(o *objective) []*store {
 // isJustified reports whether a move from source to target serves a store that is
 // out of balance and, unless source is badly overloaded, refills no store early.
 func (r *round) isJustified(o *objective, source *store, p *partition, target placement) bool {
+	if !r.keepsPiecesSpread(p, target) {
+		return false
+	}
 	if source.usage[averageLoadDimension] > r.meanUsage[averageLoadDimension]+3*o.tolerances[averageLoadDimension] {
 		return true
 	}

@@ -26,14 +26,14 @@ const (
 // mergeColdPartitions merges cold neighbours that are on the same stores, and
 // moves the smaller of other cold pairs to the stores of the larger.
 func (r *round) mergeColdPartitions() {
-	maxCost := max(minHotCost/2, coldFraction*r.meanUsage[averageLoadDimension])
+	maxCost := r.getMaxColdCost()
 	var pairIndexes []int
 	for index := range r.partitions {
 		p := &r.partitions[index]
 		if p.history.averageLoad.getLeaderCost() > maxCost {
 			p.history.lastWarmTime = r.now
 		}
-		if index > 0 && r.canMerge(&r.partitions[index-1], p, maxCost) {
+		if index > 0 && r.canMerge(&r.partitions[index-1], p) {
 			pairIndexes = append(pairIndexes, index-1)
 		}
 	}
@@ -60,16 +60,20 @@ func (r *round) mergeColdPartitions() {
 	}
 }
 
+func (r *round) getMaxColdCost() float64 {
+	return max(minHotCost/2, coldFraction*r.meanUsage[averageLoadDimension])
+}
+
 // canMerge reports whether two partitions should become one, now or once their
 // running operators have ended.
-func (r *round) canMerge(left, right *partition, maxCost float64) bool {
+func (r *round) canMerge(left, right *partition) bool {
 	boundary := right.descriptor.Start
 	if left.SizeBytes+right.SizeBytes > r.config.MaxPartitionBytes/mergedSizeDivisor ||
 		r.now-max(left.history.lastWarmTime, right.history.lastWarmTime) < coldDuration ||
-		left.history.averageLoad.add(right.history.averageLoad).getLeaderCost() > maxCost ||
+		left.history.averageLoad.add(right.history.averageLoad).getLeaderCost() > r.getMaxColdCost() ||
 		len(boundary) == hashvector.GroupPrefixLength || !bytes.Equal(left.descriptor.End, boundary) ||
 		isInitialBoundary(right.descriptor.Layout, right.group, boundary) ||
-		r.isManuallyPlaced(left) || r.isManuallyPlaced(right) {
+		r.isManuallyPlaced(left) || r.isManuallyPlaced(right) || r.separatesLargeValue(left, right) {
 		return false
 	}
 	return !slices.ContainsFunc(r.cluster.Pins, func(pin Pin) bool {

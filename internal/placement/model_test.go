@@ -41,6 +41,8 @@ type model struct {
 	// left as the test set them.
 	sendRequests func()
 	requestBytes int
+	// sellerBytes, if not nil, is indexed by seller and determines all sizes.
+	sellerBytes []uint64
 	// shouldFail makes an operator end without effect. It may be nil.
 	shouldFail func(Operator) bool
 
@@ -161,6 +163,9 @@ func (m *model) runRound() {
 	}
 	m.endOperators()
 	m.electLeaders()
+	if m.sellerBytes != nil {
+		m.reportSellerSizes()
+	}
 	start := time.Now()
 	m.lastPlan = m.planner.PlanRound(&m.cluster)
 	m.slowestRound = max(m.slowestRound, time.Since(start))

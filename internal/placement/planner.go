@@ -18,6 +18,9 @@ type Planner struct {
 	partitionHistories map[uint64]*partitionHistory
 	valueHistories     map[string]*valueHistory
 	storeHistories     map[uint64]*storeHistory
+	// minSpreadPriority is the least largeValue.getPriority that the budget admits.
+	minSpreadPriority  uint64
+	nextLargeValueTime time.Duration
 	// manualHoldTimes holds the end of each manually moved partition's hold.
 	manualHoldTimes map[uint64]time.Time
 
@@ -50,11 +53,13 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r.splitHotValues()
 	r.expectPinnedLoad()
 	r.spreadSurgingPartitions()
+	r.splitLargeValues()
 	r.splitLargePartitions()
 	r.repairPartitions()
 	r.relieveFullStores()
 	r.balanceRequests()
 	if !r.hasUrgentOperator {
+		r.spreadIdlePieces()
 		r.mergeColdPartitions()
 		r.balanceStores()
 	}

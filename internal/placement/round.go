@@ -23,6 +23,9 @@ type round struct {
 	storesByID                  map[uint64]*store
 	zoneNumbers, machineNumbers map[string]int
 	partitions                  []partition
+	pieceSets                   []*pieceSet
+	// memberStoreCount counts the stores that can keep replicas, and leaderStoreCount those that can lead.
+	memberStoreCount, leaderStoreCount int
 	// meanUsage is the cluster's usage divided by the number of active stores.
 	meanUsage            usage
 	replicaOverheadBytes float64
@@ -45,6 +48,8 @@ type partition struct {
 	descriptor *protocol.Descriptor
 	history    *partitionHistory
 	group      Group
+	// set is nil unless the partition lies inside one first-column value.
+	set *pieceSet
 	// See partitionHistory.recordLoad.
 	measuredLoad, plannedLoad load
 	// placement is the target if the partition is moving.
@@ -90,6 +95,7 @@ func (p *Planner) startRound(cluster *Cluster) *round {
 	r.replicaOverheadBytes = r.getReplicaOverhead()
 	r.addPartitions()
 	r.addRunningOperators()
+	r.groupPieces()
 	for _, s := range r.stores {
 		r.meanUsage.add(s.usage, 1/float64(max(1, len(r.activeStores))))
 	}
@@ -184,6 +190,7 @@ func (r *round) findPartitions(keys span) []partition {
 
 // addUsage adds factor times the partition's usage to its stores.
 func (r *round) addUsage(p *partition, factor float64) {
+	p.set.addPlacement(p.placement, int32(factor))
 	followerUsage, leaderUsage := r.getReplicaUsage(p)
 	for _, s := range p.voters {
 		if s == p.leader {
@@ -251,7 +258,8 @@ func (r *round) addOperator(p *partition, operator Operator) {
 // addMove completes operator as a Move or TransferLeader to target and adds it.
 func (r *round) addMove(p *partition, target placement, operator Operator) {
 	operator.Kind, operator.Voters = Move, listStoreIDs(target.voters)
-	if p.isStable && countNewVoters(p.placement, target) == 0 {
+	isNew := func(s *store) bool { return p.descriptor.FindReplicaOnStore(s.ID) == nil }
+	if p.isStable && !slices.ContainsFunc(target.voters, isNew) {
 		operator.Kind = TransferLeader
 	}
 	if target.leader != nil {

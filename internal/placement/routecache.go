@@ -13,6 +13,7 @@ type cachedRoute struct {
 	partitionID, leaderStoreID uint64
 	groupID                    uint32
 	replicas                   []cachedReplica
+	valuePrefix                []byte // See findContainingValue.
 	// nextHistory belongs to the partition that followed this one in the last round.
 	nextHistory *partitionHistory
 }
@@ -48,6 +49,7 @@ func (r *round) findHistory(reports []Partition, previous *partitionHistory) (*p
 	}
 	history.route, history.descriptor, history.groupID = route, descriptor, groupID
 	history.partitionID, history.leaderStoreID = descriptor.PartitionId, route.LeaderStoreId
+	history.valuePrefix = findContainingValue(descriptor)
 	history.replicas = make([]cachedReplica, len(descriptor.Replicas))
 	for index, replica := range descriptor.Replicas {
 		history.replicas[index] = cachedReplica{replica.StoreId, replica.Role == protocol.ReplicaRole_ROLE_VOTER, replica.IsNewVoter()}

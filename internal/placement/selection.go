@@ -101,20 +101,30 @@ type selector struct {
 
 func (r *round) newSelector(o *objective, p *partition) selector {
 	r.indexReplicas()
+	if p.set != nil {
+		r.countPieces(p.set)
+	}
 	return selector{round: r, objective: o, partition: p, peerLimit: peerLimit}
 }
 
 // rank orders the candidates for one replica; lower is better, and each field
 // outweighs the later ones.
 type rank struct {
-	conflictCount   int
+	conflictCount int
+	// siblingCount counts the other pieces of the same value on the store.
+	siblingCount    int
 	excessPeerCount int
 	busyCount       int
-	cost            float64
+	// newPeerCount is set only for a piece: equal counts leave a choice of stores, and
+	// one that needs no new connection costs less than a slightly lower load gains.
+	newPeerCount int
+	cost         float64
 }
 
 func (a rank) isBetter(b rank) bool {
-	return cmp.Or(a.conflictCount-b.conflictCount, a.excessPeerCount-b.excessPeerCount, a.busyCount-b.busyCount, cmp.Compare(a.cost, b.cost)) < 0
+	return cmp.Or(a.conflictCount-b.conflictCount, a.siblingCount-b.siblingCount,
+		a.excessPeerCount-b.excessPeerCount, a.busyCount-b.busyCount, a.newPeerCount-b.newPeerCount,
+		cmp.Compare(a.cost, b.cost)) < 0
 }
 
 // selectPlacement extends kept to the replication factor, or as far as there
@@ -172,8 +182,8 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 			continue
 		}
 		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
-		if best != nil && candidateRank.conflictCount == bestRank.conflictCount && candidateRank.excessPeerCount > bestRank.excessPeerCount ||
-			!s.isEligible(candidate) || slices.Contains(voters, candidate) {
+		candidateRank.siblingCount, candidateRank.cost = int(p.set.getCounts(candidate).replicaCount), math.Inf(-1)
+		if (best != nil && bestRank.isBetter(candidateRank)) || !s.isEligible(candidate) || slices.Contains(voters, candidate) {
 			continue
 		}
 		isMember := slices.Contains(p.voters, candidate)
@@ -182,6 +192,9 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 			sharedCount := s.getSharedCount(voter, candidate)
 			if candidateRank.cost += s.sharingCost * float64(sharedCount); sharedCount == 0 {
 				candidateRank.cost += s.newPeerCost * copyCost
+				if p.set != nil {
+					candidateRank.newPeerCount++
+				}
 			}
 		}
 		if !isMember {

@@ -90,6 +90,12 @@ func (r *round) addStore(reported Store) *store {
 	if s.isActive() {
 		r.activeStores = append(r.activeStores, s)
 	}
+	if s.canKeepReplicas() {
+		r.memberStoreCount++
+	}
+	if s.canLead() {
+		r.leaderStoreCount++
+	}
 	return s
 }
 
@@ -113,6 +119,9 @@ func (r *round) getStore(storeID uint64) *store {
 func (s *store) isActive() bool {
 	return s.State == StoreUp && !s.IsDraining
 }
+
+// canLead reports whether the store may receive leaderships.
+func (s *store) canLead() bool { return s.isActive() && !s.refusesWrites() }
 
 // canKeepReplicas reports whether the store's voters may stay.
 func (s *store) canKeepReplicas() bool {

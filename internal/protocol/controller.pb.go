@@ -274,8 +274,11 @@ type ClusterSettings struct {
 	AutoSplitDisabled bool `protobuf:"varint,3,opt,name=auto_split_disabled,json=autoSplitDisabled,proto3" json:"auto_split_disabled,omitempty"`
 	// A store is dead, and its replicas are replaced, after this long without a heartbeat.
 	StoreDeadTimeoutNanoseconds int64 `protobuf:"varint,4,opt,name=store_dead_timeout_nanoseconds,json=storeDeadTimeoutNanoseconds,proto3" json:"store_dead_timeout_nanoseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// A first-column value of this size is cut and spread without being hot. Zero turns
+	// that off; absent means the default.
+	SpreadValueBytes *uint64 `protobuf:"varint,10,opt,name=spread_value_bytes,json=spreadValueBytes,proto3,oneof" json:"spread_value_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -332,6 +335,13 @@ func (x *ClusterSettings) GetAutoSplitDisabled() bool {
 func (x *ClusterSettings) GetStoreDeadTimeoutNanoseconds() int64 {
 	if x != nil {
 		return x.StoreDeadTimeoutNanoseconds
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetSpreadValueBytes() uint64 {
+	if x != nil && x.SpreadValueBytes != nil {
+		return *x.SpreadValueBytes
 	}
 	return 0
 }
@@ -3534,12 +3544,15 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\"\x0f\n" +
-	"\rControllerAck\"\xe5\x01\n" +
+	"\rControllerAck\"\xaf\x02\n" +
 	"\x0fClusterSettings\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
 	"\x13auto_split_disabled\x18\x03 \x01(\bR\x11autoSplitDisabled\x12C\n" +
-	"\x1estore_dead_timeout_nanoseconds\x18\x04 \x01(\x03R\x1bstoreDeadTimeoutNanoseconds\"k\n" +
+	"\x1estore_dead_timeout_nanoseconds\x18\x04 \x01(\x03R\x1bstoreDeadTimeoutNanoseconds\x121\n" +
+	"\x12spread_value_bytes\x18\n" +
+	" \x01(\x04H\x00R\x10spreadValueBytes\x88\x01\x01B\x15\n" +
+	"\x13_spread_value_bytes\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -3935,6 +3948,7 @@ func file_controller_proto_init() {
 	file_catalog_proto_init()
 	file_heartbeat_proto_init()
 	file_partition_proto_init()
+	file_controller_proto_msgTypes[2].OneofWrappers = []any{}
 	file_controller_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeSchemaRequest_CreateDatabase)(nil),
 		(*ChangeSchemaRequest_DropDatabase)(nil),

@@ -77,6 +77,10 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.MaxPartitionBytes = m.MaxPartitionBytes
 	r.AutoSplitDisabled = m.AutoSplitDisabled
 	r.StoreDeadTimeoutNanoseconds = m.StoreDeadTimeoutNanoseconds
+	if rhs := m.SpreadValueBytes; rhs != nil {
+		tmpVal := *rhs
+		r.SpreadValueBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1347,6 +1351,9 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		return false
 	}
 	if this.StoreDeadTimeoutNanoseconds != that.StoreDeadTimeoutNanoseconds {
+		return false
+	}
+	if p, q := this.SpreadValueBytes, that.SpreadValueBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3332,6 +3339,11 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpreadValueBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SpreadValueBytes))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.StoreDeadTimeoutNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreDeadTimeoutNanoseconds))
@@ -6451,6 +6463,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	if m.StoreDeadTimeoutNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreDeadTimeoutNanoseconds))
 	}
+	if m.SpreadValueBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SpreadValueBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8104,6 +8119,26 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadValueBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpreadValueBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15724,6 +15759,26 @@ func (m *ClusterSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadValueBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpreadValueBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

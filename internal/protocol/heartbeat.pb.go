@@ -382,6 +382,61 @@ func (x *PartitionLoad) GetHotPrefixes() []*HotPrefix {
 	return nil
 }
 
+// LargeValue is a first-column value with many rows in one partition.
+type LargeValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A key of the value. It starts with the group id and the first hash.
+	SampleKey []byte `protobuf:"bytes,1,opt,name=sample_key,json=sampleKey,proto3" json:"sample_key,omitempty"`
+	// An estimate of the logical size within the partition.
+	SizeBytes     uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LargeValue) Reset() {
+	*x = LargeValue{}
+	mi := &file_heartbeat_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LargeValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LargeValue) ProtoMessage() {}
+
+func (x *LargeValue) ProtoReflect() protoreflect.Message {
+	mi := &file_heartbeat_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LargeValue.ProtoReflect.Descriptor instead.
+func (*LargeValue) Descriptor() ([]byte, []int) {
+	return file_heartbeat_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LargeValue) GetSampleKey() []byte {
+	if x != nil {
+		return x.SampleKey
+	}
+	return nil
+}
+
+func (x *LargeValue) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type PartitionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -389,6 +444,8 @@ type PartitionReport struct {
 	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Absent if the partition is idle.
 	Load *PartitionLoad `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// The values of at least StoreHeartbeatResponse.large_value_bytes.
+	LargeValues []*LargeValue `protobuf:"bytes,10,rep,name=large_values,json=largeValues,proto3" json:"large_values,omitempty"`
 	// Stores whose voters need a snapshot or are over a second behind the log.
 	LaggingStoreIds []uint64 `protobuf:"varint,15,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -397,7 +454,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_heartbeat_proto_msgTypes[5]
+	mi := &file_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +466,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heartbeat_proto_msgTypes[5]
+	mi := &file_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +479,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionReport) GetRoute() *Route {
@@ -442,6 +499,13 @@ func (x *PartitionReport) GetSizeBytes() uint64 {
 func (x *PartitionReport) GetLoad() *PartitionLoad {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *PartitionReport) GetLargeValues() []*LargeValue {
+	if x != nil {
+		return x.LargeValues
 	}
 	return nil
 }
@@ -481,7 +545,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_heartbeat_proto_msgTypes[6]
+	mi := &file_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +557,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_heartbeat_proto_msgTypes[6]
+	mi := &file_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +570,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreStatistics) GetDiskCapacityBytes() uint64 {
@@ -627,7 +691,7 @@ type StoreHeartbeatRequest struct {
 
 func (x *StoreHeartbeatRequest) Reset() {
 	*x = StoreHeartbeatRequest{}
-	mi := &file_heartbeat_proto_msgTypes[7]
+	mi := &file_heartbeat_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +703,7 @@ func (x *StoreHeartbeatRequest) String() string {
 func (*StoreHeartbeatRequest) ProtoMessage() {}
 
 func (x *StoreHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heartbeat_proto_msgTypes[7]
+	mi := &file_heartbeat_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +716,7 @@ func (x *StoreHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_heartbeat_proto_rawDescGZIP(), []int{7}
+	return file_heartbeat_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreHeartbeatRequest) GetIdentity() *StoreIdentity {
@@ -731,14 +795,16 @@ type StoreHeartbeatResponse struct {
 	ForgottenStoreIds []uint64 `protobuf:"varint,4,rep,packed,name=forgotten_store_ids,json=forgottenStoreIds,proto3" json:"forgotten_store_ids,omitempty"`
 	// Replaces the addresses at which the store looks for the controller.
 	ControllerAddresses []string `protobuf:"bytes,5,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
-	ClusterVersion      uint32   `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The size from which leaders report a first-column value. Zero asks for none.
+	LargeValueBytes uint64 `protobuf:"varint,10,opt,name=large_value_bytes,json=largeValueBytes,proto3" json:"large_value_bytes,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatResponse) Reset() {
 	*x = StoreHeartbeatResponse{}
-	mi := &file_heartbeat_proto_msgTypes[8]
+	mi := &file_heartbeat_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +816,7 @@ func (x *StoreHeartbeatResponse) String() string {
 func (*StoreHeartbeatResponse) ProtoMessage() {}
 
 func (x *StoreHeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heartbeat_proto_msgTypes[8]
+	mi := &file_heartbeat_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +829,7 @@ func (x *StoreHeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_heartbeat_proto_rawDescGZIP(), []int{8}
+	return file_heartbeat_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreHeartbeatResponse) GetFullReportRequired() bool {
@@ -799,6 +865,13 @@ func (x *StoreHeartbeatResponse) GetControllerAddresses() []string {
 		return x.ControllerAddresses
 	}
 	return nil
+}
+
+func (x *StoreHeartbeatResponse) GetLargeValueBytes() uint64 {
+	if x != nil {
+		return x.LargeValueBytes
+	}
+	return 0
 }
 
 func (x *StoreHeartbeatResponse) GetClusterVersion() uint32 {
@@ -841,12 +914,20 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
 	"\x16write_bytes_per_second\x18\x03 \x01(\x01R\x13writeBytesPerSecond\x121\n" +
 	"\x15read_bytes_per_second\x18\x04 \x01(\x01R\x12readBytesPerSecond\x126\n" +
-	"\fhot_prefixes\x18\x05 \x03(\v2\x13.hotsplit.HotPrefixR\vhotPrefixes\"\xb0\x01\n" +
+	"\fhot_prefixes\x18\x05 \x03(\v2\x13.hotsplit.HotPrefixR\vhotPrefixes\"J\n" +
+	"\n" +
+	"LargeValue\x12\x1d\n" +
+	"\n" +
+	"sample_key\x18\x01 \x01(\fR\tsampleKey\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xe9\x01\n" +
 	"\x0fPartitionReport\x12%\n" +
 	"\x05route\x18\x01 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12+\n" +
-	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x12*\n" +
+	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
+	"\flarge_values\x18\n" +
+	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
 	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xf1\x03\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
@@ -877,13 +958,15 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xc5\x02\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xf1\x02\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
 	"\x11dropped_group_ids\x18\x03 \x03(\rR\x0fdroppedGroupIds\x12.\n" +
 	"\x13forgotten_store_ids\x18\x04 \x03(\x04R\x11forgottenStoreIds\x121\n" +
-	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12'\n" +
+	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12*\n" +
+	"\x11large_value_bytes\x18\n" +
+	" \x01(\x04R\x0flargeValueBytes\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersionB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
@@ -898,34 +981,36 @@ func file_heartbeat_proto_rawDescGZIP() []byte {
 	return file_heartbeat_proto_rawDescData
 }
 
-var file_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_heartbeat_proto_goTypes = []any{
 	(*StoreIdentity)(nil),          // 0: hotsplit.StoreIdentity
 	(*RegisterStoreRequest)(nil),   // 1: hotsplit.RegisterStoreRequest
 	(*RegisterStoreResponse)(nil),  // 2: hotsplit.RegisterStoreResponse
 	(*HotPrefix)(nil),              // 3: hotsplit.HotPrefix
 	(*PartitionLoad)(nil),          // 4: hotsplit.PartitionLoad
-	(*PartitionReport)(nil),        // 5: hotsplit.PartitionReport
-	(*StoreStatistics)(nil),        // 6: hotsplit.StoreStatistics
-	(*StoreHeartbeatRequest)(nil),  // 7: hotsplit.StoreHeartbeatRequest
-	(*StoreHeartbeatResponse)(nil), // 8: hotsplit.StoreHeartbeatResponse
-	(*Route)(nil),                  // 9: hotsplit.Route
-	(*Descriptor)(nil),             // 10: hotsplit.Descriptor
+	(*LargeValue)(nil),             // 5: hotsplit.LargeValue
+	(*PartitionReport)(nil),        // 6: hotsplit.PartitionReport
+	(*StoreStatistics)(nil),        // 7: hotsplit.StoreStatistics
+	(*StoreHeartbeatRequest)(nil),  // 8: hotsplit.StoreHeartbeatRequest
+	(*StoreHeartbeatResponse)(nil), // 9: hotsplit.StoreHeartbeatResponse
+	(*Route)(nil),                  // 10: hotsplit.Route
+	(*Descriptor)(nil),             // 11: hotsplit.Descriptor
 }
 var file_heartbeat_proto_depIdxs = []int32{
 	3,  // 0: hotsplit.PartitionLoad.hot_prefixes:type_name -> hotsplit.HotPrefix
-	9,  // 1: hotsplit.PartitionReport.route:type_name -> hotsplit.Route
+	10, // 1: hotsplit.PartitionReport.route:type_name -> hotsplit.Route
 	4,  // 2: hotsplit.PartitionReport.load:type_name -> hotsplit.PartitionLoad
-	0,  // 3: hotsplit.StoreHeartbeatRequest.identity:type_name -> hotsplit.StoreIdentity
-	6,  // 4: hotsplit.StoreHeartbeatRequest.statistics:type_name -> hotsplit.StoreStatistics
-	5,  // 5: hotsplit.StoreHeartbeatRequest.partitions:type_name -> hotsplit.PartitionReport
-	10, // 6: hotsplit.StoreHeartbeatRequest.followers:type_name -> hotsplit.Descriptor
-	10, // 7: hotsplit.StoreHeartbeatResponse.newer_descriptors:type_name -> hotsplit.Descriptor
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 3: hotsplit.PartitionReport.large_values:type_name -> hotsplit.LargeValue
+	0,  // 4: hotsplit.StoreHeartbeatRequest.identity:type_name -> hotsplit.StoreIdentity
+	7,  // 5: hotsplit.StoreHeartbeatRequest.statistics:type_name -> hotsplit.StoreStatistics
+	6,  // 6: hotsplit.StoreHeartbeatRequest.partitions:type_name -> hotsplit.PartitionReport
+	11, // 7: hotsplit.StoreHeartbeatRequest.followers:type_name -> hotsplit.Descriptor
+	11, // 8: hotsplit.StoreHeartbeatResponse.newer_descriptors:type_name -> hotsplit.Descriptor
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_heartbeat_proto_init() }
@@ -940,7 +1025,7 @@ func file_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heartbeat_proto_rawDesc), len(file_heartbeat_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

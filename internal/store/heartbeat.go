@@ -29,6 +29,7 @@ type reportSummary struct {
 	sizeBytes    uint64
 	load         float64
 	laggingCount int
+	valueSurvey  *valueSurvey
 }
 
 // heartbeater is the state of the heartbeat goroutine.
@@ -90,14 +91,20 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 			load = tracker.Report(now)
 		}
 		laggingStoreIDs := r.group.GetLaggingStoreIDs()
-		summary := reportSummary{partition.Generation, status.Term, uint64(max(r.sizeBytes.Load(), 0)), hotspot.GetLoad(load), len(laggingStoreIDs)}
+		summary := reportSummary{
+			generation: partition.Generation, term: status.Term, sizeBytes: uint64(max(r.sizeBytes.Load(), 0)),
+			load: hotspot.GetLoad(load), laggingCount: len(laggingStoreIDs), valueSurvey: h.valueSurveys.find(partition),
+		}
 		isUrgent := summary.generation != r.lastReport.generation || summary.term != r.lastReport.term ||
 			summary.laggingCount != r.lastReport.laggingCount || max(summary.load, r.lastReport.load) >= lightLoad
 		isDue := (h.requestCount+r.id)%lightReportPeriod == 0
 		if request.Full || isUrgent || isDue && (load != nil || summary != r.lastReport) {
 			r.lastReport = summary
 			route := &protocol.Route{Partition: partition, LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
-			request.Partitions = append(request.Partitions, &protocol.PartitionReport{Route: route, SizeBytes: summary.sizeBytes, Load: load, LaggingStoreIds: laggingStoreIDs})
+			request.Partitions = append(request.Partitions, &protocol.PartitionReport{
+				Route: route, SizeBytes: summary.sizeBytes, Load: load, LaggingStoreIds: laggingStoreIDs,
+				LargeValues: summary.valueSurvey.getValues(),
+			})
 		}
 	}
 	return request
@@ -128,6 +135,7 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 		h.dropGroups(response.DroppedGroupIds)
 	}
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
+	h.valueSurveys.minBytes.Store(response.LargeValueBytes)
 	h.node.ForgetStores(response.ForgottenStoreIds)
 }
 

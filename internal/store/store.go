@@ -70,7 +70,9 @@ type Store struct {
 	gates     gates
 	bursts    burstSizer
 	metrics   metrics
-	version   savedVersion
+
+	valueSurveys valueSurveys
+	version      savedVersion
 
 	maintenanceWakeup chan struct{}
 	start             time.Time
@@ -138,6 +140,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runResumer)
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHeartbeats)
+	s.spawn(s.runValueSurveys)
 	return s, nil
 }
 

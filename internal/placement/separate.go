@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+)
+
+// spreadIdlePieces spreads the sets that no urgent move has spread, unless they are merging.
+func (r *round) spreadIdlePieces() {
+	for _, set := range r.pieceSets {
+		history := set.partitions[0].history
+		if len(set.partitions) < 2 || r.now < history.nextSpreadTime || r.isAtOperatorLimit() {
+			continue
+		}
+		if slices.ContainsFunc(set.partitions, func(p partition) bool { return p.isSalePiece || p.isSurging }) {
+			continue
+		}
+		if r.isMerging(set) || !r.spreadPieces(set, routineClass) {
+			history.nextSpreadTime = r.now + repairSearchInterval
+		}
+	}
+}
+
+func (r *round) isMerging(set *pieceSet) bool {
+	for index := 1; index < len(set.partitions); index++ {
+		if r.canMerge(&set.partitions[index-1], &set.partitions[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+// spreadPieces gives each piece its final voters and leader in one operator, so that no store
+// exceeds the limits of the set. It reports whether any piece moves or waits for a copy slot.
+func (r *round) spreadPieces(set *pieceSet, class operatorClass) (isPending bool) {
+	r.countPieces(set)
+	var pieces []*partition
+	var origins []placement
+	for index := range set.partitions {
+		p := &set.partitions[index]
+		if !r.canStartOperator(p, class) || r.isManuallyPlaced(p) || len(p.voters) != p.group.ReplicaCount {
+			isPending = isPending || p.operator != nil
+			continue
+		}
+		origin, target := p.placement, r.selectSpreadTarget(p, class)
+		if class != urgentClass && !canStartCopies(p, target) {
+			isPending = true
+			for _, s := range p.voters {
+				s.history.nextSearchTime = r.now + balanceSearchInterval // Balancing would count the piece.
+			}
+			continue
+		}
+		r.applyPlacement(p, target)
+		pieces, origins = append(pieces, p), append(origins, origin)
+	}
+	for _, p := range pieces {
+		if p.leader != nil && set.getCounts(p.leader).leaderCount > set.limits.leaderCount {
+			r.reassignLeader(p, pieces, map[*store]bool{p.leader: true})
+		}
+	}
+	for index, p := range pieces {
+		if p.leader != origins[index].leader || countNewVoters(origins[index], p.placement) > 0 {
+			reason := fmt.Sprintf("one of %d pieces of a value, which are spread evenly", len(set.partitions))
+			r.addMove(p, p.placement, Operator{IsUrgent: class == urgentClass, Reason: reason})
+			isPending = true
+		}
+	}
+	return isPending
+}
+
+// selectSpreadTarget replaces the voters that hold too many pieces of the set. It returns
+// the current placement if no other is more even.
+func (r *round) selectSpreadTarget(p *partition, class operatorClass) placement {
+	isAboveLimit := func(s *store) bool { return p.set.getCounts(s).replicaCount > p.set.limits.replicaCount }
+	if !slices.ContainsFunc(p.voters, isAboveLimit) {
+		return p.placement
+	}
+	s := r.newSelector(r.newRoutineObjective(), p)
+	s.isUrgent = class == urgentClass
+	target := s.selectPlacement(slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool {
+		return isAboveLimit(s) || !s.isActive()
+	}))
+	countSiblings := func(voters []*store) (count int32) {
+		for _, s := range voters {
+			if count += p.set.getCounts(s).replicaCount; slices.Contains(p.voters, s) {
+				count--
+			}
+		}
+		return count
+	}
+	if isSafeMove(p, target) && countSiblings(target.voters) < countSiblings(p.voters) {
+		return target
+	}
+	return p.placement
+}
+
+// reassignLeader gives p to a voter that is below the leader limit, or that can pass one of
+// its own pieces on in the same way: an augmenting path of a bipartite matching.
+func (r *round) reassignLeader(p *partition, pieces []*partition, isVisited map[*store]bool) bool {
+	hasRoom := func(s *store) bool { return p.set.getCounts(s).leaderCount < p.set.limits.leaderCount }
+	makeRoom := func(s *store) bool {
+		isVisited[s] = true
+		return slices.ContainsFunc(pieces, func(other *partition) bool {
+			return other.leader == s && r.reassignLeader(other, pieces, isVisited)
+		})
+	}
+	for _, accepts := range []func(*store) bool{hasRoom, makeRoom} {
+		for _, s := range p.voters {
+			if s.canLead() && !isVisited[s] && accepts(s) {
+				r.applyPlacement(p, placement{p.voters, s})
+				return true
+			}
+		}
+	}
+	return false
+}
