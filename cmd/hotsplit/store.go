@@ -104,7 +104,8 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, Logger: n.logger, Metrics: n.metrics,
+		GetWitnesses: link.client.GetWitnesses,
+		Zone:         f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: osutil.NewYield(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -68,6 +69,9 @@ type Controller struct {
 	// hasJoined is set once a leader has confirmed that this controller votes. Until
 	// then the local descriptor may be from before a demotion.
 	hasJoined atomic.Bool
+	// silentWitnesses holds the addresses for which getOwnWitness last waited.
+	silentWitnesses atomic.Pointer[[]string]
+	witnessWarnings rate.Sometimes
 
 	failed    chan error
 	cancel    context.CancelFunc
@@ -79,11 +83,18 @@ func Open(config Config) (*Controller, error) {
 	if err := completeConfig(&config); err != nil {
 		return nil, err
 	}
+	// An empty controller that lists only itself would create another cluster.
+	if slices.Equal(config.InitialAddresses, []string{config.Address}) && store.IsMarkedCorrupt(config.FS, config.Directory) {
+		return nil, fmt.Errorf("data directory %s is corrupt, and --join lists no other controller to rebuild it from: %w",
+			config.Directory, store.ErrSoleCopyDamaged)
+	}
 	identity, err := store.LoadIdentity(config.FS, config.Directory)
 	if err != nil {
 		return nil, err
 	}
-	c := &Controller{config: config, failed: make(chan error, 1)}
+	c := &Controller{config: config, failed: make(chan error, 1), pool: transport.NewPool(config.Network)}
+	c.client = controlclient.New(c.pool, config.InitialAddresses)
+	c.witnessWarnings.Interval = bootstrapLogInterval
 	if identity != nil {
 		if !IsController(identity) {
 			return nil, fmt.Errorf("data directory %s belongs to store %d, not to a controller", config.Directory, identity.StoreId)
@@ -95,8 +106,6 @@ func Open(config Config) (*Controller, error) {
 			return nil, err
 		}
 	}
-	c.pool = transport.NewPool(config.Network)
-	c.client = controlclient.New(c.pool, config.InitialAddresses)
 	c.metrics = newMetrics(config.Metrics, c)
 	c.registerHandlers()
 
@@ -124,7 +133,7 @@ func completeConfig(config *Config) (err error) {
 func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
 	localStore, err := store.Open(store.Config{
 		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
-		Identity: identity, MemoryBytes: storeMemoryBytes,
+		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness,
 		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
 	})
 	if err != nil {

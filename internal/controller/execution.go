@@ -124,6 +124,9 @@ func (s *service) executeMove(running *operator) error {
 		if route == nil || !bytes.Equal(route.Partition.End, record.Partition.End) {
 			return errPartitionChanged
 		}
+		if err := s.saveSoleVoterRoute(running.ctx, route.Partition); err != nil {
+			return err
+		}
 		response, err := s.callPartitionLeader(running.ctx, route.Partition, adminTimeout, &protocol.AdminRequest{
 			Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: reconfigure},
 		})

@@ -28,6 +28,7 @@ const (
 func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodRegisterStore, (*service).registerStore)
 	handleOnLeader(c, protocol.MethodStoreHeartbeat, (*service).handleHeartbeat)
+	handleOnLeader(c, protocol.MethodGetWitnesses, (*service).getWitnesses)
 	handleOnLeader(c, protocol.MethodListRoutes, (*service).listRoutes)
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
 	handleOnLeader(c, protocol.MethodSetPrivileges, (*service).setPrivileges)

@@ -145,7 +145,8 @@ func (c *testCluster) startStore(node *testNode) {
 	require.NoError(c.t, err)
 	running, err := store.Open(store.Config{
 		FS: node.disk, Directory: dataDirectory, Network: node.host, Server: server, Identity: node.identity, Machine: node.name,
-		Controller: client, MemoryBytes: 32 << 20, LogSegmentBytes: 1 << 20, Logger: logger, GetCPUTime: func() time.Duration { return 0 },
+		GetWitnesses: client.GetWitnesses,
+		Controller:   client, MemoryBytes: 32 << 20, LogSegmentBytes: 1 << 20, Logger: logger, GetCPUTime: func() time.Duration { return 0 },
 	})
 	require.NoError(c.t, err)
 	node.close = func() {

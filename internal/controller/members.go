@@ -38,6 +38,9 @@ func (s *service) joinController(ctx context.Context, request *protocol.JoinCont
 	if route, _ := s.controller.getLeadership(); isVoterOn(route.GetPartition(), identity.StoreId) && !slices.ContainsFunc(route.Partition.Replicas, isPredecessor) {
 		return &protocol.JobResponse{Done: true}, nil
 	}
+	if err := s.controller.checkHasWitness(identity.Address); err != nil {
+		return nil, err
+	}
 	joining := &protocol.Replica{StoreId: identity.StoreId, Address: identity.Address}
 	return s.replaceMember(ctx, identity.Address, joining, "joined")
 }

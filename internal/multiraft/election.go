@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -129,7 +128,7 @@ func (g *Group) resolveConcurrentPreVote(request *protocol.RaftMessage) {
 	if g.state != raft.StatePreCandidate {
 		return
 	}
-	order := cmp.Or(cmp.Compare(g.lastQueued.term, request.LogTerm), cmp.Compare(g.lastQueued.index, request.Index))
+	order := g.lastQueued.compare(entryID{request.LogTerm, request.Index})
 	if order > 0 {
 		g.electionDeadline = g.node.lastTick
 	} else if request.From < g.replicaID && request.Term > g.hardState.Term {

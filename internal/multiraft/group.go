@@ -85,8 +85,6 @@ type member struct {
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.live }
 
-type entryID struct{ term, index uint64 }
-
 // Group is the local replica of one Raft group.
 type Group struct {
 	node         *Node
@@ -111,6 +109,8 @@ type Group struct {
 	members   []*member
 	// pendingPartitions holds the memberships in the log that are not applied.
 	pendingPartitions []*protocol.Descriptor
+	// loadedGeneration is the highest generation that an entry of the stored log could give.
+	loadedGeneration uint64
 	// newcomer is the last sender that is newer than partition.
 	newcomer  *member
 	hardState raftlog.HardState

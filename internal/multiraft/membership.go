@@ -73,6 +73,19 @@ func (g *Group) findMember(replicaID uint64) *member {
 	return nil
 }
 
+// listVoterSets returns the old and the new voters, which differ in a joint configuration.
+func listVoterSets(partition *protocol.Descriptor) (sets [2][]*protocol.Replica) {
+	for _, replica := range partition.Replicas {
+		if replica.IsOldVoter() {
+			sets[0] = append(sets[0], replica)
+		}
+		if replica.IsNewVoter() {
+			sets[1] = append(sets[1], replica)
+		}
+	}
+	return sets
+}
+
 // hasQuorum reports whether the members that satisfy isCounted are a majority of
 // both halves of the configuration.
 func hasQuorum(members []*member, isCounted func(*member) bool) bool {

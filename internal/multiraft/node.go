@@ -37,6 +37,9 @@ type Host interface {
 	// PullSnapshot starts or continues to copy the snapshot that notice describes,
 	// and returns its progress. It must not block.
 	PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64)
+	// RequestWitness asks for a call of Node.ReceiveWitnesses, with what the controller
+	// knows of partition after this call. It is repeated until then, and must not block.
+	RequestWitness(partition *protocol.Descriptor)
 	// Fail reports a storage error. The Node has stopped acknowledging.
 	Fail(err error)
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 )
 
@@ -27,6 +28,8 @@ func (g *Group) processReady() {
 	}
 	if g.state == raft.StateLeader && !wasLeader {
 		g.startLeading(ready.Entries)
+	} else if g.state != raft.StateLeader && wasLeader { // It has lost its vote, and no new term tells the followers.
+		g.broadcastNotice(protocol.NoticeKind_NOTICE_NOT_LEADER, g.hardState.Term)
 	}
 	// The status is published first: it must show a new term before a vote in
 	// that term leaves, and a new ReadIndex before its entry does.
@@ -90,10 +93,10 @@ func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardStat
 // deliverResponses sends messages that had to wait for a log write.
 func (g *Group) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		if response.GetTo() == g.replicaID {
-			g.step(response)
-		} else {
+		if response.GetTo() != g.replicaID {
 			g.sendMessage(response)
+		} else if response.GetType() != raftpb.MsgPreVoteResp || g.admitsPreVoteResponse(response.GetReject()) {
+			g.step(response)
 		}
 	}
 }

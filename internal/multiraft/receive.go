@@ -162,7 +162,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		g.electionDeadline = time.Now().Add(electionStagger + rand.N(firstElectionDelay))
 		return g.recovery.admitsVote(wire) && (isTransferVote(wire) || !g.isBoundByLease())
 	case raftpb.MsgPreVoteResp:
-		return !g.isBoundByLease() && (wire.Reject || !g.hasYielded)
+		return g.admitsPreVoteResponse(wire.Reject)
 	case raftpb.MsgVoteResp:
 		return true
 	case raftpb.MsgTimeoutNow:
@@ -170,6 +170,12 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	default:
 		return false
 	}
+}
+
+// admitsPreVoteResponse reports whether a response may count. Any of them, including the
+// replica's own, can be the one that starts an election and so a vote for itself.
+func (g *Group) admitsPreVoteResponse(isRejection bool) bool {
+	return !g.isBoundByLease() && (isRejection || !g.hasYielded)
 }
 
 // isLeaderStable reports whether a leader other than candidate appears to work,

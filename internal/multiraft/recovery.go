@@ -1,10 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -34,164 +33,154 @@ const (
 //
 // Five voters tolerate two old disks, so a report may itself come from one. It is
 // unverified until its sender's log has reached the sender's own floor.
+//
+// A sole voter has no other voter to ask, and a forgotten one cannot answer, so the
+// group may have moved on to members that no report names. A witness outside the
+// group then supplies a membership from which the reports lead to the newest one.
+//
+// recovery is a pure state machine: it does no I/O, reads no clock and takes no lock.
+// probe.go connects it to a Group.
 type recovery struct {
+	recoveryConfig
 	waiting bool
 	// reports is nil once the replica's own log has reached the floor. Until then
 	// probing continues, because a reported entry may never be committed.
 	reports   map[uint64]*protocol.RaftNotice // By store id.
-	start     time.Time
+	witness   *protocol.MembershipWitness
 	lastProbe time.Time
 	fenceTerm uint64
 
-	floorTerm                   uint64
-	floorLogTerm, floorLogIndex uint64
+	floorTerm  uint64
+	floorEntry entryID
 	// inheritIndex is the highest reported log index. Children of splits up to it
 	// may have existed before this process started.
 	inheritIndex uint64
 }
 
+// recoveryConfig describes a replica at its start.
+type recoveryConfig struct {
+	replicaID  uint64
+	forgotten  map[uint64]bool // By store id. The caller may add to it.
+	startTime  time.Time
+	startEntry entryID // The last entry of the log.
+	// startGeneration is the highest generation that applying the whole log could give.
+	startGeneration uint64
+}
+
+// localState is the part of a replica's current state that its recovery reads.
+type localState struct {
+	partition   *protocol.Descriptor
+	pending     []*protocol.Descriptor // The memberships in the log that are not applied.
+	lastWritten entryID
+}
+
+// recoveryActions lists what the caller must do after a step of a recovery.
+type recoveryActions struct {
+	// shouldProbe asks for a probe of listProbeTargets, and for a witness if needsWitness.
+	shouldProbe bool
+	// hasEndedWait is set once. The replica must raise its term to floorTerm.
+	hasEndedWait bool
+	// hasLostEntries accompanies hasEndedWait if a sole voter lacks committed entries.
+	hasLostEntries bool
+}
+
+type entryID struct{ term, index uint64 }
+
+func (e entryID) compare(other entryID) int {
+	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index))
+}
+
+func newRecovery(config recoveryConfig) recovery {
+	return recovery{recoveryConfig: config, waiting: true, reports: map[uint64]*protocol.RaftNotice{}}
+}
+
 func (r *recovery) isActive() bool { return r.reports != nil }
 
 func (r *recovery) admitsLog(logTerm, logIndex uint64) bool {
-	return !r.waiting && (logTerm > r.floorLogTerm || (logTerm == r.floorLogTerm && logIndex >= r.floorLogIndex))
+	return !r.waiting && r.floorEntry.compare(entryID{logTerm, logIndex}) <= 0
 }
 
 func (r *recovery) admitsVote(request *protocol.RaftMessage) bool {
 	return request.Term > r.floorTerm && r.admitsLog(request.LogTerm, request.Index)
 }
 
-// MustChildRecover reports whether the children of the split at index need
-// GroupConfig.Recover.
-func (g *Group) MustChildRecover(index uint64) bool {
-	g.node.mu.Lock()
-	defer g.node.unlock()
-	return g.recovery.waiting || index <= g.recovery.inheritIndex
-}
+// mustChildRecover reports whether the children of the split at index may have run before.
+func (r *recovery) mustChildRecover(index uint64) bool { return r.waiting || index <= r.inheritIndex }
 
-// ForgetStores stops waiting for reports from stores that are gone for good.
-func (n *Node) ForgetStores(storeIDs []uint64) {
-	n.mu.Lock()
-	defer n.unlock()
-	for _, storeID := range storeIDs {
-		if n.forgotten[storeID] {
-			continue
-		}
-		n.forgotten[storeID] = true
-		for _, g := range n.listGroups() {
-			if g.partition.FindReplicaOnStore(storeID) != nil {
-				g.setMembers(g.partition)
-				g.wake()
-			}
-		}
-	}
-}
-
-func (g *Group) startRecovery() {
-	now := time.Now()
-	g.recovery = recovery{waiting: true, reports: map[uint64]*protocol.RaftNotice{}, start: now}
-	g.tickRecovery(now)
-}
-
-// tickRecovery repeats the probes, and reports whether recovery is still active.
-func (g *Group) tickRecovery(now time.Time) bool {
-	r := &g.recovery
-	if !r.isActive() {
-		return false
-	}
-	g.evaluateReports(now)
-	if r.admitsLog(g.storage.lastTerm, g.storage.lastIndex) {
+// tick repeats the probes, and ends the recovery once the log has reached the floor.
+func (r *recovery) tick(local localState, now time.Time) recoveryActions {
+	actions := r.evaluate(local, now)
+	if r.admitsLog(local.lastWritten.term, local.lastWritten.index) {
 		r.reports = nil
-		return false
+	} else if now.Sub(r.lastProbe) >= probeInterval {
+		r.lastProbe, actions.shouldProbe = now, true
 	}
-	if now.Sub(r.lastProbe) >= probeInterval {
-		r.lastProbe = now
-		g.sendProbes()
-	}
-	return true
+	return actions
 }
 
-func (g *Group) sendProbes() {
-	n := g.node
-	probed := []uint64{n.config.Identity.StoreId}
-	for _, partition := range g.listPossibleMemberships() {
+func (r *recovery) receiveReport(local localState, storeID uint64, report *protocol.RaftNotice, now time.Time) recoveryActions {
+	r.reports[storeID] = report
+	return r.evaluate(local, now)
+}
+
+func (r *recovery) receiveWitness(local localState, witness *protocol.MembershipWitness, now time.Time) recoveryActions {
+	r.witness, r.lastProbe = witness, time.Time{}
+	return r.tick(local, now)
+}
+
+// discardWitness must follow each addition to forgotten: that store may have taken part in
+// a membership change after the witness answered.
+func (r *recovery) discardWitness() { r.witness, r.lastProbe = nil, time.Time{} }
+
+func (r *recovery) isSoleVoter(partition *protocol.Descriptor) bool {
+	return partition.FindSoleVoter(func(storeID uint64) bool { return r.forgotten[storeID] }).GetReplicaId() == r.replicaID
+}
+
+// needsWitness reports whether the wait cannot end before receiveWitness.
+func (r *recovery) needsWitness(local localState) bool {
+	isForgottenVoter := func(replica *protocol.Replica) bool {
+		return replica.Role != protocol.ReplicaRole_ROLE_LEARNER && r.forgotten[replica.StoreId]
+	}
+	return r.waiting && r.witness == nil &&
+		slices.ContainsFunc(r.listPossibleMemberships(local), func(partition *protocol.Descriptor) bool {
+			return r.isSoleVoter(partition) || slices.ContainsFunc(partition.Replicas, isForgottenVoter)
+		})
+}
+
+// listProbeTargets returns one replica on each store whose report can matter. That
+// includes the learners of a sole voter, which may have become voters.
+func (r *recovery) listProbeTargets(local localState) (targets []*protocol.Replica) {
+	storeIDs := []uint64{local.partition.FindReplica(r.replicaID).GetStoreId()}
+	for _, partition := range r.listPossibleMemberships(local) {
 		for _, replica := range partition.Replicas {
-			if replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !slices.Contains(probed, replica.StoreId) {
-				probed = append(probed, replica.StoreId)
-				n.sendNotice(n.getPeer(replica.StoreId, replica.Address), &protocol.RaftNotice{
-					PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PROBE, To: replica.ReplicaId, From: g.replicaID,
-					Term: g.recovery.fenceTerm, BootId: n.bootID,
-				})
+			canMatter := replica.Role != protocol.ReplicaRole_ROLE_LEARNER || r.isSoleVoter(partition)
+			if canMatter && !slices.Contains(storeIDs, replica.StoreId) {
+				storeIDs, targets = append(storeIDs, replica.StoreId), append(targets, replica)
 			}
 		}
 	}
+	return targets
 }
 
-// answerProbe reports what this store knows of a partition. Replicas that are
-// waiting answer too, so that a restart of all stores recovers unattended.
-func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
-	report := &protocol.RaftNotice{PartitionId: probe.PartitionId, Kind: protocol.NoticeKind_NOTICE_REPORT, To: probe.From, BootId: probe.BootId, Unverified: true}
-	if g := n.groups[probe.PartitionId]; g != nil {
-		g.raiseTerm(probe.Term)
-		g.processReady()
-		// An idle leader believes that the prober is up to date, and an old descriptor
-		// may not name this replica, so that no ping of the prober reaches it.
-		g.sendHeartbeats()
-		report.From, report.Term, report.Unverified = g.replicaID, g.hardState.Term, g.recovery.isActive()
-		report.LogTerm, report.Index = g.lastQueued.term, g.lastQueued.index
-		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
-	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
-		// The log is an orphan: its state machine is being replaced or destroyed, was lost, or
-		// awaits the replay of a split. If it is the longest log, no leader can be elected
-		// until it has a state machine again, so the prober must offer a snapshot.
-		n.reportMissing(p, probe.PartitionId, probe.To, probe.From)
-		report.Partition = n.config.Host.GetTombstone(probe.PartitionId)
-		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
-		report.LogTerm, report.Index = stored.LastTerm, stored.LastIndex
-	} else if report.Partition = n.config.Host.GetTombstone(probe.PartitionId); !isRemovedBy(report.Partition, probe) {
-		report.From = probe.To // The replica has never run.
-	}
-	n.sendNotice(p, report)
-}
-
-// isRemovedBy reports whether tombstone, which may be nil, ended the probed
-// replica and not just an earlier one on the same store.
-func isRemovedBy(tombstone *protocol.Descriptor, probe *protocol.RaftNotice) bool {
-	if tombstone.GetPartitionId() != probe.PartitionId {
-		return tombstone != nil // Merged away.
-	}
-	return probe.To < tombstone.NextReplicaId && tombstone.FindReplica(probe.To) == nil
-}
-
-func (g *Group) receiveReport(p *peer, report *protocol.RaftNotice) {
-	if g.recovery.isActive() {
-		g.recovery.reports[p.storeID] = report
-		g.evaluateReports(time.Now())
-	}
-}
-
-// recordEntries remembers the end of the log and the membership changes in it.
-func (g *Group) recordEntries(entries []*raftpb.Entry) {
-	if len(entries) > 0 {
-		last := entries[len(entries)-1]
-		g.lastQueued = entryID{last.GetTerm(), last.GetIndex()}
-	}
-	for _, entry := range entries {
-		var payload protocol.LogEntry
-		if entry.GetType() == raftpb.EntryConfChangeV2 && decodeEntry(entry, &payload) == nil && payload.Control.GetMembership() != nil {
-			g.pendingPartitions = append(g.pendingPartitions, payload.Control.GetMembership())
-		}
-	}
+// isSilent reports whether another replica has neither reported nor been forgotten.
+func (r *recovery) isSilent(replica *protocol.Replica) bool {
+	return replica.ReplicaId != r.replicaID && !r.forgotten[replica.StoreId] &&
+		r.reports[replica.StoreId].GetFrom() != replica.ReplicaId
 }
 
 // listPossibleMemberships returns the newest membership known to be committed and
 // the later ones that may be. A committed one is in the log of a voter of its
 // predecessor, so the logs of other replicas do not matter.
-func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
-	newest := g.partition
-	for _, report := range g.recovery.reports {
-		if report.Partition.GetPartitionId() == g.id && report.Partition.Generation > newest.Generation {
-			newest = report.Partition
+func (r *recovery) listPossibleMemberships(local localState) []*protocol.Descriptor {
+	newest := local.partition
+	addCommitted := func(partition *protocol.Descriptor) {
+		if partition.GetPartitionId() == newest.PartitionId && partition.Generation > newest.Generation {
+			newest = partition
 		}
+	}
+	addCommitted(r.witness.GetPartition())
+	for _, report := range r.reports {
+		addCommitted(report.Partition)
 	}
 	memberships := []*protocol.Descriptor{newest}
 	addPending := func(pending []*protocol.Descriptor) {
@@ -201,9 +190,9 @@ func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
 			}
 		}
 	}
-	addPending(g.pendingPartitions)
+	addPending(local.pending)
 	for index := 0; index < len(memberships); index++ {
-		for _, report := range g.listVoterReports(memberships[index]) {
+		for _, report := range r.listVoterReports(memberships[index]) {
 			addPending(report.Pending)
 		}
 	}
@@ -214,34 +203,29 @@ func (g *Group) listPossibleMemberships() []*protocol.Descriptor {
 // which has every entry committed under it. An entry that only a learner, an
 // incoming voter or a forgotten store has may never reach another log, so waiting
 // for it could block every election.
-func (g *Group) listVoterReports(partition *protocol.Descriptor) (reports []*protocol.RaftNotice) {
+func (r *recovery) listVoterReports(partition *protocol.Descriptor) (reports []*protocol.RaftNotice) {
 	for _, replica := range partition.Replicas {
-		if report := g.recovery.reports[replica.StoreId]; report != nil && replica.IsOldVoter() && !g.node.forgotten[replica.StoreId] {
+		report := r.reports[replica.StoreId]
+		if report != nil && replica.IsOldVoter() && !r.forgotten[replica.StoreId] {
 			reports = append(reports, report)
 		}
 	}
 	return reports
 }
 
-// countReports reports whether the reports intersect every quorum of the voters
-// of partition that satisfy isVoter, and whether a voter that may hold this
-// replica's vote is silent.
-func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*protocol.Replica) bool) (isSufficient, hasSilentVoter bool) {
-	var voterCount, selfCount, silentCount, unfencedCount, unverifiedCount int
-	for _, replica := range partition.Replicas {
-		if !isVoter(replica) {
-			continue
-		}
-		voterCount++
-		report := g.recovery.reports[replica.StoreId]
-		switch {
-		case replica.ReplicaId == g.replicaID:
+// countReports reports whether the reports intersect every quorum of voters, and
+// whether a voter that may hold this replica's vote is silent.
+func (r *recovery) countReports(voters []*protocol.Replica) (isSufficient, hasSilentVoter bool) {
+	var selfCount, silentCount, unfencedCount, unverifiedCount int
+	for _, replica := range voters {
+		switch report := r.reports[replica.StoreId]; {
+		case replica.ReplicaId == r.replicaID:
 			selfCount++
-		case g.node.forgotten[replica.StoreId]:
+		case r.forgotten[replica.StoreId]:
 			unverifiedCount++
-		case report.GetFrom() != replica.ReplicaId:
+		case r.isSilent(replica):
 			silentCount++
-		case report.Term < g.recovery.fenceTerm:
+		case report.Term < r.fenceTerm:
 			unfencedCount++
 		case report.Unverified:
 			unverifiedCount++
@@ -252,74 +236,89 @@ func (g *Group) countReports(partition *protocol.Descriptor, isVoter func(*proto
 	if silentCount == 0 {
 		return true, false
 	}
-	// A minority of the disks may have lost entries, and this one counts among them.
-	otherLossCount := min(unverifiedCount, max((voterCount-1)/2-1, 0))
-	// No quorum may consist of such disks and silent voters only.
-	return selfCount+otherLossCount+silentCount+unfencedCount <= voterCount/2, selfCount > 0
+	// No quorum may consist of old disks and silent voters only.
+	doubtfulCount := selfCount + countOtherOldDisks(len(voters), unverifiedCount) + silentCount + unfencedCount
+	return doubtfulCount <= len(voters)/2, selfCount > 0
 }
 
-// evaluateReports sets the floors, and ends the wait, once the reports suffice.
-func (g *Group) evaluateReports(now time.Time) {
-	r := &g.recovery
-	needsFence := false
-	var voterReports []*protocol.RaftNotice
-	for _, partition := range g.listPossibleMemberships() {
-		voterReports = append(voterReports, g.listVoterReports(partition)...)
-		for _, isVoter := range []func(*protocol.Replica) bool{(*protocol.Replica).IsOldVoter, (*protocol.Replica).IsNewVoter} {
-			isSufficient, hasSilentVoter := g.countReports(partition, isVoter)
+// countOtherOldDisks returns how many unverified voters may have lost entries. A minority
+// of the disks may have, and the local one counts among them.
+func countOtherOldDisks(voterCount, unverifiedCount int) int {
+	return min(unverifiedCount, max((voterCount-1)/2-1, 0))
+}
+
+// checkReports is countReports for every half of every possible membership.
+func (r *recovery) checkReports(memberships []*protocol.Descriptor) (isSufficient, needsFence bool) {
+	for _, partition := range memberships {
+		if r.isSoleVoter(partition) && slices.ContainsFunc(partition.Replicas, r.isSilent) {
+			return false, false
+		}
+		for _, voters := range listVoterSets(partition) {
+			isSufficient, hasSilentVoter := r.countReports(voters)
 			if !isSufficient {
-				return
+				return false, false
 			}
 			needsFence = needsFence || hasSilentVoter
 		}
 	}
-	var term, logTerm, logIndex, maxIndex uint64
+	return true, needsFence
+}
+
+// computeFloor returns an entry that is at or after every committed one, and whether
+// the replica is a sole voter that has lost a committed entry.
+func (r *recovery) computeFloor(memberships []*protocol.Descriptor) (floor entryID, hasLostEntries bool) {
+	raise := func(entry entryID) {
+		if entry.compare(floor) > 0 {
+			floor = entry
+		}
+	}
+	for _, partition := range memberships {
+		for _, report := range r.listVoterReports(partition) {
+			raise(entryID{report.LogTerm, report.Index})
+		}
+	}
+	newest := memberships[0]
+	if r.witness != nil && max(newest.Generation, r.witness.MinGeneration) > r.startGeneration {
+		raise(entryID{r.startEntry.term, r.startEntry.index + 1})
+	}
+	if !r.isSoleVoter(newest) {
+		return floor, false
+	}
+	for _, replica := range newest.Replicas {
+		report := r.reports[replica.StoreId]
+		if report.GetCommitIndex() > r.startEntry.index && !r.forgotten[replica.StoreId] {
+			raise(entryID{report.LogTerm, report.Index})
+		}
+	}
+	return floor, floor.compare(r.startEntry) > 0
+}
+
+// evaluate sets the floors, and ends the wait, once the reports suffice.
+func (r *recovery) evaluate(local localState, now time.Time) recoveryActions {
+	memberships := r.listPossibleMemberships(local)
+	isSufficient, needsFence := r.checkReports(memberships)
+	if !isSufficient || r.needsWitness(local) {
+		return recoveryActions{}
+	}
+	term, maxIndex := uint64(0), r.startEntry.index
 	for _, report := range r.reports {
 		term, maxIndex = max(term, report.Term), max(maxIndex, report.Index)
 	}
-	for _, report := range voterReports {
-		if report.LogTerm > logTerm || (report.LogTerm == logTerm && report.Index > logIndex) {
-			logTerm, logIndex = report.LogTerm, report.Index
-		}
-	}
 	if needsFence && r.fenceTerm == 0 {
-		if r.waiting && now.Sub(r.start) >= fenceDelay {
+		isDue := r.waiting && now.Sub(r.startTime) >= fenceDelay
+		if isDue {
 			r.fenceTerm = term + fenceTermGap
-			g.sendProbes()
 		}
-		return
+		return recoveryActions{shouldProbe: isDue}
 	}
+	floor, hasLostEntries := r.computeFloor(memberships)
 	if !r.waiting {
 		// Any sufficient set of reports gives a valid floor, so the lowest is kept.
-		if !r.admitsLog(logTerm, logIndex) {
-			r.floorLogTerm, r.floorLogIndex = logTerm, logIndex
+		if floor.compare(r.floorEntry) < 0 {
+			r.floorEntry = floor
 		}
-		return
+		return recoveryActions{}
 	}
-	r.waiting, r.floorTerm, r.floorLogTerm, r.floorLogIndex = false, term, logTerm, logIndex
-	r.inheritIndex = max(maxIndex, g.lastQueued.index)
-	g.raiseTerm(term)
-	g.electionDeadline = now.Add(time.Duration(1+g.getElectionRank()) * electionStagger)
-	g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, term)
-	g.wake()
-}
-
-// admitHeartbeat guards against a leader that remembers an acknowledgement which
-// this replica's disk has lost. Its heartbeat would commit entries that are absent
-// or different here, and it would never send them again. A new term makes the
-// leader discard that memory.
-func (g *Group) admitHeartbeat(heartbeat *protocol.RaftMessage) bool {
-	if heartbeat.Term < g.hardState.Term {
-		return true
-	}
-	g.liveMatch, g.allMatch = heartbeat.LiveMatch, heartbeat.AllMatch
-	for _, verified := range []entryID{{heartbeat.Term, g.hardState.Commit}, g.lastQueued, g.lastAcknowledged} {
-		if verified.term == heartbeat.Term && verified.index >= heartbeat.Commit {
-			return true
-		}
-	}
-	g.node.config.Logger.Warn("replica lost acknowledged entries; forcing an election",
-		"partition", g.id, "last_index", g.lastQueued.index, "acknowledged_index", heartbeat.Commit)
-	g.raiseTerm(heartbeat.Term + 1)
-	return true
+	r.waiting, r.floorTerm, r.floorEntry, r.inheritIndex = false, term, floor, maxIndex
+	return recoveryActions{hasEndedWait: true, hasLostEntries: hasLostEntries}
 }

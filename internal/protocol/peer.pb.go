@@ -476,7 +476,9 @@ type RaftNotice struct {
 	CopiedBytes uint64 `protobuf:"varint,12,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	TotalBytes  uint64 `protobuf:"varint,13,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// In a report: the sender's own disk may be old, and it has not caught up yet.
-	Unverified    bool `protobuf:"varint,14,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Unverified bool `protobuf:"varint,14,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// In a report: the last entry that the sender knows to be committed.
+	CommitIndex   uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (x *RaftNotice) GetUnverified() bool {
 		return x.Unverified
 	}
 	return false
+}
+
+func (x *RaftNotice) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // ConfirmRequest asks a store whether its replicas have seen a higher term than
@@ -846,7 +855,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xbb\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xde\x03\n" +
 	"\n" +
 	"RaftNotice\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12(\n" +
@@ -866,7 +875,8 @@ const file_peer_proto_rawDesc = "" +
 	"totalBytes\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x0e \x01(\bR\n" +
-	"unverified\"\xc1\x01\n" +
+	"unverified\x12!\n" +
+	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\"\xc1\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

@@ -143,6 +143,7 @@ func (m *RaftNotice) CloneVT() *RaftNotice {
 	r.CopiedBytes = m.CopiedBytes
 	r.TotalBytes = m.TotalBytes
 	r.Unverified = m.Unverified
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -483,6 +484,9 @@ func (this *RaftNotice) EqualVT(that *RaftNotice) bool {
 		return false
 	}
 	if this.Unverified != that.Unverified {
+		return false
+	}
+	if this.CommitIndex != that.CommitIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -929,6 +933,13 @@ func (m *RaftNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Unverified {
 		i--
@@ -1427,6 +1438,9 @@ func (m *RaftNotice) SizeVT() (n int) {
 	}
 	if m.Unverified {
 		n += 2
+	}
+	if m.CommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2624,6 +2638,25 @@ func (m *RaftNotice) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unverified = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4338,6 +4371,25 @@ func (m *RaftNotice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unverified = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,6 +81,7 @@ func startCluster(options clusterOptions) *cluster {
 	for _, n := range c.controllers {
 		n.start()
 	}
+	go c.controllers[0].copyDiskWithin(formationPeriod)
 	for _, n := range c.stores { // One at a time, so that store N has id N.
 		n.start()
 		waitUntil("start "+n.name, recoveryTimeout, n.checkReady)

@@ -32,6 +32,7 @@ var allFaults = []fault{
 	{"full-disk", (*injector).fillDisk},
 	{"sync-error", (*injector).failSyncs},
 	{"old-disk", (*injector).rollBackDisk},
+	soleVoterDiskFault,
 	{"empty-disk", (*injector).eraseDisk},
 	{"damaged-disk", (*injector).damageDisk},
 	{"cloned-disk", (*injector).runClone},
@@ -45,6 +46,8 @@ type injector struct {
 	// dataLosses holds, by role, the node that has lost synced data. A second loss
 	// before the first is repaired could exceed what three replicas tolerate.
 	dataLosses map[string]*node
+	// hasSoleVoters is set until every partition has grown from one replica to all of them.
+	hasSoleVoters bool
 }
 
 // sleepDuringFault favors short faults, and sometimes outlasts the dead-store timeout.
@@ -68,13 +71,17 @@ func (j *injector) withNode(candidates []*node, inject func(*node)) {
 
 // withDataLoss is withNode for a fault that destroys synced data.
 func (j *injector) withDataLoss(inject func(*node)) {
-	j.withNode(j.listWeightedServers(), func(n *node) {
+	j.withDataLossAmong(j.listWeightedServers(), inject)
+}
+
+func (j *injector) withDataLossAmong(candidates []*node, inject func(*node)) {
+	j.withNode(candidates, func(n *node) {
 		role := strings.TrimRight(n.name, "0123456789")
 		isTolerated := role == "store" && !j.mayDemoteVoters() || role == "controller" && len(j.controllers) > 1
 		if role == "store" && j.dataLosses[role] != nil && j.options.settings.ReplicationFactor == 5 && !j.hasShortDeadTimeout() {
 			role = "second store"
 		}
-		if isTolerated && j.dataLosses[role] == nil {
+		if isTolerated && !j.hasSoleVoters && j.dataLosses[role] == nil {
 			j.dataLosses[role] = n
 			j.counts["data-losses"]++
 			inject(n)
@@ -218,9 +225,7 @@ func (j *injector) rollBackDisk() {
 		logf("copy the disk of %s", n.name)
 		oldDisk := n.disk.CloneAfterPowerLoss(0)
 		sleepDuringFault()
-		n.kill()
-		logf("restore the old disk of %s", n.name)
-		n.replaceDisk(oldDisk)
+		n.restoreDisk(oldDisk)
 		holdFault(n.start)
 	})
 }

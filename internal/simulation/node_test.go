@@ -32,12 +32,14 @@ const (
 
 // node is a machine that runs one process at a time.
 type node struct {
-	cluster     *cluster
-	name        string
-	address     string // Advertised.
-	zone        string
-	main        func(*instance) error
-	disk        *simdisk.Disk
+	cluster *cluster
+	name    string
+	address string // Advertised.
+	zone    string
+	main    func(*instance) error
+	disk    *simdisk.Disk
+	// earlyDisk is a copy from the time when the node may have been a sole voter, or nil.
+	earlyDisk   *simdisk.Disk
 	diskFaults  simdisk.Faults
 	clockOffset time.Duration
 	onLog       func(message string) // Runs on the goroutine that logs.
@@ -247,6 +249,7 @@ func runStore(i *instance) (err error) {
 	config.FS, config.Directory, config.Network, config.Server = i.disk, dataDirectory, i.host, transport.NewServer(i.logger)
 	client.RelayRoutes(config.Server)
 	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
+	config.GetWitnesses = client.GetWitnesses
 	config.Now, config.GetCPUTime, config.Logger = i.getTime, func() time.Duration { return 0 }, i.logger
 	if i.store, err = store.Open(config); err != nil {
 		return err

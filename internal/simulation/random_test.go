@@ -45,14 +45,37 @@ func drawOptions() clusterOptions {
 func runRandomFaults() {
 	options := drawOptions()
 	logf("%d controllers, %d stores, %v", options.controllerCount, options.storeCount, controller.FormatSettings(options.settings))
-	c := startCluster(options)
+	startOptions := options
+	if rand.IntN(4) == 0 {
+		startOptions.settings = options.settings.CloneVT()
+		startOptions.settings.ReplicationFactor = 1
+	}
+	c := startCluster(startOptions)
 	j := &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
 	j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)}
 	c.network.SetConditions(j.conditions)
 	c.workloads.start(chooseOne(30*time.Millisecond, 100*time.Millisecond))
+	faults := drawFaults()
+	if j.hasSoleVoters = startOptions.settings != options.settings; j.hasSoleVoters {
+		j.growUnderFaults(options.settings, faults)
+		faults = append(faults, soleVoterDiskFault)
+	}
+	j.injectFaults(faults, faultPeriod)
+	j.forgetLostDisksIfBlocked()
+	c.verifyAndReport()
+}
 
+func drawFaults() (faults []fault) {
+	for _, index := range rand.Perm(len(allFaults))[:chooseOne(2, 4, 8, len(allFaults))] {
+		faults = append(faults, allFaults[index])
+	}
+	return faults
+}
+
+// injectFaults starts faults and partition changes for period, and waits until they have ended.
+func (j *injector) injectFaults(faults []fault, period time.Duration) {
 	var tasks sync.WaitGroup
-	deadline := time.Now().Add(faultPeriod)
+	deadline := time.Now().Add(period)
 	repeat := func(maxGap time.Duration, action func()) {
 		tasks.Go(func() {
 			for time.Sleep(rand.N(maxGap)); time.Now().Before(deadline); time.Sleep(rand.N(maxGap)) {
@@ -61,20 +84,17 @@ func runRandomFaults() {
 		})
 	}
 	for range 1 + rand.IntN(3) {
-		repeat(400*time.Millisecond, c.reshapeRandomly)
+		repeat(400*time.Millisecond, j.reshapeRandomly)
 	}
-	repeat(4*time.Second, c.toggleIndex)
-	faultIndexes := rand.Perm(len(allFaults))[:chooseOne(2, 4, 8, len(allFaults))]
+	repeat(4*time.Second, j.toggleIndex)
 	for range 1 + rand.IntN(3) {
 		repeat(2*time.Second, func() {
-			chosen := allFaults[chooseOne(faultIndexes...)]
-			c.counts["fault-"+chosen.name]++
+			chosen := chooseOne(faults...)
+			j.counts["fault-"+chosen.name]++
 			chosen.inject(j)
 		})
 	}
 	tasks.Wait()
-	j.forgetLostDisksIfBlocked()
-	c.verifyAndReport()
 }
 
 // listCounts returns, by name, the counts in the last lines of several runs.
@@ -93,7 +113,7 @@ func listCounts(summaries []string) map[string][]int {
 
 func TestRandomFaults(t *testing.T) {
 	totals := map[string]int{}
-	for name, counts := range listCounts(runSeeds(t, 12, runRandomFaults)) {
+	for name, counts := range listCounts(runSeeds(t, 16, runRandomFaults)) {
 		for _, count := range counts {
 			totals[name] += count
 		}
@@ -101,7 +121,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%-26s %d", name, totals[name])
 	}
-	for _, name := range []string{"acknowledged", "refused", "event-split", "event-merge", "event-move", "snapshot-chunks"} {
+	for _, name := range []string{"acknowledged", "refused", "unknown", "event-split", "event-merge", "event-move", "snapshot-chunks"} {
 		if *seedCount == 0 && totals[name] == 0 {
 			t.Errorf("count of %s is 0 over all seeds, expected the runs to exercise it", name)
 		}

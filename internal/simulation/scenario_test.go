@@ -42,23 +42,31 @@ func runScenario(t *testing.T, quickSeedCount uint64, configure func(*clusterOpt
 		if configure != nil {
 			configure(&options)
 		}
-		s := startScenario(options)
-		logf("script")
-		script(s)
-		s.intercept = nil
-		for _, n := range s.listServers() {
-			n.start()
-		}
-		s.writeWatchedRow()
-		s.verifyAndReport()
+		startScenario(options).runScript(script)
 	})
 }
 
-func startScenario(options clusterOptions) *scenario {
+func (s *scenario) runScript(script func(*scenario)) {
+	logf("script")
+	script(s)
+	s.intercept = nil
+	for _, n := range s.listServers() {
+		n.start()
+	}
+	s.writeWatchedRow()
+	s.verifyAndReport()
+}
+
+func newScenario(options clusterOptions) *scenario {
 	s := &scenario{cluster: startCluster(options), nextChildID: firstChildID, watchedID: rowID{table: "counters", seller: hotSeller, id: -1}}
 	s.router = s.routers[0].current.router
 	s.workloads.requireProgress()
 	s.parentID = s.listPartitions()[0].Route.Partition.PartitionId
+	return s
+}
+
+func startScenario(options clusterOptions) *scenario {
+	s := newScenario(options)
 	for _, n := range s.controllers {
 		n.kill()
 	}

@@ -61,7 +61,7 @@ func (s *Store) executeAdmin(ctx context.Context, request *protocol.AdminRequest
 	case *protocol.AdminRequest_Merge:
 		return r.merge(ctx, partition, operation.Merge.Right)
 	case *protocol.AdminRequest_Reconfigure:
-		response.Done, response.Progress, failure = r.reconfigure(ctx, operation.Reconfigure)
+		response.Done, response.Progress, failure = r.reconfigure(ctx, partition.Generation, operation.Reconfigure)
 	case *protocol.AdminRequest_ComputeSplitKeys:
 		response.SplitKeys, failure = r.computeSplitKeys(ctx, operation.ComputeSplitKeys.PieceBytes)
 	case *protocol.AdminRequest_StartChecksum:

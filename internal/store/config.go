@@ -38,6 +38,9 @@ type Config struct {
 	Machine  string
 	// Controller is nil for a store that sends no heartbeats.
 	Controller ControllerClient
+	// GetWitnesses confirms the membership of restarted sole voters. It is nil only for a store
+	// outside a cluster, which then trusts its disk.
+	GetWitnesses WitnessFunc
 	// MemoryBytes sizes the block cache and the memtables.
 	MemoryBytes int64
 	Now         func() time.Time
@@ -81,6 +84,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.GetCPUTime == nil {
 		c.GetCPUTime = osutil.GetProcessCPUTime
+	}
+	if c.GetWitnesses == nil {
+		c.GetWitnesses = trustDescriptors
 	}
 	if c.Yield == nil {
 		c.Yield = runtime.Gosched

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -128,15 +127,13 @@ func (r *replica) executeControl(entry *multiraft.Entry, control *protocol.Contr
 
 func (r *replica) applyMembership(entry *multiraft.Entry, membership *protocol.Descriptor) error {
 	next := r.state.Load().CloneVT()
-	wasSoleVoter := !slices.ContainsFunc(next.Partition.Replicas, func(member *protocol.Replica) bool {
-		return member.ReplicaId != r.replicaID && member.Role != protocol.ReplicaRole_ROLE_LEARNER
-	})
+	wasSoleVoter := r.store.isSoleVoter(next.Partition)
 	next.Partition = membership
-	if err := r.commitState(entry, next, func() error { return nil }); err != nil || !wasSoleVoter {
+	err := r.commitState(entry, next, func() error { return nil })
+	if err != nil || wasSoleVoter == r.store.isSoleVoter(membership) {
 		return err
 	}
-	// A sole voter asks nobody after a restart. If its log were lost while its
-	// tables still held that membership, it would lead beside the real group.
+	// If the log is lost, the tables alone decide whether peers can restore its entries.
 	return r.store.flush(r.store.ctx)
 }
 

@@ -50,8 +50,8 @@ type catchUp struct {
 	settleDuration time.Duration
 }
 
-// reconfigure implements protocol.Reconfigure.
-func (r *replica) reconfigure(ctx context.Context, target *protocol.Reconfigure) (isDone bool, progress []*protocol.CopyProgress, failure *protocol.Failure) {
+// reconfigure implements protocol.Reconfigure for a request that names generation.
+func (r *replica) reconfigure(ctx context.Context, generation uint64, target *protocol.Reconfigure) (isDone bool, progress []*protocol.CopyProgress, failure *protocol.Failure) {
 	if err := validateTarget(target); err != nil {
 		return false, nil, newInvalidFailure(err)
 	}
@@ -78,6 +78,10 @@ func (r *replica) reconfigure(ctx context.Context, target *protocol.Reconfigure)
 				return true, nil, nil
 			}
 			if next != nil {
+				// The controller must first save the descriptor; see saveSoleVoterRoute there.
+				if next.IsJoint() && partition.CanHaveSoleVoter() && partition.Generation != generation {
+					return false, progress, nil
+				}
 				next.Generation++
 				command := &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: &protocol.ControlCommand_Membership{Membership: next}}
 				if failure := r.proposeControl(ctx, command); failure.GetCode() == protocol.FailureCode_UNAVAILABLE {
@@ -328,7 +332,7 @@ func (s *reconfigureStep) listProgress() []*protocol.CopyProgress {
 func (r *replica) finishJoint(ctx context.Context) {
 	next := r.getPartition().CloneVT()
 	leaveJoint(next)
-	r.reconfigure(ctx, &protocol.Reconfigure{Replicas: next.Replicas})
+	r.reconfigure(ctx, next.Generation, &protocol.Reconfigure{Replicas: next.Replicas})
 }
 
 // Drain hands the store's leaderships to other voters and stops it from seeking

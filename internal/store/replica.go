@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -135,6 +133,9 @@ func (r *replica) stop() {
 // stopped replica of its partition. It runs on the applier, or before that starts.
 func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.AppliedState, machine *statemachine.State, config multiraft.GroupConfig) (r *replica, err error) {
 	partition := state.Partition
+	if err := s.checkSoleCopy(partition, applied); err != nil {
+		return nil, err
+	}
 	if machine == nil {
 		if machine, err = statemachine.Load(s.db, partition); err != nil {
 			return nil, fmt.Errorf("load partition %d: %w", partition.PartitionId, err)
@@ -195,16 +196,13 @@ func (s *Store) loadReplica(partitionID uint64) error {
 }
 
 func (s *Store) loadReplicas() error {
-	prefix := getRecordPrefix()
-	var loadErr error
-	scanErr := s.scanSpan(s.ctx, s.db, pebble.KeyRange{Start: prefix, End: hashvector.GetPrefixEnd(prefix)}, func(key, _ []byte) bool {
-		switch partitionID := binary.BigEndian.Uint64(key[len(prefix):]); key[len(key)-1] {
+	return s.visitRecords(func(partitionID uint64, kind byte) error {
+		switch kind {
 		case kindState:
-			loadErr = s.loadReplica(partitionID)
+			return s.loadReplica(partitionID)
 		case kindTombstone:
 			s.replicas.addDeparted(s.getTombstone(partitionID))
 		}
-		return loadErr == nil
+		return nil
 	})
-	return errors.Join(scanErr, loadErr)
 }

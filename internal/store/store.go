@@ -67,6 +67,7 @@ type Store struct {
 	pulls     snapshotPulls
 	exports   exports
 	destroyer destroyer
+	witnesses *witnessQueue
 	gates     gates
 	bursts    burstSizer
 	metrics   metrics
@@ -97,6 +98,7 @@ func Open(config Config) (*Store, error) {
 		pool:              transport.NewPool(config.Network),
 		maintenanceWakeup: make(chan struct{}, 1),
 		failed:            make(chan error, 1),
+		witnesses:         newWitnessQueue(),
 		start:             time.Now(),
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
@@ -141,6 +143,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHeartbeats)
 	s.spawn(s.runValueSurveys)
+	s.spawn(s.runWitnessRequests)
 	return s, nil
 }
 
@@ -153,17 +156,7 @@ func (s *Store) openFiles() (err error) {
 		return fmt.Errorf("%w (if the files are damaged, empty the directory and the store is rebuilt from its peers)", err)
 	}
 	s.writerOptions = pebbleOptions.MakeWriterOptions(len(pebbleOptions.Levels)-1, s.db.TableFormat())
-	options := raftlog.Options{FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: s.config.LogSegmentBytes}
-	s.log, err = raftlog.Open(options)
-	if errors.Is(err, raftlog.ErrCorrupt) {
-		// Without its log the store is equivalent to a rolled-back disk, which
-		// every start is prepared for.
-		s.logger.Error("the Raft log is corrupt; replicas catch up from their peers", "error", err)
-		if err = quarantine(fileSystem, directory, logDirectoryName); err == nil {
-			s.log, err = raftlog.Open(options)
-		}
-	}
-	if err != nil {
+	if err := s.openLog(); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	spool := fileSystem.PathJoin(directory, spoolDirectoryName)

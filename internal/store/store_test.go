@@ -134,7 +134,7 @@ func TestLogIsKeptForLearnerThatFellSilentDuringItsCopy(t *testing.T) {
 		if leader == nil {
 			return false
 		}
-		_, progress, _ := leader.replicas.get(partition.PartitionId).reconfigure(t.Context(), target)
+		_, progress, _ := leader.replicas.get(partition.PartitionId).reconfigure(t.Context(), partition.Generation, target)
 		return len(progress) > 0 && progress[0].CopiedBytes > 0
 	})
 	leader, _ := c.findLeader(makeKey(0))

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+// witnessTimeout ends a request, so that the next one starts without its backoff.
+const witnessTimeout = time.Second
+
+// WitnessFunc answers a WitnessRequest. It may leave out a partition, which is then requested again.
+type WitnessFunc func(context.Context, *protocol.WitnessRequest) (*protocol.WitnessResponse, error)
+
+// trustDescriptors is the WitnessFunc of a store that belongs to no cluster.
+func trustDescriptors(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+	response := &protocol.WitnessResponse{}
+	for _, partition := range request.Partitions {
+		response.Witnesses = append(response.Witnesses, &protocol.MembershipWitness{PartitionId: partition.PartitionId})
+	}
+	return response, nil
+}
+
+// witnessQueue collects the partitions of the next WitnessRequest.
+type witnessQueue struct {
+	wakeup     chan struct{}
+	mu         sync.Mutex
+	partitions []*protocol.Descriptor // Guarded by mu.
+	isQueued   map[uint64]bool        // By partition id. Guarded by mu.
+}
+
+func newWitnessQueue() *witnessQueue {
+	return &witnessQueue{wakeup: make(chan struct{}, 1), isQueued: map[uint64]bool{}}
+}
+
+func (q *witnessQueue) addPartition(partition *protocol.Descriptor) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.isQueued[partition.PartitionId] {
+		q.partitions, q.isQueued[partition.PartitionId] = append(q.partitions, partition), true
+		wait.Notify(q.wakeup)
+	}
+}
+
+func (q *witnessQueue) takePartitions() (partitions []*protocol.Descriptor) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	partitions, q.partitions = q.partitions, nil
+	clear(q.isQueued)
+	return partitions
+}
+
+func (h *raftHost) RequestWitness(partition *protocol.Descriptor) {
+	h.witnesses.addPartition(partition)
+}
+
+func (s *Store) runWitnessRequests() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.witnesses.wakeup:
+		}
+		request := &protocol.WitnessRequest{ClusterId: s.config.Identity.ClusterId, Partitions: s.witnesses.takePartitions()}
+		ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
+		response, err := s.config.GetWitnesses(ctx, request)
+		cancel()
+		if err != nil {
+			s.logger.Debug("cannot confirm the membership of restarted replicas", "error", err)
+			continue
+		}
+		s.node.ReceiveWitnesses(response.Witnesses)
+	}
+}
