@@ -110,6 +110,8 @@ type Client struct {
 
 	retries         *prometheus.CounterVec
 	twoPhaseCommits prometheus.Counter
+	heldRequests    prometheus.Counter
+	shedRequests    prometheus.Counter
 	timeoutWarnings rate.Sometimes
 
 	background       context.Context // Ends at Close.
@@ -144,6 +146,12 @@ func New(config Config) *Client {
 		}, []string{"reason"}),
 		twoPhaseCommits: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "hotsplit_kv_two_phase_commits_total", Help: "Committed transactions that spanned partitions.",
+		}),
+		heldRequests: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "hotsplit_kv_held_requests_total", Help: "Requests that waited in the router for a partition.",
+		}),
+		shedRequests: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "hotsplit_kv_shed_requests_total", Help: "Requests refused, unsent, for an overloaded partition.",
 		}),
 		timeoutWarnings: rate.Sometimes{Interval: time.Second},
 	}

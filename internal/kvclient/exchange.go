@@ -62,15 +62,20 @@ type exchange struct {
 	isMisrouted  bool                  // A store disowned the key in this round.
 	isLeaderLive bool                  // The latest reply names a live leader that has not failed in this round.
 	refresh      *lookup
-	reason       string // Why the last attempt failed.
+	window       *admission.Window // Counts the request until the exchange ends. May be nil.
+	reason       string            // Why the last attempt failed.
 }
 
 // run returns nil once e.response holds a result, or a failure that another
 // attempt would not change.
 func (e *exchange) run(op *operation) error {
 	e.reason = "no store answered"
+	if err := e.enterWindow(op); err != nil {
+		return err
+	}
 	err := e.sendUntilAnswered(op)
 	e.slot.timer.Stop()
+	e.leaveWindow(err)
 	if e.entry != nil && sqlerror.HasCode(err, sqlerror.Retryable) {
 		e.logTimeout()
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/admission"
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -41,6 +42,7 @@ type PendingCall struct {
 	leader     *partitionmap.Store
 	leaderTerm uint64
 	attempt    transport.AsyncCall
+	window     *admission.Window // Counts the attempt.
 
 	// The arguments of a read.
 	schema *rowcodec.Schema
@@ -59,7 +61,7 @@ func (p *PendingCall) Initialize(client *Client, notify func()) {
 
 // StartGet starts Client.Get.
 func (p *PendingCall) StartGet(schema *rowcodec.Schema, key []byte) bool {
-	if !p.findLeader(key) {
+	if !p.findLeader(key) || !p.tryWindow(&p.entry.Windows.Reads) {
 		return false
 	}
 	buffers := p.client.acquireReadBuffers(schema, key)
@@ -106,7 +108,8 @@ func (p *PendingCall) StartCommit(transaction *Transaction) bool {
 }
 
 func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
-	if !p.findLeader(buffers.work.getFirstKey()) || !buffers.work.isInside(p.entry) {
+	if !p.findLeader(buffers.work.getFirstKey()) || !buffers.work.isInside(p.entry) ||
+		!p.tryWindow(&p.entry.Windows.Writes) {
 		return false
 	}
 	p.buffers, p.slot = buffers, p.client.acquireWriteSlot(buffers.work.getFirstKey())
@@ -123,6 +126,11 @@ func (p *PendingCall) findLeader(key []byte) bool {
 	}
 	p.leader, p.leaderTerm = p.entry.GetLeader()
 	return !p.leader.IsSilent()
+}
+
+func (p *PendingCall) tryWindow(window *admission.Window) bool {
+	p.window = window
+	return window.TryEnter()
 }
 
 func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Message) {
@@ -181,13 +189,14 @@ func (p *PendingCall) takeSuccess(response *protocol.ReadResponse) bool {
 		return false
 	}
 	p.received = reply{}
+	p.window.Leave(admission.Answered)
 	return true
 }
 
 // adoptAttempt makes the attempt of p the first one of e. If its reply has not arrived,
 // it will go to the slot of e.
 func (e *exchange) adoptAttempt(p *PendingCall) (received reply, hasArrived bool) {
-	e.entry, e.leaderTerm, e.firstStore = p.entry, p.leaderTerm, p.leader
+	e.entry, e.leaderTerm, e.firstStore, e.window = p.entry, p.leaderTerm, p.leader, p.window
 	e.pending[0], e.pendingCalls[0], e.pendingCount = p.leader, p.attempt, 1
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hotsplit/hotsplit/internal/admission"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
@@ -42,6 +43,10 @@ type storeKey struct {
 // maxStoreSetCount bounds the interned lists of stores, which moves keep adding to.
 const maxStoreSetCount = 1 << 15
 
+// Windows bound a router's unanswered requests to one partition. Each kind of request has its
+// own, so that slow scans hold back no write.
+type Windows struct{ Writes, Reads, Scans admission.Window }
+
 // Entry maps the keys in [Start, End) to a partition. The span is smaller than
 // the partition's if newer entries cover the rest. The exported fields are immutable.
 type Entry struct {
@@ -49,6 +54,7 @@ type Entry struct {
 	PartitionID uint64
 	Generation  uint64
 	Stores      []*Store
+	Windows     *Windows // Shared by the successive entries of the partition.
 
 	leader           atomic.Pointer[Store]
 	leaderTerm       atomic.Uint64
@@ -96,7 +102,10 @@ func (e *Entry) withSpan(start, end string) *Entry {
 	if start == e.Start && end == e.End {
 		return e
 	}
-	clipped := &Entry{Start: start, End: end, PartitionID: e.PartitionID, Generation: e.Generation, Stores: e.Stores}
+	clipped := &Entry{
+		Start: start, End: end, PartitionID: e.PartitionID, Generation: e.Generation,
+		Stores: e.Stores, Windows: e.Windows,
+	}
 	clipped.leader.Store(e.leader.Load())
 	clipped.leaderTerm.Store(e.leaderTerm.Load())
 	return clipped
@@ -260,6 +269,11 @@ func (m *Map) newEntry(route *protocol.Route, start string, overlapping []*Entry
 	entry.leader.Store(entry.Stores[0])
 	if len(overlapping) > 0 {
 		entry.ConfirmLeader(overlapping[0].leader.Load())
+	}
+	if len(overlapping) > 0 && overlapping[0].PartitionID == entry.PartitionID {
+		entry.Windows = overlapping[0].Windows
+	} else {
+		entry.Windows = &Windows{}
 	}
 	entry.updateLeader(route.LeaderStoreId, route.LeaderTerm)
 	return entry

@@ -1,8 +1,9 @@
-// Package admission bounds the requests that a store has in progress.
+// Package admission bounds the requests in progress: a Gate those of a store, and a Window
+// those that one router has sent to one partition.
 //
-// A request over a limit waits in its partition's Queue, and the queues take turns.
-// A queue that stays long is overloaded: it then refuses the excess at once, so that
-// the admitted requests stay fast. See journal/overload.md.
+// A request over a limit waits in its partition's queue. A queue that stays long is
+// overloaded: it then refuses the excess at once, so that the admitted requests stay
+// fast. See journal/overload.md.
 package admission
 
 import (
@@ -16,14 +17,8 @@ import (
 
 const (
 	// MaxDelay is the longest that a request waits in a queue.
-	MaxDelay = time.Second
-	// A queue is standing while its first request has waited targetDelay. It starts to shed
-	// after a standingPeriod, other than the first, in which it did not shrink by a tenth.
-	targetDelay    = 50 * time.Millisecond
-	standingPeriod = 500 * time.Millisecond
-	// sheddingPeriod is the time without a refusal after which a queue stops shedding.
-	sheddingPeriod = 250 * time.Millisecond
-	checkInterval  = 25 * time.Millisecond
+	MaxDelay      = time.Second
+	checkInterval = 25 * time.Millisecond
 )
 
 // Usage is an amount of requests, or a limit on it.
@@ -78,9 +73,9 @@ type Queue struct {
 	limit, running, waiting Usage
 	waiters                 []waiter
 
-	periodEnd     time.Duration // Zero unless the queue is standing.
-	periodLength  int           // len(waiters) when the period began; zero in the first.
+	standing      standingDetector
 	sheddingUntil time.Duration
+	heldUntil     time.Duration
 }
 
 // Gate admits one kind of request. It is safe for concurrent use.
@@ -93,6 +88,7 @@ type Gate struct {
 	running, waiting Usage
 	queues           []*Queue // Those with waiters, in the order of their turns.
 	isStopped        bool
+	released         recentCount // Over targetDelay.
 }
 
 // NewGate returns a Gate. The caller must call Run.
@@ -123,9 +119,26 @@ func (g *Gate) Release(queue *Queue, byteCount int) {
 	defer g.mu.Unlock()
 	wasFull := !g.running.isBelow(g.limits.Running)
 	g.addRunning(queue, -1, -byteCount)
+	g.released.increment(time.Since(g.start), targetDelay)
 	if len(queue.waiters) > 0 || wasFull && len(g.queues) > 0 {
 		wait.Notify(g.wakeup)
 	}
+}
+
+// Hold admits no request of queue for duration. It replaces an earlier hold, so zero ends one.
+func (g *Gate) Hold(queue *Queue, duration time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	queue.heldUntil, queue.sheddingUntil = time.Since(g.start)+duration, 0
+	wait.Notify(g.wakeup)
+}
+
+// IsCongested reports whether many requests take longer than targetDelay. By Little's law
+// they do if more are in progress than have ended in that time.
+func (g *Gate) IsCongested() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.running.Count+g.waiting.Count > g.limits.UnshedCount+g.released.get(time.Since(g.start), targetDelay)
 }
 
 // CountRequests returns the numbers of admitted and of waiting requests.
@@ -164,6 +177,12 @@ func (g *Gate) Run(ctx context.Context) {
 }
 
 func (g *Gate) hasCapacity(queue *Queue) bool {
+	if queue.heldUntil != 0 {
+		if time.Since(g.start) < queue.heldUntil {
+			return false
+		}
+		queue.heldUntil, queue.standing = 0, standingDetector{} // The backlog of a hold is no overload.
+	}
 	isReserved := queue.running.Count < g.limits.ReservedCount && g.running.ByteCount <= g.limits.Running.ByteCount
 	return queue.running.isBelow(queue.limit) && (isReserved || g.running.isBelow(g.limits.Running))
 }
@@ -188,7 +207,7 @@ func (g *Gate) enqueue(queue *Queue, request Request) (isQueued, isSustained boo
 		return false, false
 	}
 	if len(queue.waiters) == 0 {
-		g.queues, queue.periodEnd = append(g.queues, queue), 0
+		g.queues, queue.standing = append(g.queues, queue), standingDetector{}
 		wait.Notify(g.wakeup)
 	}
 	if request.Timeout <= 0 || request.Timeout > MaxDelay {
@@ -232,7 +251,8 @@ func (g *Gate) shedWaiters() {
 	now := time.Since(g.start)
 	isBacklogged := g.waiting.Count > g.limits.UnshedCount
 	g.queues = slices.DeleteFunc(g.queues, func(queue *Queue) bool {
-		isOverloaded := queue.checkStanding(now) && isBacklogged
+		isOverloaded := queue.heldUntil == 0 &&
+			queue.standing.checkOverload(now, queue.waiters[0].arrival, len(queue.waiters)) && isBacklogged
 		if isOverloaded {
 			queue.sheddingUntil = now + sheddingPeriod
 		}
@@ -257,18 +277,4 @@ func (g *Gate) shedWaiters() {
 	for index, owner := range slices.Concat(excess, expired) {
 		owner.Shed(index < len(excess))
 	}
-}
-
-// checkStanding reports whether a standingPeriod has just ended without progress.
-func (q *Queue) checkStanding(now time.Duration) (isOverloaded bool) {
-	switch {
-	case now-q.waiters[0].arrival < targetDelay:
-		q.periodEnd = 0
-	case q.periodEnd == 0:
-		q.periodEnd, q.periodLength = now+standingPeriod, 0
-	case now >= q.periodEnd:
-		isOverloaded = q.periodLength > 0 && 10*len(q.waiters) > 9*q.periodLength
-		q.periodEnd, q.periodLength = now+standingPeriod, len(q.waiters)
-	}
-	return isOverloaded
 }
