@@ -40,6 +40,10 @@ func (e *exchange) enterWindow(op *operation) error {
 	if e.window = chooseWindow(entry.Windows, e.request); e.window == nil || e.window.TryEnter() {
 		return nil
 	}
+	if entry.ClaimRefresh() {
+		// No store reports a split whose pieces it leads. Other sellers would share the hot one's window.
+		e.client.startLookup(e.key, true)
+	}
 	if err = e.window.Enter(op.ctx, op.deadline); errors.Is(err, admission.ErrShed) {
 		e.client.shedRequests.Inc()
 		return errOverloaded

@@ -20,7 +20,14 @@ func (g *Group) SetPartition(partition *protocol.Descriptor) {
 		return
 	}
 	if change := describeChange(g.partition, partition); change != nil {
-		g.raw.ApplyConfChange(change)
+		if partition.IsJoint() || g.partition.IsJoint() {
+			g.raw.ApplyConfChange(change)
+		} else {
+			// Learners are in no quorum, but Raft would enter a joint configuration for several at once.
+			for index := range change.Changes {
+				g.raw.ApplyConfChange(&raftpb.ConfChangeV2{Changes: change.Changes[index : index+1]})
+			}
+		}
 		g.sendEmptyAppends = true
 	}
 	for _, m := range g.members {
@@ -40,7 +47,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 	for index, replica := range partition.Replicas {
 		m := &member{Replica: replica}
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
-			m.applied, m.lag = previous.applied, previous.lag
+			m.applied, m.lag, m.hasStartedPull = previous.applied, previous.lag, previous.hasStartedPull
 		}
 		if replica.ReplicaId != g.replicaID && !g.isProxied(partition, replica) {
 			m.peer = g.node.getPeer(replica.StoreId, replica.Address)
@@ -127,7 +134,7 @@ func buildConfState(partition *protocol.Descriptor) *raftpb.ConfState {
 
 // describeChange returns the configuration change from previous to next, or nil
 // if they have the same members. The step must enter a joint configuration, leave
-// one, or add or remove one learner.
+// one, or add or remove learners.
 func describeChange(previous, next *protocol.Descriptor) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
 	if previous.IsJoint() {

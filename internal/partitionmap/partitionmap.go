@@ -59,7 +59,11 @@ type Entry struct {
 	leader           atomic.Pointer[Store]
 	leaderTerm       atomic.Uint64
 	minimumTimestamp atomic.Int64
+	isRefreshed      atomic.Bool
 }
+
+// ClaimRefresh returns true to its first caller only.
+func (e *Entry) ClaimRefresh() bool { return e.isRefreshed.CompareAndSwap(false, true) }
 
 // ContainsKey reports whether key is in the entry's span.
 func (e *Entry) ContainsKey(key []byte) bool {

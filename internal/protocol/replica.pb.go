@@ -464,7 +464,14 @@ type SnapshotRequest struct {
 	ResumeKey []byte `protobuf:"bytes,6,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	Close     bool   `protobuf:"varint,7,opt,name=close,proto3" json:"close,omitempty"`
 	// The approximate size of the chunk. The source clamps it to its own limits.
-	ChunkBytes    uint32 `protobuf:"varint,8,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	ChunkBytes uint32 `protobuf:"varint,8,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	// Rows may be sent in compressed_rows. Stores of cluster version 1 ignore this.
+	AcceptsCompression bool `protobuf:"varint,9,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	// A source that is itself copying the partition may send its table files. The
+	// chunks of such a session start at file_index and file_offset.
+	AcceptsFiles  bool   `protobuf:"varint,10,opt,name=accepts_files,json=acceptsFiles,proto3" json:"accepts_files,omitempty"`
+	FileIndex     uint32 `protobuf:"varint,11,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	FileOffset    uint64 `protobuf:"varint,12,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +562,34 @@ func (x *SnapshotRequest) GetChunkBytes() uint32 {
 	return 0
 }
 
+func (x *SnapshotRequest) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
+}
+
+func (x *SnapshotRequest) GetAcceptsFiles() bool {
+	if x != nil {
+		return x.AcceptsFiles
+	}
+	return false
+}
+
+func (x *SnapshotRequest) GetFileIndex() uint32 {
+	if x != nil {
+		return x.FileIndex
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetFileOffset() uint64 {
+	if x != nil {
+		return x.FileOffset
+	}
+	return 0
+}
+
 type SnapshotResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Failure   *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -563,10 +598,13 @@ type SnapshotResponse struct {
 	Applied   *AppliedState          `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	Keys      [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values    [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
-	// Empty after the last chunk.
-	ResumeKey     []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty after the last chunk of rows.
+	ResumeKey []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// Replaces keys and values: packed rows in one S2 block.
+	CompressedRows []byte     `protobuf:"bytes,8,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
+	File           *FileChunk `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotResponse) Reset() {
@@ -648,6 +686,136 @@ func (x *SnapshotResponse) GetResumeKey() []byte {
 	return nil
 }
 
+func (x *SnapshotResponse) GetCompressedRows() []byte {
+	if x != nil {
+		return x.CompressedRows
+	}
+	return nil
+}
+
+func (x *SnapshotResponse) GetFile() *FileChunk {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+// FileChunk is a part of a table file.
+type FileChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Set in the file's last chunk.
+	End           *FileEnd `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChunk) Reset() {
+	*x = FileChunk{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChunk) ProtoMessage() {}
+
+func (x *FileChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
+func (*FileChunk) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FileChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *FileChunk) GetEnd() *FileEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type FileEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The file's CRC-32.
+	Checksum   uint32 `protobuf:"fixed32,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	IsLastFile bool   `protobuf:"varint,2,opt,name=is_last_file,json=isLastFile,proto3" json:"is_last_file,omitempty"`
+	// With is_last_file: the size of the snapshot's rows.
+	RowBytes      int64 `protobuf:"varint,3,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileEnd) Reset() {
+	*x = FileEnd{}
+	mi := &file_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileEnd) ProtoMessage() {}
+
+func (x *FileEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileEnd.ProtoReflect.Descriptor instead.
+func (*FileEnd) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FileEnd) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *FileEnd) GetIsLastFile() bool {
+	if x != nil {
+		return x.IsLastFile
+	}
+	return false
+}
+
+func (x *FileEnd) GetRowBytes() int64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
 // MergeStepRequest is sent by the leader of the left partition of a merge.
 type MergeStepRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -661,7 +829,7 @@ type MergeStepRequest struct {
 
 func (x *MergeStepRequest) Reset() {
 	*x = MergeStepRequest{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +841,7 @@ func (x *MergeStepRequest) String() string {
 func (*MergeStepRequest) ProtoMessage() {}
 
 func (x *MergeStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +854,7 @@ func (x *MergeStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStepRequest.ProtoReflect.Descriptor instead.
 func (*MergeStepRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MergeStepRequest) GetClusterId() uint64 {
@@ -726,7 +894,7 @@ type MergeStepResponse struct {
 
 func (x *MergeStepResponse) Reset() {
 	*x = MergeStepResponse{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +906,7 @@ func (x *MergeStepResponse) String() string {
 func (*MergeStepResponse) ProtoMessage() {}
 
 func (x *MergeStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +919,7 @@ func (x *MergeStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStepResponse.ProtoReflect.Descriptor instead.
 func (*MergeStepResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MergeStepResponse) GetFailure() *Failure {
@@ -800,7 +968,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12!\n" +
 	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
-	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\"\x84\x02\n" +
+	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\"\x9a\x03\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -814,7 +982,14 @@ const file_replica_proto_rawDesc = "" +
 	"resume_key\x18\x06 \x01(\fR\tresumeKey\x12\x14\n" +
 	"\x05close\x18\a \x01(\bR\x05close\x12\x1f\n" +
 	"\vchunk_bytes\x18\b \x01(\rR\n" +
-	"chunkBytes\"\x89\x02\n" +
+	"chunkBytes\x12/\n" +
+	"\x13accepts_compression\x18\t \x01(\bR\x12acceptsCompression\x12#\n" +
+	"\raccepts_files\x18\n" +
+	" \x01(\bR\facceptsFiles\x12\x1d\n" +
+	"\n" +
+	"file_index\x18\v \x01(\rR\tfileIndex\x12\x1f\n" +
+	"\vfile_offset\x18\f \x01(\x04R\n" +
+	"fileOffset\"\xdb\x02\n" +
 	"\x10SnapshotResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12\x1d\n" +
 	"\n" +
@@ -824,7 +999,17 @@ const file_replica_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x06 \x03(\fR\x06values\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\a \x01(\fR\tresumeKey\"\xb2\x01\n" +
+	"resume_key\x18\a \x01(\fR\tresumeKey\x12'\n" +
+	"\x0fcompressed_rows\x18\b \x01(\fR\x0ecompressedRows\x12'\n" +
+	"\x04file\x18\t \x01(\v2\x13.hotsplit.FileChunkR\x04file\"D\n" +
+	"\tFileChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
+	"\x03end\x18\x02 \x01(\v2\x11.hotsplit.FileEndR\x03end\"d\n" +
+	"\aFileEnd\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\aR\bchecksum\x12 \n" +
+	"\fis_last_file\x18\x02 \x01(\bR\n" +
+	"isLastFile\x12\x1b\n" +
+	"\trow_bytes\x18\x03 \x01(\x03R\browBytes\"\xb2\x01\n" +
 	"\x10MergeStepRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
@@ -853,7 +1038,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_replica_proto_goTypes = []any{
 	(MergeStep)(0),            // 0: hotsplit.MergeStep
 	(*ControlCommand)(nil),    // 1: hotsplit.ControlCommand
@@ -861,29 +1046,33 @@ var file_replica_proto_goTypes = []any{
 	(*AppliedState)(nil),      // 3: hotsplit.AppliedState
 	(*SnapshotRequest)(nil),   // 4: hotsplit.SnapshotRequest
 	(*SnapshotResponse)(nil),  // 5: hotsplit.SnapshotResponse
-	(*MergeStepRequest)(nil),  // 6: hotsplit.MergeStepRequest
-	(*MergeStepResponse)(nil), // 7: hotsplit.MergeStepResponse
-	(*Split)(nil),             // 8: hotsplit.Split
-	(*Descriptor)(nil),        // 9: hotsplit.Descriptor
-	(*Failure)(nil),           // 10: hotsplit.Failure
+	(*FileChunk)(nil),         // 6: hotsplit.FileChunk
+	(*FileEnd)(nil),           // 7: hotsplit.FileEnd
+	(*MergeStepRequest)(nil),  // 8: hotsplit.MergeStepRequest
+	(*MergeStepResponse)(nil), // 9: hotsplit.MergeStepResponse
+	(*Split)(nil),             // 10: hotsplit.Split
+	(*Descriptor)(nil),        // 11: hotsplit.Descriptor
+	(*Failure)(nil),           // 12: hotsplit.Failure
 }
 var file_replica_proto_depIdxs = []int32{
-	8,  // 0: hotsplit.ControlCommand.split:type_name -> hotsplit.Split
-	9,  // 1: hotsplit.ControlCommand.membership:type_name -> hotsplit.Descriptor
-	9,  // 2: hotsplit.ControlCommand.begin_merge:type_name -> hotsplit.Descriptor
-	9,  // 3: hotsplit.ReplicaState.partition:type_name -> hotsplit.Descriptor
-	9,  // 4: hotsplit.ReplicaState.merge_right:type_name -> hotsplit.Descriptor
-	10, // 5: hotsplit.SnapshotResponse.failure:type_name -> hotsplit.Failure
+	10, // 0: hotsplit.ControlCommand.split:type_name -> hotsplit.Split
+	11, // 1: hotsplit.ControlCommand.membership:type_name -> hotsplit.Descriptor
+	11, // 2: hotsplit.ControlCommand.begin_merge:type_name -> hotsplit.Descriptor
+	11, // 3: hotsplit.ReplicaState.partition:type_name -> hotsplit.Descriptor
+	11, // 4: hotsplit.ReplicaState.merge_right:type_name -> hotsplit.Descriptor
+	12, // 5: hotsplit.SnapshotResponse.failure:type_name -> hotsplit.Failure
 	2,  // 6: hotsplit.SnapshotResponse.state:type_name -> hotsplit.ReplicaState
 	3,  // 7: hotsplit.SnapshotResponse.applied:type_name -> hotsplit.AppliedState
-	0,  // 8: hotsplit.MergeStepRequest.step:type_name -> hotsplit.MergeStep
-	9,  // 9: hotsplit.MergeStepRequest.right:type_name -> hotsplit.Descriptor
-	10, // 10: hotsplit.MergeStepResponse.failure:type_name -> hotsplit.Failure
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 8: hotsplit.SnapshotResponse.file:type_name -> hotsplit.FileChunk
+	7,  // 9: hotsplit.FileChunk.end:type_name -> hotsplit.FileEnd
+	0,  // 10: hotsplit.MergeStepRequest.step:type_name -> hotsplit.MergeStep
+	11, // 11: hotsplit.MergeStepRequest.right:type_name -> hotsplit.Descriptor
+	12, // 12: hotsplit.MergeStepResponse.failure:type_name -> hotsplit.Failure
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -910,7 +1099,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,7 +103,11 @@ func getOpenedPartition(frame simnet.Frame) uint64 {
 }
 
 func isSnapshotChunk(frame simnet.Frame) bool {
-	return isResponse(frame, protocol.MethodSnapshot) && len(decodePayload[protocol.SnapshotResponse](frame).Keys) > 0
+	if !isResponse(frame, protocol.MethodSnapshot) {
+		return false
+	}
+	response := decodePayload[protocol.SnapshotResponse](frame)
+	return len(response.CompressedRows) > 0 || response.File != nil
 }
 
 func hasMessage(frame simnet.Frame, isSelected func(*protocol.RaftMessage) bool) bool {

@@ -29,7 +29,10 @@ type gates struct {
 }
 
 // queues holds a replica's state in the gates.
-type queues struct{ writes, reads, scans admission.Queue }
+type queues struct {
+	writes, reads, scans admission.Queue
+	holdTime             time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
+}
 
 func newGates(cpuCount int, memoryBytes int64) gates {
 	runningBytes := min(max(int(memoryBytes/15), 2*partitionLimit.ByteCount), 64<<20)

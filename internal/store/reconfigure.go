@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/wait"
@@ -66,14 +67,17 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 		partition := r.getPartition()
 		if status := r.group.GetStatus(); !status.Leading {
 			if status.LeaderStoreID != 0 || r.stopped.Load() {
+				r.endHold()
 				return isAtTarget(partition, target) && cmp.Or(target.LeaderStoreId, status.LeaderStoreID) == status.LeaderStoreID, nil, nil
 			}
 		} else {
 			step := reconfigureStep{replica: r, target: target, partition: partition}
 			step.commitIndex, step.members = r.group.PollProgress(target.Urgent)
 			progress = step.listProgress()
+			step.holdIfCongested()
 			next, isDone := step.choose()
 			if isDone {
+				r.endHold()
 				r.catchUp = nil
 				return true, nil, nil
 			}
@@ -145,20 +149,8 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 		leaveJoint(next)
 		return next, false
 	}
-	for index, member := range next.Replicas {
-		if member.Role == protocol.ReplicaRole_ROLE_LEARNER && s.findTarget(member.StoreId) == nil {
-			next.Replicas = slices.Delete(next.Replicas, index, index+1)
-			return next, false
-		}
-	}
-	for _, expected := range s.target.Replicas {
-		if next.FindReplicaOnStore(expected.StoreId) == nil {
-			next.Replicas = append(next.Replicas, &protocol.Replica{
-				ReplicaId: next.NextReplicaId, StoreId: expected.StoreId, Address: expected.Address, Role: protocol.ReplicaRole_ROLE_LEARNER,
-			})
-			next.NextReplicaId++
-			return next, false
-		}
+	if s.removeLearners(next) || s.addLearners(next) {
+		return next, false
 	}
 	if !isAtTarget(s.partition, s.target) {
 		if s.enterJoint(next) {
@@ -171,6 +163,40 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 		return nil, false
 	}
 	return nil, true
+}
+
+// changesOneLearnerAtATime reports whether a member may be too old to apply several changes in one entry.
+func (s *reconfigureStep) changesOneLearnerAtATime() bool {
+	return s.store.GetClusterVersion() < clusterversion.V2
+}
+
+// removeLearners removes from next the learners that the target lacks, and reports whether there were any.
+func (s *reconfigureStep) removeLearners(next *protocol.Descriptor) (isChanged bool) {
+	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *protocol.Replica) bool {
+		if member.Role != protocol.ReplicaRole_ROLE_LEARNER || s.findTarget(member.StoreId) != nil ||
+			isChanged && s.changesOneLearnerAtATime() {
+			return false
+		}
+		isChanged = true
+		return true
+	})
+	return isChanged
+}
+
+// addLearners adds to next the target's members that it lacks, and reports whether there were any.
+func (s *reconfigureStep) addLearners(next *protocol.Descriptor) (isChanged bool) {
+	for _, expected := range s.target.Replicas {
+		if next.FindReplicaOnStore(expected.StoreId) != nil || isChanged && s.changesOneLearnerAtATime() {
+			continue
+		}
+		next.Replicas = append(next.Replicas, &protocol.Replica{
+			ReplicaId: next.NextReplicaId, StoreId: expected.StoreId, Address: expected.Address,
+			Role: protocol.ReplicaRole_ROLE_LEARNER,
+		})
+		next.NextReplicaId++
+		isChanged = true
+	}
+	return isChanged
 }
 
 func leaveJoint(next *protocol.Descriptor) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -20,30 +21,32 @@ const (
 // errSourceCopying reports a source that is itself copying the partition.
 var errSourceCopying = errors.New("the source is copying the partition")
 
-// openEarlierLearner waits until the first learner of an urgent move has the partition,
-// and opens a snapshot there. The voters are overloaded by the hot value, and so send
-// each piece once rather than once for each new replica. It returns nil if the
-// snapshot must come from a voter.
+// listLearners returns the learners in the order of their replica ids.
+func listLearners(partition *protocol.Descriptor) []*protocol.Replica {
+	return slices.DeleteFunc(slices.Clone(partition.Replicas), func(member *protocol.Replica) bool {
+		return member.Role != protocol.ReplicaRole_ROLE_LEARNER
+	})
+}
+
+// openEarlierLearner opens a snapshot on the first learner of an urgent move, which relays
+// its own copy or has finished it. It returns nil if the snapshot must come from a voter.
 func (p *snapshotPull) openEarlierLearner(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse) {
-	isLearner := func(member *protocol.Replica) bool { return member.Role == protocol.ReplicaRole_ROLE_LEARNER }
 	for lastCopying := time.Now(); time.Since(lastCopying) < learnerTimeout; {
 		// The first learner may be one that a cancelled move left, and be removed meanwhile.
 		notice := p.notice.Load()
-		index := slices.IndexFunc(notice.Partition.Replicas, func(member *protocol.Replica) bool {
-			return isLearner(member) && member.ReplicaId < notice.To
-		})
-		if index < 0 || !notice.Urgent || !isLearner(notice.Partition.FindReplica(notice.To)) {
+		learners := listLearners(notice.Partition)
+		if !notice.Urgent || slices.Index(learners, notice.Partition.FindReplica(notice.To)) <= 0 {
 			break
 		}
-		source := notice.Partition.Replicas[index]
-		header, err := p.openSnapshot(ctx, source, learnerTimeout)
+		header, err := p.openSnapshot(ctx, learners[0], learnerTimeout)
 		if err == nil {
-			return source, header
+			return learners[0], header
 		}
 		if errors.Is(err, errSourceCopying) {
 			lastCopying = time.Now()
 		}
-		if wait.Sleep(ctx, learnerPollPeriod) != nil || p.checkRequired(p.notice.Load().Index) != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) || wait.Sleep(ctx, learnerPollPeriod) != nil ||
+			p.checkRequired(p.notice.Load().Index) != nil {
 			break
 		}
 	}
@@ -51,8 +54,8 @@ func (p *snapshotPull) openEarlierLearner(ctx context.Context) (*protocol.Replic
 }
 
 // openVoter opens a snapshot on the first voter that has a recent one. The
-// order rotates with the partition id and ends with the requester, which is
-// usually the leader and the busiest.
+// order rotates with the partition id. The requester, which is usually the leader and
+// the busiest, comes last except where a hot value's pieces need every voter's bandwidth.
 func (p *snapshotPull) openVoter(ctx context.Context) (*protocol.Replica, *protocol.SnapshotResponse, error) {
 	notice := p.notice.Load()
 	if err := p.checkRequired(notice.Index); err != nil {
@@ -61,12 +64,15 @@ func (p *snapshotPull) openVoter(ctx context.Context) (*protocol.Replica, *proto
 	candidates := slices.DeleteFunc(slices.Clone(notice.Partition.Replicas), func(member *protocol.Replica) bool {
 		return member.ReplicaId == notice.To || member.ReplicaId == notice.From || !member.IsOldVoter() || !p.store.node.IsStoreLive(member.StoreId)
 	})
-	if count := uint64(len(candidates)); count > 0 {
-		first := (notice.PartitionId + notice.To) % count
-		candidates = slices.Concat(candidates[first:], candidates[:first])
-	}
+	rotatedCount := len(candidates)
 	if requester := notice.Partition.FindReplica(notice.From); requester != nil {
-		candidates = append(candidates, requester)
+		if candidates = append(candidates, requester); notice.Urgent && len(listLearners(notice.Partition)) > 1 {
+			rotatedCount++
+		}
+	}
+	if rotatedCount > 0 {
+		first := (notice.PartitionId + notice.To) % uint64(rotatedCount)
+		candidates = slices.Concat(candidates[first:rotatedCount], candidates[:first], candidates[rotatedCount:])
 	}
 	errs := []error{errors.New("no member has a snapshot")}
 	for _, source := range candidates {
@@ -83,6 +89,7 @@ func (p *snapshotPull) openVoter(ctx context.Context) (*protocol.Replica, *proto
 func (p *snapshotPull) openSnapshot(ctx context.Context, source *protocol.Replica, timeout time.Duration) (*protocol.SnapshotResponse, error) {
 	s, notice := p.store, p.notice.Load()
 	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, PartitionId: notice.PartitionId, ReplicaId: notice.To, MinIndex: notice.Index}
+	request.AcceptsFiles = source.Role == protocol.ReplicaRole_ROLE_LEARNER
 	if old := s.replicas.get(notice.PartitionId); old != nil {
 		// A replica that stopped at an entry needs a snapshot that includes it.
 		request.MinIndex = max(request.MinIndex, old.appliedIndex.Load()+1)

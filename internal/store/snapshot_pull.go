@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ const (
 
 	snapshotOpenTimeout  = 2 * time.Second
 	snapshotChunkTimeout = 15 * time.Second
+	chunkRetryDelay      = 50 * time.Millisecond
 	// pullAbandonTimeout cancels a copy that no member has asked for lately.
 	pullAbandonTimeout = 30 * time.Second
 )
@@ -60,6 +62,7 @@ type snapshotPull struct {
 	noticeTime  atomic.Int64
 	copiedBytes atomic.Uint64
 	totalBytes  atomic.Uint64
+	relay       atomic.Pointer[relay] // Set once other learners can copy from this pull.
 }
 
 func (p *snapshotPulls) initialize(config Config) {
@@ -69,10 +72,10 @@ func (p *snapshotPulls) initialize(config Config) {
 	p.active = map[uint64]*snapshotPull{}
 }
 
-func (p *snapshotPulls) isActive(partitionID uint64) bool {
+func (p *snapshotPulls) find(partitionID uint64) *snapshotPull {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.active[partitionID] != nil
+	return p.active[partitionID]
 }
 
 // cancelIfRemoved cancels the copy of a partition that no longer includes the store.
@@ -134,27 +137,33 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	if err := s.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
 		return err
 	}
-	// This wait holds no slot, or two stores could wait for each other's queued copies.
+	// A copy from another learner holds no slot, or two stores could wait for each other's queued
+	// copies. That learner's slots bound such copies.
 	source, header := p.openEarlierLearner(ctx)
-	slots := s.pulls.routineSlots
-	if notice.Urgent || slots.Acquire(p.routineCtx, 1) != nil {
-		slots = s.pulls.urgentSlots
-		if err := slots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-	}
-	defer slots.Release(1)
-
-	start := time.Now()
+	isFromVoter := source == nil
 	var err error
-	if source == nil {
+	if isFromVoter {
+		slots := s.pulls.routineSlots
+		if notice.Urgent || slots.Acquire(p.routineCtx, 1) != nil {
+			slots = s.pulls.urgentSlots
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+		}
+		defer slots.Release(1)
 		if source, header, err = p.openVoter(ctx); err != nil {
 			return err
 		}
 	}
+	start := time.Now()
 	p.totalBytes.Store(uint64(max(header.Applied.SizeBytes, 0)))
 	spool := s.newSpool(header.State.Partition)
 	defer spool.discard()
+	if isFromVoter && p.notice.Load().Urgent && len(listLearners(header.State.Partition)) > 1 {
+		spool.relay = newRelay(header)
+		defer spool.relay.endPull()
+		p.relay.Store(spool.relay)
+	}
 	err = p.copyChunks(ctx, source, header, spool)
 	s.pulls.pool.CallAsync(source.Address, protocol.MethodSnapshot,
 		&protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, Close: true}, func([]byte, error) {})
@@ -209,26 +218,28 @@ func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica,
 
 func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, chunks chan<- *protocol.SnapshotResponse) error {
 	s := p.store
-	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId}
-	// chunks has no buffer, so its receiver is done with one chunk once it has taken the next.
-	chunk, previous := &protocol.SnapshotResponse{}, &protocol.SnapshotResponse{}
+	request := &protocol.SnapshotRequest{
+		ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, AcceptsCompression: true,
+	}
 	for lastProgress, chunkBytes := time.Now(), s.config.SnapshotChunkBytes; ; {
 		if err := p.checkRequired(header.Applied.Index); err != nil {
 			return err
 		}
 		start := time.Now()
 		request.ChunkBytes = uint32(chunkBytes)
-		*chunk = protocol.SnapshotResponse{Keys: chunk.Keys[:0], Values: chunk.Values[:0]}
+		chunk := &protocol.SnapshotResponse{}
 		err := p.call(ctx, source, request, chunk, snapshotChunkTimeout)
 		if elapsed := time.Since(start); err != nil || elapsed > targetChunkDuration {
 			chunkBytes = s.config.clampChunkBytes(chunkBytes / 2)
 		} else if elapsed < targetChunkDuration/2 {
 			chunkBytes = s.config.clampChunkBytes(chunkBytes * 2)
 		}
-		if err != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return err // The session ended with its process.
+		} else if err != nil {
 			// Starting over elsewhere is cheaper than waiting, unless much was copied.
 			timeout := min(snapshotOpenTimeout+time.Duration(p.copiedBytes.Load()>>20)*100*time.Millisecond, snapshotIdleTimeout)
-			if time.Since(lastProgress) > timeout || wait.Sleep(ctx, 200*time.Millisecond) != nil {
+			if time.Since(lastProgress) > timeout || wait.Sleep(ctx, chunkRetryDelay) != nil {
 				return err
 			}
 			continue
@@ -241,16 +252,30 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if len(chunk.ResumeKey) == 0 {
+		if !advanceRequest(request, chunk) {
 			return nil
 		}
-		request.ResumeKey = chunk.ResumeKey
 		if !p.notice.Load().Urgent {
 			if err := s.pulls.routineRate.WaitN(p.routineCtx, min(chunk.SizeVT(), int(request.ChunkBytes))); err != nil && p.routineCtx.Err() == nil {
 				return err
 			}
 		}
-		lastProgress, chunk, previous = time.Now(), previous, chunk
+		lastProgress = time.Now()
+	}
+}
+
+// advanceRequest makes request ask for what follows chunk, and reports whether anything does.
+func advanceRequest(request *protocol.SnapshotRequest, chunk *protocol.SnapshotResponse) bool {
+	switch file := chunk.File; {
+	case file == nil:
+		request.ResumeKey = chunk.ResumeKey
+		return len(chunk.ResumeKey) > 0
+	case file.End == nil:
+		request.FileOffset += uint64(len(file.Data))
+		return true
+	default:
+		request.FileIndex, request.FileOffset = request.FileIndex+1, 0
+		return !file.End.IsLastFile
 	}
 }
 

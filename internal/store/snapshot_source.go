@@ -6,17 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 const (
-	maxSnapshotSessions = 32
-	// maxChunkKeyCount keeps the encoding and decoding of a chunk, which cannot yield, short.
-	maxChunkKeyCount = 2048
+	// maxSnapshotSessions lets all pieces of a hot split be copied at once.
+	maxSnapshotSessions = 256
 	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
 	snapshotIdleTimeout = time.Minute
 )
@@ -28,17 +28,23 @@ type snapshotSources struct {
 }
 
 type snapshotSession struct {
-	view
+	snapshotReader
 	// Guarded by snapshotSources.mu.
 	lastUse   time.Time
 	userCount int
 }
 
-// snapshotReply is a response with the memory of its keys and values.
+// snapshotReader is a viewReader or a relay.
+type snapshotReader interface {
+	// readChunk fills reply with about request.ChunkBytes of the snapshot.
+	readChunk(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error
+	close()
+}
+
+// snapshotReply is a response with the memory of its chunk.
 type snapshotReply struct {
 	*protocol.SnapshotResponse
-	keys, values [][]byte
-	buffer       []byte
+	rows, encoded []byte
 }
 
 var snapshotReplies = sync.Pool{New: func() any { return &snapshotReply{} }}
@@ -51,63 +57,76 @@ func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotReq
 		return nil, errors.New("the snapshot request is for another cluster")
 	}
 	reply := snapshotReplies.Get().(*snapshotReply)
-	var response *protocol.SnapshotResponse
 	var err error
 	if request.SessionId == 0 {
-		response, err = s.openSnapshot(request)
+		reply.SnapshotResponse, err = s.openSnapshot(request)
 	} else {
-		response, err = s.readSnapshot(ctx, request, reply)
+		reply.SnapshotResponse = &protocol.SnapshotResponse{}
+		err = s.readSnapshot(ctx, request, reply)
 	}
 	if err != nil {
-		response = &protocol.SnapshotResponse{Failure: newUnavailableFailure(err)}
-		if request.SessionId == 0 && s.pulls.isActive(request.PartitionId) {
-			response.Failure.Code = protocol.FailureCode_OVERLOADED
+		reply.SnapshotResponse = &protocol.SnapshotResponse{Failure: newUnavailableFailure(err)}
+		if request.SessionId == 0 && s.pulls.find(request.PartitionId) != nil {
+			reply.Failure.Code = protocol.FailureCode_OVERLOADED
 		}
 	}
-	reply.SnapshotResponse = response
 	return reply, nil
 }
 
-func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
+// openReader prefers the files of a copy in progress to the store's replica.
+func (s *Store) openReader(request *protocol.SnapshotRequest) (snapshotReader, *protocol.SnapshotResponse, error) {
+	if pull := s.pulls.find(request.PartitionId); pull != nil && request.AcceptsFiles {
+		if relay := pull.relay.Load(); relay != nil && relay.addReference() {
+			return relay, &protocol.SnapshotResponse{State: relay.state, Applied: relay.applied}, nil
+		}
+	}
 	r := s.replicas.get(request.PartitionId)
 	if r == nil {
-		return nil, fmt.Errorf("store %d has no replica of partition %d", s.config.Identity.StoreId, request.PartitionId)
+		storeID := s.config.Identity.StoreId
+		return nil, nil, fmt.Errorf("store %d has no replica of partition %d", storeID, request.PartitionId)
 	}
 	opened, err := r.openView()
+	return viewReader{s, opened}, &protocol.SnapshotResponse{State: opened.state, Applied: opened.applied}, err
+}
+
+func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
+	reader, header, err := s.openReader(request)
 	if err != nil {
 		return nil, err
 	}
 	sources := &s.sources
-	sessionID := rand.Uint64() | 1
+	header.SessionId = rand.Uint64() | 1
 	sources.mu.Lock()
 	switch {
-	case opened.applied.Index < request.MinIndex || opened.state.Partition.FindReplica(request.ReplicaId) == nil:
-		err = fmt.Errorf("partition %d at index %d is too old for replica %d", r.id, opened.applied.Index, request.ReplicaId)
+	case header.Applied.Index < request.MinIndex || header.State.Partition.FindReplica(request.ReplicaId) == nil:
+		err = fmt.Errorf("partition %d at index %d is too old for replica %d",
+			request.PartitionId, header.Applied.Index, request.ReplicaId)
 	case len(sources.sessions) >= maxSnapshotSessions:
 		err = fmt.Errorf("store %d already serves %d snapshots", s.config.Identity.StoreId, maxSnapshotSessions)
 	default:
-		sources.sessions[sessionID] = &snapshotSession{view: opened, lastUse: time.Now()}
+		sources.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, lastUse: time.Now()}
 	}
 	sources.mu.Unlock()
 	if err != nil {
-		return nil, errors.Join(err, opened.snapshot.Close())
+		reader.close()
+		return nil, err
 	}
-	return &protocol.SnapshotResponse{SessionId: sessionID, State: opened.state, Applied: opened.applied}, nil
+	return header, nil
 }
 
-func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) (*protocol.SnapshotResponse, error) {
+func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {
 	sources := &s.sources
 	sources.mu.Lock()
 	session := sources.sessions[request.SessionId]
 	if session == nil {
 		sources.mu.Unlock()
-		return nil, fmt.Errorf("snapshot session %x has expired", request.SessionId)
+		return fmt.Errorf("snapshot session %x has expired", request.SessionId)
 	}
 	if request.Close {
 		session.lastUse = time.Time{}
 		sources.mu.Unlock()
 		sources.closeIdle(snapshotIdleTimeout)
-		return &protocol.SnapshotResponse{}, nil
+		return nil
 	}
 	session.lastUse = time.Now()
 	session.userCount++
@@ -117,8 +136,8 @@ func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequ
 		session.userCount--
 		sources.mu.Unlock()
 	}()
-	defer s.acquireCopySlot()()
-	return s.readChunk(ctx, session.view, request.ResumeKey, s.config.clampChunkBytes(int(request.ChunkBytes)), reply)
+	request.ChunkBytes = uint32(s.config.clampChunkBytes(int(request.ChunkBytes)))
+	return session.readChunk(ctx, request, reply)
 }
 
 // acquireCopySlot waits for a turn to read or write one chunk, and returns the function that ends it.
@@ -127,35 +146,57 @@ func (s *Store) acquireCopySlot() func() {
 	return func() { <-s.copySlots }
 }
 
-// readChunk returns about chunkBytes of the view's keys from resumeKey on, in the memory of reply.
-func (s *Store) readChunk(ctx context.Context, v view, resumeKey []byte, chunkBytes int, reply *snapshotReply) (*protocol.SnapshotResponse, error) {
-	chunk, buffer := &protocol.SnapshotResponse{Keys: reply.keys[:0], Values: reply.values[:0]}, reply.buffer[:0]
+// viewReader serves the rows of a replica.
+type viewReader struct {
+	store *Store
+	view
+}
+
+func (v viewReader) close() {
+	_ = v.snapshot.Close() // Only releases references.
+}
+
+func (v viewReader) readChunk(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {
+	defer v.store.acquireCopySlot()()
+	reply.rows = reply.rows[:0]
 	for _, span := range getReplicatedSpans(v.state.Partition) {
-		if bytes.Compare(resumeKey, span.Start) > 0 {
-			span.Start = resumeKey
+		if bytes.Compare(request.ResumeKey, span.Start) > 0 {
+			span.Start = request.ResumeKey
 		}
-		if chunk.ResumeKey != nil || bytes.Compare(span.Start, span.End) >= 0 {
+		if reply.ResumeKey != nil || bytes.Compare(span.Start, span.End) >= 0 {
 			continue
 		}
-		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
-			if len(buffer) >= chunkBytes || len(chunk.Keys) == maxChunkKeyCount {
-				chunk.ResumeKey = bytes.Clone(key)
+		err := v.store.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
+			if len(reply.rows) >= int(request.ChunkBytes) {
+				reply.ResumeKey = bytes.Clone(key)
 				return false
 			}
-			if byteCount := len(key) + len(value); byteCount > cap(buffer)-len(buffer) {
-				buffer = slices.Grow(buffer, len(buffer)+byteCount) // Earlier keys stay in the old array.
-			}
-			start := len(buffer)
-			buffer = append(append(buffer, key...), value...)
-			chunk.Keys, chunk.Values = append(chunk.Keys, buffer[start:start+len(key)]), append(chunk.Values, buffer[start+len(key):])
+			reply.rows = protocol.AppendPackedRow(reply.rows, protocol.PackedRow{Key: key, Value: value})
 			return true
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	reply.keys, reply.values, reply.buffer = chunk.Keys, chunk.Values, buffer
-	return chunk, nil
+	if request.AcceptsCompression {
+		reply.encoded = s2.Encode(reply.encoded[:cap(reply.encoded)], reply.rows)
+		reply.CompressedRows = reply.encoded
+		return nil
+	}
+	return visitPackedRows(reply.rows, func(key, value []byte) error {
+		reply.Keys, reply.Values = append(reply.Keys, key), append(reply.Values, value)
+		return nil
+	})
+}
+
+func visitPackedRows(rows []byte, visit func(key, value []byte) error) (err error) {
+	for len(rows) > 0 && err == nil {
+		var row protocol.PackedRow
+		if row, rows, err = protocol.ReadPackedRow(rows); err == nil {
+			err = visit(row.Key, row.Value)
+		}
+	}
+	return err
 }
 
 // closeIdle ends the sessions that have had no request for timeout.
@@ -170,6 +211,6 @@ func (s *snapshotSources) closeIdle(timeout time.Duration) {
 	}
 	s.mu.Unlock()
 	for _, session := range idle {
-		_ = session.snapshot.Close() // Only releases references.
+		session.close()
 	}
 }

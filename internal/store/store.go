@@ -62,7 +62,7 @@ type Store struct {
 	replicas replicaSet
 	flusher  flusher
 	sources  snapshotSources
-	// copySlots limits the reading and writing of snapshots, together, to half of the CPUs.
+	// copySlots limits the reading and writing of snapshots, together, to one goroutine for each CPU.
 	copySlots chan struct{}
 	pulls     snapshotPulls
 	exports   exports
@@ -109,7 +109,7 @@ func Open(config Config) (*Store, error) {
 	s.destroyer.initialize()
 	s.sources.sessions = map[uint64]*snapshotSession{}
 	s.pulls.initialize(config)
-	s.copySlots = make(chan struct{}, max(1, config.CPUCount/2))
+	s.copySlots = make(chan struct{}, config.CPUCount)
 	if err := s.openFiles(); err != nil {
 		s.cancel()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
