@@ -11,8 +11,8 @@ import (
 
 const (
 	// A Window allows minWindowCount unanswered requests, and one more for each answer of the
-	// last windowPeriod. By Little's law that bounds the queueing delay at the store to about
-	// windowPeriod, also in its sockets, and has no effect while answers are faster than that.
+	// last windowPeriod. By Little's law that bounds the queueing delay at the store to one or two
+	// such periods, also in its sockets, and has no effect while answers take less than one.
 	minWindowCount = 32
 	windowPeriod   = 250 * time.Millisecond
 	// A shedding Window shrinks by one for each refusal by the store, and grows by one for each
@@ -129,13 +129,6 @@ func (w *Window) Leave(outcome Outcome) {
 	case Answered:
 		b.answers.increment(now, windowPeriod)
 		b.sheddingLimit += 1.0 / answersPerProbe
-		// Only answers start shedding: a partition that gives none is being moved or electing a leader.
-		if first := b.held.Front(); first == nil {
-			b.standing = standingDetector{}
-		} else if b.standing.checkOverload(now, first.Value.(*heldRequest).arrival, b.held.Len()) &&
-			b.held.Len() > maxUnshedHeldCount {
-			b.startShedding(now)
-		}
 	case Refused:
 		b.sheddingLimit--
 		b.startShedding(now)
@@ -177,6 +170,14 @@ func (b *backlog) admitHeld(now time.Duration) {
 			next = b.held.Back()
 		}
 		b.remove(next, nil)
+	}
+	// A partition that gives no answers is being moved or electing a leader, and its requests wait.
+	if first := b.held.Front(); first == nil {
+		b.standing = standingDetector{}
+	} else if b.answers.get(now, windowPeriod) > 0 &&
+		b.standing.checkOverload(now, first.Value.(*heldRequest).arrival, b.held.Len()) &&
+		b.held.Len() > maxUnshedHeldCount {
+		b.startShedding(now)
 	}
 }
 

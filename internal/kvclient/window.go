@@ -41,8 +41,7 @@ func (e *exchange) enterWindow(op *operation) error {
 		return nil
 	}
 	if entry.ClaimRefresh() {
-		// No store reports a split whose pieces it leads. Other sellers would share the hot one's window.
-		e.client.startLookup(e.key, true)
+		e.client.refreshFromLeader(entry, e.key)
 	}
 	if err = e.window.Enter(op.ctx, op.deadline); errors.Is(err, admission.ErrShed) {
 		e.client.shedRequests.Inc()
@@ -55,6 +54,18 @@ func (e *exchange) enterWindow(op *operation) error {
 	e.entry, e.reason = entry, err.Error()
 	e.logTimeout()
 	return cmp.Or(op.checkDeadline(e.reason), errOverloaded)
+}
+
+// refreshFromLeader asks for the route of key without waiting. No response reports a split whose pieces
+// one store leads, so in a stale router other sellers would share the hot seller's window.
+func (c *Client) refreshFromLeader(entry *partitionmap.Entry, key []byte) {
+	leader, _ := entry.GetLeader()
+	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_LocateKey{LocateKey: key}}
+	c.config.Pool.CallAsync(leader.Address, protocol.MethodAdmin, request, func(payload []byte, err error) {
+		if response := (&protocol.AdminResponse{}); err == nil && response.UnmarshalVTUnsafe(payload) == nil {
+			c.routes.Insert(response.Routes)
+		}
+	})
 }
 
 // leaveWindow takes the error of the exchange.

@@ -31,6 +31,7 @@ type AdminRequest struct {
 	ExpectedGeneration uint64                 `protobuf:"varint,2,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
+	//	*AdminRequest_LocateKey
 	//	*AdminRequest_CreateReplica
 	//	*AdminRequest_Split
 	//	*AdminRequest_Reconfigure
@@ -91,6 +92,15 @@ func (x *AdminRequest) GetExpectedGeneration() uint64 {
 func (x *AdminRequest) GetOperation() isAdminRequest_Operation {
 	if x != nil {
 		return x.Operation
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetLocateKey() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_LocateKey); ok {
+			return x.LocateKey
+		}
 	}
 	return nil
 }
@@ -171,6 +181,11 @@ type isAdminRequest_Operation interface {
 	isAdminRequest_Operation()
 }
 
+type AdminRequest_LocateKey struct {
+	// Returns the store's routes for this key and its neighbours. Ignores partition_id.
+	LocateKey []byte `protobuf:"bytes,20,opt,name=locate_key,json=locateKey,proto3,oneof"`
+}
+
 type AdminRequest_CreateReplica struct {
 	CreateReplica *CreateReplica `protobuf:"bytes,3,opt,name=create_replica,json=createReplica,proto3,oneof"`
 }
@@ -202,6 +217,8 @@ type AdminRequest_GetChecksum struct {
 type AdminRequest_Describe struct {
 	Describe *Describe `protobuf:"bytes,10,opt,name=describe,proto3,oneof"`
 }
+
+func (*AdminRequest_LocateKey) isAdminRequest_Operation() {}
 
 func (*AdminRequest_CreateReplica) isAdminRequest_Operation() {}
 
@@ -931,10 +948,12 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xba\x04\n" +
+	"\vadmin.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xdb\x04\n" +
 	"\fAdminRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
-	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12@\n" +
+	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12\x1f\n" +
+	"\n" +
+	"locate_key\x18\x14 \x01(\fH\x00R\tlocateKey\x12@\n" +
 	"\x0ecreate_replica\x18\x03 \x01(\v2\x17.hotsplit.CreateReplicaH\x00R\rcreateReplica\x12'\n" +
 	"\x05split\x18\x04 \x01(\v2\x0f.hotsplit.SplitH\x00R\x05split\x129\n" +
 	"\vreconfigure\x18\x05 \x01(\v2\x15.hotsplit.ReconfigureH\x00R\vreconfigure\x12'\n" +
@@ -1058,6 +1077,7 @@ func file_admin_proto_init() {
 	}
 	file_partition_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{
+		(*AdminRequest_LocateKey)(nil),
 		(*AdminRequest_CreateReplica)(nil),
 		(*AdminRequest_Split)(nil),
 		(*AdminRequest_Reconfigure)(nil),

@@ -42,6 +42,19 @@ func (m *AdminRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *AdminRequest_LocateKey) CloneVT() isAdminRequest_Operation {
+	if m == nil {
+		return (*AdminRequest_LocateKey)(nil)
+	}
+	r := new(AdminRequest_LocateKey)
+	if rhs := m.LocateKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LocateKey = tmpBytes
+	}
+	return r
+}
+
 func (m *AdminRequest_CreateReplica) CloneVT() isAdminRequest_Operation {
 	if m == nil {
 		return (*AdminRequest_CreateReplica)(nil)
@@ -627,6 +640,23 @@ func (this *AdminRequest_Describe) EqualVT(thatIface isAdminRequest_Operation) b
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *AdminRequest_LocateKey) EqualVT(thatIface isAdminRequest_Operation) bool {
+	that, ok := thatIface.(*AdminRequest_LocateKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.LocateKey) != string(that.LocateKey) {
+		return false
 	}
 	return true
 }
@@ -1228,6 +1258,22 @@ func (m *AdminRequest_Describe) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0x52
 	}
+	return len(dAtA) - i, nil
+}
+func (m *AdminRequest_LocateKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminRequest_LocateKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.LocateKey)
+	copy(dAtA[i:], m.LocateKey)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LocateKey)))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa2
 	return len(dAtA) - i, nil
 }
 func (m *CreateReplica) MarshalVT() (dAtA []byte, err error) {
@@ -2008,6 +2054,16 @@ func (m *AdminRequest_Describe) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AdminRequest_LocateKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.LocateKey)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *CreateReplica) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2640,6 +2696,39 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Operation = &AdminRequest_Describe{Describe: v}
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocateKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &AdminRequest_LocateKey{LocateKey: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4461,6 +4550,38 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Operation = &AdminRequest_Describe{Describe: v}
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocateKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Operation = &AdminRequest_LocateKey{LocateKey: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

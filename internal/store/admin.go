@@ -14,6 +14,10 @@ import (
 // Admin executes request like the network handler.
 func (s *Store) Admin(ctx context.Context, request *protocol.AdminRequest) *protocol.AdminResponse {
 	response := &protocol.AdminResponse{}
+	if key := request.GetLocateKey(); key != nil {
+		response.Done, response.Routes = true, s.replicas.findRoutes(key)
+		return response
+	}
 	// Descriptors from the request outlive it, and would keep its buffer in memory.
 	request = request.CloneVT()
 	err := s.runTask(ctx, func(ctx context.Context) error {

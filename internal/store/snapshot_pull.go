@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -256,7 +257,10 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 			return nil
 		}
 		if !p.notice.Load().Urgent {
-			if err := s.pulls.routineRate.WaitN(p.routineCtx, min(chunk.SizeVT(), int(request.ChunkBytes))); err != nil && p.routineCtx.Err() == nil {
+			// The rate also bounds the CPU time, so it applies to uncompressed bytes.
+			rowBytes, _ := s2.DecodedLen(chunk.CompressedRows)
+			err := s.pulls.routineRate.WaitN(p.routineCtx, min(max(rowBytes, chunk.SizeVT()), int(request.ChunkBytes)))
+			if err != nil && p.routineCtx.Err() == nil {
 				return err
 			}
 		}
