@@ -2,7 +2,6 @@ package kvclient
 
 import (
 	"context"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -36,19 +35,8 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (c
 	for index, group := range groups {
 		requests[index] = newChangeCheck(group)
 	}
-	start := time.Now()
-	responses := c.tryReads(ctx, requests)
-	spent := time.Since(start)
-	var failedIndexes []int
-	for index, response := range responses {
-		if response == nil {
-			failedIndexes = append(failedIndexes, index)
-		}
-	}
-	err = runUntilError(len(failedIndexes), func(position int) (err error) {
-		index := failedIndexes[position]
-		responses[index], err = c.readInto(c.newRetryOperation(ctx, spent), groups[index][0].schema, requests[index], &protocol.ReadResponse{})
-		return err
+	responses, err := c.readAll(ctx, requests, func(op operation, index int) (*protocol.ReadResponse, error) {
+		return c.readInto(op, groups[index][0].schema, requests[index], &protocol.ReadResponse{})
 	})
 	if err != nil {
 		return nil, nil, err

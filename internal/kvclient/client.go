@@ -105,6 +105,8 @@ type Client struct {
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 
+	lists *listScheduler
+
 	readBuffers   objectPool[readBuffers]
 	commitBuffers objectPool[commitBuffers]
 
@@ -156,6 +158,7 @@ func New(config Config) *Client {
 		timeoutWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	c.missCalls, c.refreshCalls = make(chan struct{}, maxLookupCalls), make(chan struct{}, maxLookupCalls)
+	c.lists = newListScheduler(metrics)
 	c.background, c.cancelBackground = context.WithCancel(context.Background())
 	return c
 }

@@ -53,6 +53,7 @@ type fakeStore struct {
 	sizeBytes         int64
 	delayed           []*protocol.WriteRequest
 	chooseFault       func(*protocol.WriteRequest) writeFault
+	beforeRead        func(*protocol.ReadRequest)
 	repartitionPeriod int
 	readDelay         time.Duration
 	maxDelayedReads   int64
@@ -95,6 +96,7 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 		db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}}))
 		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(statemachine.NewSeeker(db), func() {}), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
 	}
+	f.replicas[0].states[1].UseRowCache(statemachine.NewRowCache(1 << 20))
 	server.Handle(protocol.MethodWrite, f.handleWrite)
 	server.Handle(protocol.MethodRead, f.handleRead)
 	return f
@@ -213,6 +215,9 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.repartitionIfDue()
+	if f.beforeRead != nil {
+		f.beforeRead(request)
+	}
 	first, partition := f.replicas[0], f.partitions[f.findPartition(request.Key)]
 	must(0, first.applier.Commit())
 	plan, response := first.states[partition.PartitionId].PlanRead(partition, request)

@@ -22,6 +22,26 @@ func (c *Client) newRetryOperation(ctx context.Context, spent time.Duration) ope
 	return op
 }
 
+// readAll returns a response to each request. It calls retry for each whose first attempt fails.
+func (c *Client) readAll(
+	ctx context.Context, requests []*protocol.ReadRequest, retry func(op operation, index int) (*protocol.ReadResponse, error),
+) ([]*protocol.ReadResponse, error) {
+	start := time.Now()
+	responses := c.tryReads(ctx, requests)
+	spent := time.Since(start)
+	var failedIndexes []int
+	for index, response := range responses {
+		if response == nil {
+			failedIndexes = append(failedIndexes, index)
+		}
+	}
+	return responses, runUntilError(len(failedIndexes), func(position int) (err error) {
+		index := failedIndexes[position]
+		responses[index], err = retry(c.newRetryOperation(ctx, spent), index)
+		return err
+	})
+}
+
 // tryReads makes one attempt at each request, at its presumed leader unless that is silent.
 // It needs no goroutines, and the requests for one store share a write. A response is nil
 // unless it succeeded; the caller repeats such a request under newRetryOperation.

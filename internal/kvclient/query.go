@@ -43,6 +43,9 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		if err := body(set.Attach(ctx), set); err != nil || set.IsAbandoned() || set.hasSingleVersion() {
 			return !set.IsAbandoned(), err
 		}
+		if isCurrent, err := set.holdsAtAnchor(ctx); isCurrent || err != nil {
+			return true, err
+		}
 		if attemptCount == 1 {
 			op = c.newOperation(ctx)
 		}

@@ -45,6 +45,7 @@ type ReadSet struct {
 	byteCount int            // Guarded by mu.
 	// packedBytes is the size of all packedRows. Guarded by mu.
 	packedBytes int
+	anchor      listAnchor // Guarded by mu.
 }
 
 // partitionVersion identifies one state of one partition. The zero value is an
@@ -77,6 +78,11 @@ type readSetKey struct{}
 // Attach returns a context whose scans and GetMany calls are recorded in s.
 func (s *ReadSet) Attach(ctx context.Context) context.Context {
 	return context.WithValue(ctx, readSetKey{}, s)
+}
+
+// detachReadSet returns a context whose reads are recorded in no set.
+func detachReadSet(ctx context.Context) context.Context {
+	return context.WithValue(ctx, readSetKey{}, nil)
 }
 
 // findReadSet returns the set that records the reads under ctx, or nil.

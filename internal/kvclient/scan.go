@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/mutation"
@@ -65,6 +66,7 @@ type scanContext struct {
 	order       protocol.ScanOrder
 	selection   *protocol.Selection // What remains to be read.
 	list        *descendingList     // Set for a descending scan of RunQuery.
+	scanned     *orderedRange       // Set once an ordered scan of a transaction has delivered rows.
 }
 
 // Scanner streams the rows of a scan in bounded memory.
@@ -89,7 +91,7 @@ func (c *Client) Scan(ctx context.Context, scan Scan) *Scanner {
 
 // Scan implements Executor. It sees the transaction's earlier writes, but not later ones.
 func (t *Transaction) Scan(ctx context.Context, scan Scan) *Scanner {
-	return t.client.newScanner(ctx, t, scan)
+	return t.client.newScanner(t.trackReads(ctx), t, scan)
 }
 
 // newScanContext returns false if scan selects nothing.
@@ -120,9 +122,12 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		s.list = &descendingList{reads: reads, schema: scan.Schema}
 		base.list = s.list
 	}
-	if scan.Order == Unordered {
+	switch {
+	case scan.Order == Unordered:
 		s.source = &storageOrderSource{scanContext: base}
-	} else {
+	case s.list != nil && scan.Limit > 0 && scan.Limit <= maxQueryKeys && c.GetClusterVersion() >= clusterversion.V2:
+		s.source = &listSource{scanContext: base, limit: scan.Limit}
+	default:
 		s.source = &suffixOrderSource{scanContext: base}
 	}
 	return s
@@ -163,7 +168,7 @@ func (s *Scanner) copyWrites(base *scanContext) error {
 		if matches, err := evaluator.Match(schema, selection.Filter, write.Value); err != nil {
 			return err
 		} else if matches {
-			s.written = append(s.written, base.newScannedRow(write.Key, write.Value, scannedKey))
+			s.written = append(s.written, newScannedRow(selection, s.order, protocol.PackedRow{Key: write.Key, Value: write.Value, IndexKey: scannedKey}))
 		}
 	}
 	sortRows(s.written, s.order)
@@ -174,11 +179,12 @@ func sortRows(rows []scannedRow, order protocol.ScanOrder) {
 	slices.SortFunc(rows, func(left, right scannedRow) int { return order.CompareSuffixes(left.sortKey, right.sortKey) })
 }
 
-func (s *scanContext) newScannedRow(key, value, scannedKey []byte) scannedRow {
-	if s.order != Unordered {
-		scannedKey = scannedKey[min(len(scannedKey), int(s.selection.VectorLength)):]
+func newScannedRow(selection *protocol.Selection, order protocol.ScanOrder, row protocol.PackedRow) scannedRow {
+	sortKey := row.GetScannedKey()
+	if order != Unordered {
+		sortKey = sortKey[min(len(sortKey), int(selection.VectorLength)):]
 	}
-	return scannedRow{Row: Row{Key: key, Value: value}, sortKey: scannedKey}
+	return scannedRow{Row: Row{Key: row.Key, Value: row.Value}, sortKey: sortKey}
 }
 
 // pageReads holds the reads of pages until their rows are delivered, so that a
@@ -191,12 +197,15 @@ type pageReads struct {
 // recordPages adds pages, which have delivered rowCount rows, to the query's read set.
 func (s *scanContext) recordPages(pages *pageReads, rowCount uint64, rows []scannedRow) {
 	if reads := findReadSet(s.ctx); reads != nil {
-		byteCount := 0
-		for _, row := range rows {
-			byteCount += len(row.Value)
-		}
-		reads.addReads(pages.skippedKeyCount+rowCount, byteCount, pages.reads...)
+		reads.addReads(pages.skippedKeyCount+rowCount, countRowBytes(rows), pages.reads...)
 	}
+}
+
+func countRowBytes(rows []scannedRow) (byteCount int) {
+	for _, row := range rows {
+		byteCount += len(row.Value)
+	}
+	return byteCount
 }
 
 func (s *scanContext) newPageRequest(scan *protocol.ScanRequest) *protocol.ReadRequest {
@@ -222,15 +231,9 @@ func (s *scanContext) decodePage(rows []scannedRow, pages *pageReads, request *p
 		return nil, err
 	}
 	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
-	for packed := response.Rows; len(packed) > 0; {
-		var row protocol.PackedRow
-		if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
-			return nil, err
-		}
-		if row.IndexKey == nil {
-			row.IndexKey = row.Key
-		}
-		rows = append(rows, s.newScannedRow(row.Key, row.Value, row.IndexKey))
+	addRow := func(row protocol.PackedRow) { rows = append(rows, newScannedRow(s.selection, s.order, row)) }
+	if err := protocol.VisitPackedRows(response.Rows, addRow); err != nil {
+		return nil, err
 	}
 	if findReadSet(s.ctx) != nil {
 		pages.reads = append(pages.reads, s.newPageRead(request, response))
@@ -299,7 +302,7 @@ func (c *Client) Count(ctx context.Context, scan Scan) (uint64, error) {
 
 // Count implements Executor.
 func (t *Transaction) Count(ctx context.Context, scan Scan) (uint64, error) {
-	return t.client.countRows(ctx, t, scan)
+	return t.client.countRows(t.trackReads(ctx), t, scan)
 }
 
 func (c *Client) countRows(ctx context.Context, transaction *Transaction, scan Scan) (rowCount uint64, err error) {

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -15,10 +16,9 @@ const (
 	firstRoundRows = 512
 	maxRoundRows   = 4096
 	maxRoundBytes  = 4 << 20
-	// Busy pieces apply their inserts in batches, so one may have all the newest rows.
-	// Asking for this many rows, in all and from one piece, costs less than a second round.
-	cheapRoundRows = 320
-	cheapPieceRows = 24
+	// After this many short rounds the stores evaluate the filter on all rows in one pass,
+	// since putting keys in order costs several times as much as reading them.
+	maxKeyFirstRounds = 2
 )
 
 // suffixOrderSource merges the partitions of a scan in index order.
@@ -29,14 +29,15 @@ const (
 // next starts after it. No state refers to a partition.
 type suffixOrderSource struct {
 	scanContext
-	roundCount      int
+	fetchCount      int
 	shortRoundCount int // Rounds that delivered fewer rows than they aimed for.
 }
 
 // round collects the first rows of all partitions.
 type round struct {
-	order    protocol.ScanOrder
-	rowLimit int
+	order     protocol.ScanOrder
+	rowLimit  int
+	byteLimit int
 
 	mu            sync.Mutex
 	rows          []scannedRow // Guarded by mu.
@@ -45,50 +46,87 @@ type round struct {
 	examinedCount uint64       // Guarded by mu.
 }
 
+// fetchRows returns a number of rows that does not depend on the boundaries, because a transaction validates them all.
 func (s *suffixOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
+	rowLimit, byteLimit := min(neededCount, maxRoundRows), maxRoundBytes
+	if neededCount == 0 {
+		rowLimit = min(firstRoundRows<<min(s.fetchCount, 8), maxRoundRows)
+	}
+	s.fetchCount++
+	for !isLast && len(rows) < rowLimit && byteLimit >= 0 && (len(rows) == 0 || s.transaction != nil) {
+		r := &round{order: s.order, rowLimit: rowLimit - len(rows), byteLimit: byteLimit}
+		if isLast, err = s.runRound(r); err != nil {
+			return nil, false, err
+		}
+		if byteLimit -= r.byteCount; rows == nil {
+			rows = r.rows
+		} else {
+			rows = append(rows, r.rows...)
+		}
+	}
+	return rows, isLast, nil
+}
+
+func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 	pieces, err := s.client.DivideSpan(s.ctx, s.selection.Start, s.selection.End)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
-	r := &round{order: s.order, rowLimit: min(neededCount, maxRoundRows)}
-	if neededCount == 0 {
-		r.rowLimit = min(firstRoundRows<<min(s.roundCount, 8), maxRoundRows)
-	}
-	// Skew or a filter makes later rounds ask for more.
-	pieceLimit := min(estimatePieceRows(r.rowLimit, len(pieces))<<min(2*s.shortRoundCount, 12), maxRoundRows)
+	// The keys of one hash vector are already in order.
+	prefix := s.selection.Start
+	filtersFirst := len(s.selection.Filter) > 0 && s.shortRoundCount >= maxKeyFirstRounds && len(prefix) < int(s.selection.VectorLength)
 	scans := make([]*protocol.ScanRequest, len(pieces))
 	for index, piece := range pieces {
-		scans[index] = &protocol.ScanRequest{Selection: s.selection.WithSpan(piece.Start, piece.End), Order: s.order, RowLimit: uint32(pieceLimit)}
+		rowLimit := r.rowLimit
+		if !filtersFirst {
+			rowLimit = estimatePieceRows(rowLimit, getSpanShare(prefix, piece.Start, piece.End), s.shortRoundCount)
+		}
+		scans[index] = &protocol.ScanRequest{
+			Selection: s.selection.WithSpan(piece.Start, piece.End), Order: s.order, RowLimit: uint32(rowLimit), FiltersFirst: filtersFirst,
+		}
 	}
 	start := time.Now()
 	if len(scans) > 1 && len(scans) <= maxRequestsAtOnce {
 		if scans, err = s.readFirstPages(r, scans); err != nil {
-			return nil, false, err
+			return false, err
 		}
 	}
 	spent := time.Since(start)
 	if err := runUntilError(len(scans), func(index int) error { return s.readPiece(r, scans[index], spent) }); err != nil {
-		return nil, false, err
+		return false, err
 	}
-	r.trimRows()
-	if s.roundCount++; len(r.rows) < r.rowLimit {
+	if r.trimRows(); len(r.rows) < r.rowLimit {
 		s.shortRoundCount++
 	}
-	s.recordRound(r)
 	s.recordPages(&pageReads{}, uint64(len(r.rows)), r.rows)
-	if r.frontier == nil {
-		return r.rows, true, nil
+	if err := s.recordOrderedRows(r.rows, r.frontier, r.examinedCount); err != nil || r.frontier == nil {
+		return true, err
 	}
 	s.selection.StartAfterSuffix(s.order, r.frontier)
-	return r.rows, bytes.Compare(s.selection.Lower, s.selection.Upper) >= 0, nil
+	return bytes.Compare(s.selection.Lower, s.selection.Upper) >= 0, nil
 }
 
-// estimatePieceRows returns a number of the first rowCount rows that a piece seldom
-// reaches. Hashing makes its share Poisson distributed; the estimate is three standard
-// deviations above the mean of a piece that is half as wide again as the average.
-func estimatePieceRows(rowCount, pieceCount int) int {
-	mean := 1.5 * float64(rowCount) / float64(pieceCount)
-	return min(rowCount, max(int(mean+3*math.Sqrt(mean))+2, min(cheapPieceRows, cheapRoundRows/pieceCount)))
+// estimatePieceRows returns how many rows to ask of a piece with a share of the hash vectors, to find
+// the first rowCount rows of all. Hashing makes its part Poisson distributed, but busy pieces apply their
+// inserts in batches, so the estimate is three standard deviations above twice the mean. Skew or a
+// filter makes it grow with each round that was short.
+func estimatePieceRows(rowCount int, share float64, shortRoundCount int) int {
+	mean := 2 * share * float64(rowCount)
+	return min(min(rowCount, int(mean+3*math.Sqrt(mean))+3)<<min(2*shortRoundCount, 12), maxRoundRows)
+}
+
+// getSpanShare returns the part of the hash vectors under prefix that [start, end) has.
+func getSpanShare(prefix, start, end []byte) float64 {
+	getPosition := func(key []byte) float64 {
+		rest, hasPrefix := bytes.CutPrefix(key, prefix)
+		if !hasPrefix {
+			return 1
+		}
+		var hash [8]byte
+		copy(hash[:], rest)
+		return float64(binary.BigEndian.Uint64(hash[:])) / (1 << 64)
+	}
+	return getPosition(end) - getPosition(start)
 }
 
 // readFirstPages reads a page of all scans at once and returns those that are unfinished.
@@ -171,7 +209,7 @@ func (r *round) trimRows() {
 	sortRows(r.rows, r.order)
 	r.byteCount = 0
 	for index, row := range r.rows {
-		if r.byteCount += len(row.Value); index+1 == r.rowLimit || r.byteCount > maxRoundBytes {
+		if r.byteCount += len(row.Value); index+1 == r.rowLimit || r.byteCount > r.byteLimit {
 			clear(r.rows[index+1:])
 			r.rows, r.frontier = r.rows[:index+1], row.sortKey
 			return
@@ -179,21 +217,36 @@ func (r *round) trimRows() {
 	}
 }
 
-// recordRound adds a range check that covers exactly the round's rows.
-func (s *suffixOrderSource) recordRound(r *round) {
-	if s.transaction == nil {
-		return
+// recordOrderedRows extends the transaction's check of an ordered scan over rows, which are all
+// that s.selection has up to frontier, or to its end if that is nil. keyCount bounds their keys.
+func (s *scanContext) recordOrderedRows(rows []scannedRow, frontier []byte, keyCount uint64) error {
+	t := s.transaction
+	if t == nil {
+		return nil
 	}
-	check := &protocol.RangeCheck{Selection: s.selection.WithSpan(s.selection.Start, s.selection.End), Digest: &protocol.Digest{}}
-	if r.frontier != nil {
-		r.frontier = bytes.Clone(r.frontier) // Otherwise the check would retain the whole page.
-		check.Selection.EndAtSuffix(s.order, r.frontier)
+	if s.scanned == nil {
+		check := &protocol.RangeCheck{Selection: s.selection.WithSpan(s.selection.Start, s.selection.End), Digest: &protocol.Digest{}}
+		s.scanned = &orderedRange{schema: s.schema, check: check, isExact: true}
+		if t.recordRange(s.schema, check); !t.size.hasUnrecordedReads {
+			t.orderedRanges = append(t.orderedRanges, s.scanned)
+		}
 	}
-	for _, row := range r.rows {
+	check := s.scanned.check
+	switch {
+	case frontier != nil:
+		check.Selection.EndAtSuffix(s.order, bytes.Clone(frontier)) // Otherwise the check would retain the whole page.
+	case s.order == Descending:
+		check.Selection.Lower = s.selection.Lower
+	default:
+		check.Selection.Upper = s.selection.Upper
+	}
+	for _, row := range rows {
 		check.Digest.AddRow(row.Key, row.Value)
 	}
-	s.transaction.recordRange(s.schema, check)
-	s.transaction.size.scannedKeyCount += r.examinedCount
+	if s.scanned.isExact {
+		keyCount += getMaxVectorCost(s.selection)
+	}
+	return t.addScannedKeys(s.ctx, s.scanned, keyCount)
 }
 
 func (s *suffixOrderSource) close() {}

@@ -195,13 +195,3 @@ func TestScanReadsFurtherAheadOverSmallPartitions(t *testing.T) {
 		t.Errorf("got %d rows with %d reads at a time, expected %d rows with %d to %d", len(orders), store.maxDelayedReads, partitionCount, maxPrefetchedBatches+1, maxSparseBatches)
 	}
 }
-
-// A second round would scan every piece, and its rows would fail the query's validation.
-func TestShortListNeedsOneRoundEvenIfOnePieceHasAllRows(t *testing.T) {
-	t.Parallel()
-	for pieceCount, expected := range map[int]int{8: 20, 16: 20, 32: 10, 256: 3} {
-		if rowCount := estimatePieceRows(20, pieceCount); rowCount != expected {
-			t.Errorf("a list of 20 asks each of %d pieces for %d rows, expected %d", pieceCount, rowCount, expected)
-		}
-	}
-}

@@ -24,6 +24,9 @@ type storageOrderSource struct {
 	scanContext
 	countsOnly bool
 	rowCount   uint64
+	// validationCost is the sum for the delivered batches, if countsCost.
+	countsCost     bool
+	validationCost uint64
 
 	batches     []*batch // In key order, all before selection.Start.
 	windowSize  int
@@ -37,13 +40,14 @@ type batch struct {
 	selection *protocol.Selection
 	done      chan struct{} // Nil until the batch is started in a goroutine.
 
-	rows          []scannedRow
-	rowCount      uint64
-	examinedCount uint64
-	digest        protocol.Digest
-	pages         pageReads
-	resumeKey     []byte
-	err           error
+	rows           []scannedRow
+	rowCount       uint64
+	examinedCount  uint64
+	validationCost uint64
+	digest         protocol.Digest
+	pages          pageReads
+	resumeKey      []byte
+	err            error
 }
 
 func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
@@ -67,11 +71,18 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	} else {
 		<-head.done
 	}
+	if s.transaction != nil && neededCount > 0 && len(head.rows) > neededCount {
+		// The rows that were read ahead depend on the boundaries, so the commit must not check them.
+		*head = batch{selection: head.selection}
+		s.readBatch(head, neededCount, s.countsOnly)
+	}
 	if head.err != nil {
 		return nil, false, head.err
 	}
-	s.rowCount += head.rowCount
-	s.recordBatch(head)
+	s.rowCount, s.validationCost = s.rowCount+head.rowCount, s.validationCost+head.validationCost
+	if err := s.recordBatch(head); err != nil {
+		return nil, false, err
+	}
 	s.recordPages(&head.pages, head.rowCount, head.rows)
 	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
 	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
@@ -111,10 +122,10 @@ func (s *storageOrderSource) startBatches(neededCount int) {
 	}
 }
 
-func (s *scanContext) readBatch(b *batch, neededCount int, countsOnly bool) {
+func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly bool) {
 	b.resumeKey = b.selection.Start
 	for byteCount := 0; byteCount < minBatchBytes && bytes.Compare(b.resumeKey, b.selection.End) < 0; {
-		scan := &protocol.ScanRequest{Selection: b.selection.WithSpan(b.resumeKey, b.selection.End), CountOnly: countsOnly, ComputeDigest: s.transaction != nil}
+		scan := &protocol.ScanRequest{Selection: b.selection.WithSpan(b.resumeKey, b.selection.End), CountOnly: countsOnly, ComputeDigest: s.transaction != nil || s.countsCost}
 		if neededCount > 0 {
 			if len(b.rows) >= neededCount {
 				return
@@ -128,15 +139,16 @@ func (s *scanContext) readBatch(b *batch, neededCount int, countsOnly bool) {
 		b.resumeKey = response.ResumeKey
 		b.rowCount += response.RowCount
 		b.examinedCount += response.ExaminedCount
+		b.validationCost += response.ValidationCost
 		b.digest.Add(response.Digest)
 		byteCount += len(response.Rows)
 	}
 }
 
 // recordBatch extends the transaction's range check over b.
-func (s *storageOrderSource) recordBatch(b *batch) {
+func (s *storageOrderSource) recordBatch(b *batch) error {
 	if s.transaction == nil {
-		return
+		return nil
 	}
 	end := bytes.Clone(b.resumeKey)
 	if s.recordCheck == nil {
@@ -145,7 +157,7 @@ func (s *storageOrderSource) recordBatch(b *batch) {
 	}
 	s.recordCheck.Selection.End = end
 	s.recordCheck.Digest.Add(&b.digest)
-	s.transaction.size.scannedKeyCount += b.examinedCount
+	return s.transaction.addScannedKeys(s.ctx, nil, b.validationCost)
 }
 
 func (s *storageOrderSource) close() {

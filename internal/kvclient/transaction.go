@@ -29,6 +29,9 @@ type Transaction struct {
 	cachedBytes int
 	rangeChecks []*protocol.RangeCheck
 
+	orderedRanges []*orderedRange
+	readOnlyReads *ReadSet // Nil unless SetReadOnly was called.
+
 	// The context of the Mutate call in progress, for transactionStorage.
 	ctx           context.Context
 	isBlindInsert bool
@@ -99,6 +102,13 @@ func (t *Transaction) Get(ctx context.Context, schema *rowcodec.Schema, key []by
 	if value, found := t.findLocal(key); found {
 		return value, nil
 	}
+	if t.readOnlyReads != nil {
+		rows, err := t.GetMany(ctx, schema, [][]byte{key})
+		if err != nil {
+			return nil, err
+		}
+		return rows[0], nil
+	}
 	value, err := t.client.Get(ctx, schema, key)
 	if err != nil {
 		return nil, err
@@ -117,7 +127,7 @@ func (t *Transaction) GetMany(ctx context.Context, schema *rowcodec.Schema, keys
 			remoteKeys, remoteIndexes = append(remoteKeys, key), append(remoteIndexes, index)
 		}
 	}
-	values, err := t.client.GetMany(ctx, schema, remoteKeys)
+	values, err := t.client.GetMany(t.trackReads(ctx), schema, remoteKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -172,6 +182,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
 	}
 	isNeeded, err := t.planCommit()
+	isNeeded = isNeeded && !t.isSerializedAtList(ctx)
 	buffers := t.commitBuffers
 	switch t.commitBuffers = nil; {
 	case t.startedCommit != nil:

@@ -1815,8 +1815,8 @@ type ReadResponse struct {
 	ChangeCursor *ChangeCursor `protobuf:"bytes,11,opt,name=change_cursor,json=changeCursor,proto3" json:"change_cursor,omitempty"`
 	// The ChangeCheck found no such write.
 	IsUnchanged bool `protobuf:"varint,12,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
-	// For ORDER_STORAGE: the hash vectors and the keys inside the bounds, with each vector that has
-	// such keys counted twice. Unlike examined_count, its sum does not depend on page or partition boundaries.
+	// For ORDER_STORAGE with compute_digest: the keys inside the bounds, plus SkippedVectorCost for each hash
+	// vector that has other keys. Unlike examined_count, its sum does not depend on the partition boundaries.
 	ValidationCost uint64      `protobuf:"varint,20,opt,name=validation_cost,json=validationCost,proto3" json:"validation_cost,omitempty"`
 	List           *ListResult `protobuf:"bytes,21,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // Bits of one element of ListResult.KeyStates.
 const (
 	// KeyIsChanged marks a row that may have been written after the cursor.
@@ -11,9 +13,43 @@ const (
 	KeyHasValue
 )
 
+// SkippedVectorCost is what a hash vector with keys outside a scan's bounds adds to its ValidationCost.
+const SkippedVectorCost = 2
+
 // WithRange returns a shallow copy of s that has the bounds and the filter of listRange.
 func (s *Selection) WithRange(listRange *ListRange) *Selection {
 	selection := s.WithSpan(s.Start, s.End)
 	selection.Lower, selection.Upper, selection.Filter = listRange.Lower, listRange.Upper, listRange.Filter
 	return selection
 }
+
+// GetScannedKey returns the key that gives row its position in a scan.
+func (r *PackedRow) GetScannedKey() []byte {
+	if r.IndexKey != nil {
+		return r.IndexKey
+	}
+	return r.Key
+}
+
+// VisitPackedRows calls visit for each row of rows, which they alias.
+func VisitPackedRows(rows []byte, visit func(PackedRow)) (err error) {
+	for len(rows) > 0 {
+		var row PackedRow
+		if row, rows, err = ReadPackedRow(rows); err != nil {
+			return err
+		}
+		visit(row)
+	}
+	return nil
+}
+
+const (
+	// MaxHoldDuration is the time after which a leader ends a write hold by itself.
+	MaxHoldDuration = 250 * time.Millisecond
+	// holdDelay is about the time in which a hold reaches all of its leaders.
+	holdDelay = 5 * time.Millisecond
+)
+
+// NewHoldID returns the id of a hold that starts at now. It is also a timestamp: two-phase commits
+// that started earlier pass the hold in all partitions, since they may have locked a held row.
+func NewHoldID(now time.Time) uint64 { return uint64(now.Add(holdDelay).UnixNano()) }

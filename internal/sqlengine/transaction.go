@@ -66,6 +66,9 @@ func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 && s.getRetainedReads() == nil {
 		return nil
 	}
+	if transaction != nil && s.current.isReadOnly && s.current.isolation != "SERIALIZABLE" {
+		transaction.SetReadOnly()
+	}
 	return transaction
 }
 

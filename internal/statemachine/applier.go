@@ -117,13 +117,10 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
-		state.changes.addKey(write.Key, timestamp)
+		state.recordChange(write.Key, write.Value, timestamp)
 		word, bit := state.getRunKeyBit(write.Key)
 		*word |= bit
 		a.uncommittedWrites = append(a.uncommittedWrites, state.rows.recordWrite(partition.Layout, write.Key, write.Value))
-		if state.newest.isUsed.Load() {
-			state.newest.addWrite(partition.Layout, write.Key, write.Value)
-		}
 	}
 	a.releaseSupersededRows()
 	if hasExpired && request.GetDropTableId() == 0 {

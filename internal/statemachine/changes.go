@@ -1,57 +1,95 @@
 package statemachine
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
+// A changeLog starts a new segment when the current one passes any of these limits.
+// The age only bounds the memory of all partitions together.
 const (
-	// A changeLog starts a new segment when the current one passes either limit.
-	// The age only bounds the memory of all partitions together.
-	maxChangeSegmentBytes = 64 << 10
-	maxChangeSegmentAge   = 5 * time.Second
-	// maxChangeComparisons limits the keys times the selections of one check.
-	maxChangeComparisons = 1 << 20
-	// maxInlineComparisons is that limit for a check under the replica's lock.
-	maxInlineComparisons = 16384
+	maxChangeSegmentKeyBytes = 64 << 10
+	maxChangeSegmentBytes    = 1 << 20
+	maxChangeSegmentAge      = 5 * time.Second
 )
+
+// An entry of a changeLog is: key length | key | tag | value. A tag from firstValueTag
+// up is that plus the length of the value.
+const (
+	deletionTag = iota
+	omittedValueTag
+	firstValueTag
+)
+
+// change is a write of one key.
+type change struct {
+	key       []byte
+	value     []byte // Nil if the key is deleted, or if the value is unknown.
+	isDeleted bool
+}
 
 // changeLog holds the keys that a replica has written lately, so that a query can
 // learn without a write or a lock that its rows have not changed. It is not
 // replicated, and stays empty until a read asks for a cursor.
 // See journal/consistent-queries.md.
 //
-// Invariant: the segments hold every key written since position start, each after
-// its length. Otherwise a query could show part of a transaction.
+// Invariant: the segments hold every key written since position start. Otherwise a
+// query could show part of a transaction.
 type changeLog struct {
 	id atomic.Uint64 // Random; zero until the first cursor.
+	// valueSegmentCount is the number of segments, from the current one on, that hold all
+	// values. The others hold only short ones, such as those of index entries.
+	valueSegmentCount atomic.Int32
 
 	// Segments are only appended to, so a read may keep them without a lock.
 	previous, current []byte
 	start             uint64 // The position of previous.
 	segmentTime       int64  // When current began.
+	segmentKeyBytes   int
 }
 
-// addKey must be called for each key that a request sets or deletes.
-func (l *changeLog) addKey(key []byte, timestamp int64) {
-	if l.id.Load() == 0 {
-		return
+// recordChange must be called for each key that a request sets, or deletes with a nil value.
+func (s *State) recordChange(key, value []byte, timestamp int64) {
+	if s.changes.id.Load() != 0 {
+		s.keys.recordChange(s.changes, change{key: key, value: value, isDeleted: value == nil})
+		s.changes.addChange(key, value, timestamp)
 	}
-	if len(l.current) > maxChangeSegmentBytes || timestamp-l.segmentTime > int64(maxChangeSegmentAge) {
-		l.start += uint64(len(l.previous))
-		l.previous, l.current, l.segmentTime = l.current, nil, timestamp
-	}
-	l.current = append(binary.AppendUvarint(l.current, uint64(len(key))), key...)
 }
+
+// visitPreparedWrites calls visit for each write of a prepared transaction.
+func (s *State) visitPreparedWrites(visit func(change)) {
+	for _, fragment := range s.prepared {
+		for _, prepared := range fragment.Writes {
+			visit(change{key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted})
+		}
+	}
+}
+
+func (l *changeLog) addChange(key, value []byte, timestamp int64) {
+	isFull := l.segmentKeyBytes > maxChangeSegmentKeyBytes || len(l.current) > maxChangeSegmentBytes
+	if isFull || timestamp-l.segmentTime > int64(maxChangeSegmentAge) {
+		l.start += uint64(len(l.previous))
+		l.previous, l.current, l.segmentTime, l.segmentKeyBytes = l.current, nil, timestamp, 0
+		l.valueSegmentCount.Store(max(0, l.valueSegmentCount.Load()-1))
+	}
+	l.segmentKeyBytes += len(key)
+	l.current = append(binary.AppendUvarint(l.current, uint64(len(key))), key...)
+	switch {
+	case value == nil:
+		l.current = append(l.current, deletionTag)
+	case len(value) > len(key) && (l.valueSegmentCount.Load() == 0 || len(value) > maxChangeSegmentKeyBytes):
+		l.current = append(l.current, omittedValueTag)
+	default:
+		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
+	}
+}
+
+// requestValues makes the log hold the values of the next writes.
+func (l *changeLog) requestValues() { l.valueSegmentCount.Store(2) }
 
 func (l *changeLog) getCursor() *protocol.ChangeCursor {
 	if l.id.Load() == 0 {
@@ -60,91 +98,38 @@ func (l *changeLog) getCursor() *protocol.ChangeCursor {
 	return &protocol.ChangeCursor{LogId: l.id.Load(), Position: l.start + uint64(len(l.previous)+len(l.current))}
 }
 
-// listKeys returns the keys written after cursor, or false if they are unknown.
-func (l *changeLog) listKeys(cursor *protocol.ChangeCursor) (keys [][]byte, isKnown bool) {
-	if id := l.id.Load(); id == 0 || id != cursor.GetLogId() || cursor.Position < l.start {
-		return nil, false
+// visitChanges calls visit for each write after a cursor, in order. It returns false if they are unknown.
+func (l *changeLog) visitChanges(logID, position uint64, visit func(change)) (isKnown bool) {
+	if logID == 0 || logID != l.id.Load() || position < l.start {
+		return false
 	}
-	offset := cursor.Position - l.start
+	offset := position - l.start
 	for _, segment := range [][]byte{l.previous, l.current} {
 		skipped := min(offset, uint64(len(segment)))
 		for segment, offset = segment[skipped:], offset-skipped; len(segment) > 0; {
-			length, size := binary.Uvarint(segment)
-			if size <= 0 || length > uint64(len(segment)-size) {
-				return nil, false
+			var changed change
+			if changed, segment, isKnown = decodeChange(segment); !isKnown {
+				return false
 			}
-			keys, segment = append(keys, segment[size:size+int(length)]), segment[size+int(length):]
+			visit(changed)
 		}
 	}
-	return keys, offset == 0
+	return offset == 0
 }
 
-// changePlan is a ChangeCheck and the keys that it must examine.
-type changePlan struct {
-	isKnown    bool
-	keys       [][]byte
-	selections []*protocol.Selection
-	schemas    []*rowcodec.Schema // For each selection.
-}
-
-// planChangeCheck counts prepared writes as changes: their transactions may be
-// committed and visible in other partitions.
-func (s *State) planChangeCheck(check *protocol.ChangeCheck) *changePlan {
-	plan := &changePlan{selections: check.Selections}
-	plan.keys, plan.isKnown = s.changes.listKeys(check.Cursor)
-	for _, fragment := range s.prepared {
-		for _, prepared := range fragment.Writes {
-			plan.keys = append(plan.keys, prepared.Key)
-		}
+// decodeChange fails only if segment does not start at an entry.
+func decodeChange(segment []byte) (changed change, rest []byte, isValid bool) {
+	length, size := binary.Uvarint(segment)
+	if size <= 0 || length > uint64(len(segment)-size) {
+		return changed, nil, false
 	}
-	for _, selection := range check.Selections {
-		schema, _ := s.getSchemaForSelection(selection)
-		plan.schemas, plan.isKnown = append(plan.schemas, schema), plan.isKnown && schema != nil
+	changed.key, rest = segment[size:size+int(length)], segment[size+int(length):]
+	tag, size := binary.Uvarint(rest)
+	if size <= 0 || tag > uint64(len(rest)-size+firstValueTag) {
+		return changed, nil, false
 	}
-	return plan
-}
-
-// answerFromMemory returns nil if the check is large or may have to read rows.
-func (p *changePlan) answerFromMemory() *protocol.ReadResponse {
-	isIndex := func(selection *protocol.Selection) bool { return getScannedID(selection) != selection.TableId }
-	if len(p.keys)*len(p.selections) > maxInlineComparisons || slices.ContainsFunc(p.selections, isIndex) {
-		return nil
+	if changed.isDeleted, rest = tag == deletionTag, rest[size:]; tag >= firstValueTag {
+		changed.value, rest = rest[:tag-firstValueTag], rest[tag-firstValueTag:]
 	}
-	isChanged, _ := p.findChange(nil)
-	return &protocol.ReadResponse{IsUnchanged: !isChanged}
-}
-
-// findChange reports whether a key may have changed the rows of a selection.
-func (p *changePlan) findChange(iterator *pebble.Iterator) (isChanged bool, err error) {
-	if !p.isKnown || len(p.keys)*len(p.selections) > maxChangeComparisons {
-		return true, nil
-	}
-	for index, selection := range p.selections {
-		if slices.ContainsFunc(p.keys, selection.ContainsKey) {
-			return true, nil
-		}
-		// No entry of a secondary index has changed, so a changed row matters only
-		// if its entry is in the selection now.
-		for _, key := range p.keys {
-			if affectsSelection(key, selection) {
-				if isChanged, err := isRowSelected(iterator, p.schemas[index], selection, key); isChanged || err != nil {
-					return true, err
-				}
-			}
-		}
-	}
-	return false, nil
-}
-
-func isRowSelected(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, key []byte) (bool, error) {
-	value, err := seekValue(iterator, key)
-	if value == nil {
-		return false, err
-	}
-	row, err := schema.DecodeRow(nil, bytes.Clone(value))
-	if err != nil {
-		return true, nil //nolint:nilerr // The query meets the malformed row when it reads again.
-	}
-	entryKey, _ := schema.AppendIndexKey(nil, schema.FindIndex(getScannedID(selection)), row)
-	return selection.ContainsKey(entryKey), nil
+	return changed, rest, true
 }

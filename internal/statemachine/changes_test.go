@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"testing"
 
@@ -9,35 +10,59 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-func TestChangeLogListsAllKeysOrNone(t *testing.T) {
+func (l *changeLog) listChanges(cursor *protocol.ChangeCursor) (changes []change, isKnown bool) {
+	isKnown = l.visitChanges(cursor.GetLogId(), cursor.GetPosition(), func(changed change) { changes = append(changes, changed) })
+	return changes, isKnown
+}
+
+func TestChangeLogListsAllChangesOrNone(t *testing.T) {
 	var log changeLog
-	var keys [][]byte
+	var changes []change
 	var cursors []*protocol.ChangeCursor
 	for index := range uint64(20000) {
-		keys, cursors = append(keys, binary.BigEndian.AppendUint64(nil, index)), append(cursors, log.getCursor())
-		log.addKey(keys[index], 0)
+		added := change{key: binary.BigEndian.AppendUint64(nil, index), isDeleted: true}
+		changes, cursors = append(changes, added), append(cursors, log.getCursor())
+		log.addChange(added.key, nil, 0)
 	}
-	for index := 0; index < len(keys); index += 97 {
-		listed, isKnown := log.listKeys(cursors[index])
-		if isRecent := (len(keys)-index)*9 <= maxChangeSegmentBytes; isKnown || isRecent {
-			require.Equal(t, keys[index:], listed)
+	for index := 0; index < len(changes); index += 997 {
+		listed, isKnown := log.listChanges(cursors[index])
+		if isRecent := (len(changes)-index)*8 <= maxChangeSegmentKeyBytes; isKnown || isRecent {
+			require.Equal(t, changes[index:], listed)
 		}
 	}
-	for _, cursor := range []*protocol.ChangeCursor{nil, cursors[0], new(changeLog).getCursor(), {LogId: cursors[0].LogId, Position: 1 << 40}} {
-		_, isKnown := log.listKeys(cursor)
+	pastEnd := &protocol.ChangeCursor{LogId: cursors[0].LogId, Position: 1 << 40}
+	for _, cursor := range []*protocol.ChangeCursor{nil, cursors[0], new(changeLog).getCursor(), pastEnd} {
+		_, isKnown := log.listChanges(cursor)
 		require.False(t, isKnown, "cursor %v", cursor)
 	}
 }
 
+func TestChangeLogHoldsLongValuesOnlyOnRequest(t *testing.T) {
+	var log changeLog
+	key, value, timestamp := []byte("key"), []byte("a long value"), int64(0)
+	getLoggedValue := func() []byte {
+		cursor := log.getCursor()
+		timestamp += int64(maxChangeSegmentAge) + 1
+		log.addChange(key, value, timestamp)
+		changes, _ := log.listChanges(cursor)
+		return changes[0].value
+	}
+	require.Nil(t, getLoggedValue())
+	log.requestValues()
+	require.Equal(t, value, getLoggedValue())
+	require.Nil(t, getLoggedValue())
+}
+
 func FuzzChangeCursor(f *testing.F) {
-	f.Add([]byte{0xff, 0xff, 3}, uint64(1))
-	f.Fuzz(func(t *testing.T, key []byte, position uint64) {
+	f.Add([]byte{0xff, 0xff, 3}, []byte{0xff}, uint64(1))
+	f.Fuzz(func(t *testing.T, key, value []byte, position uint64) {
 		var log changeLog
 		cursor := log.getCursor()
-		log.addKey(key, 0)
+		log.addChange(key, value, 0)
 		cursor.Position = position
-		if listed, _ := log.listKeys(cursor); position == 0 {
-			require.Equal(t, string(key), string(listed[0]))
+		if listed, _ := log.listChanges(cursor); position == 0 {
+			require.Equal(t, string(key), string(listed[0].key))
+			require.True(t, listed[0].value == nil || bytes.Equal(value, listed[0].value))
 		}
 	})
 }

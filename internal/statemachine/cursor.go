@@ -23,8 +23,14 @@ type cursor struct {
 
 	visitedCount int
 	seekCount    int
-	keyBudget    int
-	onKey        func() // Called for each visited key, unless it is nil.
+	vectorCount  int
+	// skippedVectorCount counts the hash vectors with keys outside the bounds; exactly, if visitsFirstKeys.
+	skippedVectorCount int
+	visitsFirstKeys    bool
+	hasSkippedKey      bool // Under vector.
+
+	keyBudget int
+	onKey     func() // Called for each visited key, unless it is nil.
 	// resumeKey is set once the budget is spent. It is the first hash vector
 	// that was not visited, so no vector is left half done.
 	resumeKey []byte
@@ -71,11 +77,16 @@ func (c *cursor) skipToMatch(valid bool) bool {
 				return false
 			}
 			c.vector = append(c.vector[:0], vector...)
+			c.vectorCount, c.hasSkippedKey = c.vectorCount+1, false
 		}
 		isBelow := bytes.Compare(key[split:], c.lower) < 0
-		switch {
-		case !isBelow && bytes.Compare(key[split:], c.upper) < 0:
+		if !isBelow && bytes.Compare(key[split:], c.upper) < 0 {
 			return true
+		}
+		if !c.hasSkippedKey {
+			c.skippedVectorCount, c.hasSkippedKey = c.skippedVectorCount+1, true
+		}
+		switch {
 		case stepCount < maxStepsBeforeSeek:
 			valid = c.iterator.NextPrefix()
 		case isBelow:
@@ -97,6 +108,9 @@ func (c *cursor) buildKey(suffix []byte) []byte {
 func (c *cursor) seekNextVector() bool {
 	c.seekCount++
 	target := c.buildKey(c.lower)
+	if c.visitsFirstKeys {
+		target = target[:len(c.vector)]
+	}
 	for index := len(c.vector) - 1; index >= 0; index-- {
 		if target[index]++; target[index] != 0 {
 			return c.iterator.SeekGE(target)

@@ -25,9 +25,10 @@ type ReadPlan struct {
 
 	partition *protocol.Descriptor
 	request   *protocol.ReadRequest
-	schema    *rowcodec.Schema    // Nil for raw keys.
-	selection *protocol.Selection // The part of a scan that the partition owns.
-	newest    newestPlan
+	schema    *rowcodec.Schema       // Nil for raw keys.
+	selection *protocol.Selection    // The part of a scan that the partition owns.
+	ordered   *orderedScan           // Nil unless the request is an ordered scan.
+	list      *listPlan              // Nil unless the request is a ListStep.
 	cursor    *protocol.ChangeCursor // Nil unless the request tracks changes.
 	changes   *changePlan            // Nil unless the request is a ChangeCheck.
 	cacheMiss CacheMiss              // Receives the row of a point read of one key.
@@ -56,19 +57,19 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		plan.changes = s.planChangeCheck(request.ChangeCheck)
 		return plan, plan.changes.answerFromMemory()
 	}
-	if request.TracksChanges {
+	if request.TracksChanges || request.List != nil {
 		plan.cursor = s.changes.getCursor()
 	}
-	if err == nil && len(s.prepared) > 0 {
+	// A ListStep reports the prepared writes instead.
+	if err == nil && len(s.prepared) > 0 && (request.List == nil || request.Scan == nil) {
 		err = s.checkReadLocks(partition, request)
 	}
 	if err == nil && request.Scan != nil {
 		plan.selection = request.Scan.Selection.Clip(partition.Start, partition.End)
-		if plan.schema != nil && partition.Layout.EqualVT(plan.schema.Table.Layout) {
-			if plan.newest = s.newest.planScan(partition.Layout, request.Scan, plan.selection); plan.newest.page != nil {
-				plan.newest.page.ChangeCursor = plan.cursor
-				return plan, plan.newest.page
-			}
+		var page *protocol.ReadResponse
+		if page, err = s.planScan(&plan); page != nil {
+			page.ChangeCursor = plan.cursor
+			return plan, page
 		}
 	}
 	response, _ := toReadResponse(nil, err)
@@ -79,6 +80,26 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		})
 	}
 	return plan, response
+}
+
+// planScan returns the response to a scan if the caches hold all of it.
+func (s *State) planScan(plan *ReadPlan) (_ *protocol.ReadResponse, err error) {
+	scan, step := plan.request.Scan, plan.request.List
+	switch {
+	case step == nil && scan.Order == protocol.ScanOrder_ORDER_STORAGE:
+	case plan.schema == nil || scan.CountOnly:
+		err = newInvalidRequest("an ordered scan requires a table and rows")
+	case step != nil:
+		if plan.list, err = s.planList(plan.partition, plan.schema, scan.Selection, step); err == nil && plan.list.isDone() {
+			return plan.list.finish(), nil
+		}
+	default:
+		plan.ordered = newOrderedScan(plan.schema, plan.selection, scan)
+		if err = plan.ordered.readCaches(s, plan.partition); err == nil && plan.ordered.isDone() {
+			return plan.ordered.response, nil
+		}
+	}
+	return nil, err
 }
 
 // MayReadLastRun reports whether the plan of request may read a key that the last run
@@ -120,8 +141,12 @@ func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadRes
 		return &protocol.ReadResponse{IsUnchanged: !isChanged}, err
 	case scan == nil:
 		response, err = p.readKeys(iterator)
+	case p.list != nil:
+		response, err = p.list.readStorage(iterator, p.OnScannedKey)
+	case p.ordered != nil:
+		response, err = toReadResponse(p.ordered.response, p.ordered.readStorage(iterator, p.OnScannedKey))
 	default:
-		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, p.newest, maxPageVisitedKeys, p.OnScannedKey))
+		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, maxPageVisitedKeys, p.OnScannedKey))
 	}
 	if err == nil {
 		response.ChangeCursor = p.cursor

@@ -41,6 +41,7 @@ type RowCache struct {
 	shards    [rowCacheShardCount]rowCacheShard
 	ringBytes int
 	lastEpoch atomic.Uint64
+	keys      keyCache // Puts the keys of the rows in order.
 	// readTables has bit id%64 set once a row of table id was read by key. Writes to
 	// other tables, and to most indexes, are cached only while there is unused space.
 	readTables atomic.Uint64
@@ -86,8 +87,10 @@ type uncommittedWrite struct{ version *atomic.Uint64 }
 
 // NewRowCache returns a cache that uses at most capacityBytes.
 func NewRowCache(capacityBytes int64) *RowCache {
+	keyBytes := capacityBytes / keyCacheDivisor
+	capacityBytes -= keyBytes
 	bucketCount := max(1, int(capacityBytes/rowCacheShardCount/(ringBytesPerBucket+8*slotsPerBucket)))
-	return &RowCache{ringBytes: bucketCount * ringBytesPerBucket}
+	return &RowCache{ringBytes: bucketCount * ringBytesPerBucket, keys: keyCache{capacityBytes: int(keyBytes)}}
 }
 
 // UseRowCache makes a State that Load returned, and its descendants, use cache.

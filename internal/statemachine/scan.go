@@ -1,9 +1,6 @@
 package statemachine
 
 import (
-	"bytes"
-	"fmt"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
@@ -11,81 +8,68 @@ import (
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
+// stepsPerLookup is what the lookup of an index entry's row counts against a page's key budget.
+const stepsPerLookup = 4
+
 // pageBuilder turns the keys of a selection into a ReadResponse.
 type pageBuilder struct {
-	lookup    *pebble.Iterator // For rows that an index entry refers to.
-	schema    *rowcodec.Schema
-	scan      *protocol.ScanRequest
-	filter    []byte
-	isIndex   bool
-	evaluator expression.Evaluator
-	rowKey    []byte // Reused buffer.
-	response  *protocol.ReadResponse
-	onKey     func() // May be nil.
+	lookup      *pebble.Iterator // For rows that an index entry refers to.
+	schema      *rowcodec.Schema
+	scan        *protocol.ScanRequest
+	filter      []byte
+	isIndex     bool
+	omitsValues bool
+	evaluator   expression.Evaluator
+	rowKey      []byte // Reused buffer.
+	response    *protocol.ReadResponse
 }
 
-// scanPage reads one page of selection, which replaces scan.Selection, and
-// visits about keyBudget keys at most. It calls onKey, which may be nil, for each.
-func scanPage(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest, newest newestPlan, keyBudget int, onKey func()) (*protocol.ReadResponse, error) {
-	isOrdered := scan.Order != protocol.ScanOrder_ORDER_STORAGE
-	if isOrdered && (schema == nil || scan.CountOnly) {
-		return nil, newInvalidRequest("%v requires a table and rows", scan.Order)
+func newPageBuilder(schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest) pageBuilder {
+	page := pageBuilder{schema: schema, scan: scan, response: &protocol.ReadResponse{}}
+	if schema != nil {
+		page.filter, page.isIndex = selection.Filter, getScannedID(selection) != selection.TableId
 	}
-	page := &pageBuilder{
-		lookup: iterator, schema: schema, scan: scan, filter: selection.Filter, onKey: onKey,
-		isIndex: schema != nil && getScannedID(selection) != selection.TableId,
+	if scan.ComputeDigest {
+		page.response.Digest = &protocol.Digest{}
 	}
-	if newest.keys != nil {
-		page.resetResponse()
-		if isComplete, err := page.addListedKeys(selection, newest.keys); isComplete || err != nil {
-			return page.response, err
-		}
-	}
-	page.resetResponse()
+	return page
+}
+
+// scanPage reads one page of selection, which replaces scan.Selection, in storage order.
+// It visits about keyBudget keys at most, and calls onKey, which may be nil, for each.
+func scanPage(
+	iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest,
+	keyBudget int, onKey func(),
+) (*protocol.ReadResponse, error) {
 	c, err := newCursor(iterator, selection, keyBudget)
 	if err != nil {
 		return nil, err
 	}
-	c.onKey = onKey
-	if isOrdered {
-		var first []candidate
-		first, err = page.addInSuffixOrder(c)
-		// A listed key costs about as much as a seek.
-		if err == nil && newest.cache != nil && c.resumeKey == nil && len(first) == int(scan.RowLimit) && c.seekCount > len(first) {
-			newest.recordScan(selection, first)
-		}
-	} else {
-		err = page.addInStorageOrder(c)
-	}
+	page := newPageBuilder(schema, selection, scan)
+	page.lookup, c.onKey = iterator, onKey
+	c.visitsFirstKeys = scan.ComputeDigest && scan.Selection != nil // A commit's validation has none.
+	err = page.addInStorageOrder(c)
 	if closeErr := c.close(); closeErr != nil {
 		return nil, closeErr
 	}
 	page.response.ExaminedCount = uint64(c.visitedCount)
+	page.response.ValidationCost += uint64(protocol.SkippedVectorCost * c.skippedVectorCount)
 	return page.response, err
 }
 
-func (p *pageBuilder) resetResponse() {
-	if p.response = (&protocol.ReadResponse{}); p.scan.ComputeDigest {
-		p.response.Digest = &protocol.Digest{}
-	}
-}
-
 func (p *pageBuilder) addInStorageOrder(c *cursor) error {
-	isAtMatch := c.moveToFirst()
-	for ; isAtMatch; isAtMatch = c.moveToNext() {
-		value, err := getValue(c.iterator)
+	for isAtMatch := c.moveToFirst(); isAtMatch; isAtMatch = c.moveToNext() {
+		p.response.ValidationCost++
+		row, err := p.readCurrentRow(c)
+		if err == nil {
+			err = p.addRow(row)
+		}
 		if err != nil {
 			return err
 		}
-		if err := p.addEntry(c.iterator.Key(), value); err != nil {
-			return err
-		}
-		if p.isIndex {
-			c.keyBudget -= 4 // The lookup of the row costs a seek.
-		}
 		if p.isFull() || c.isBudgetSpent() {
 			// A page ends right after its last row, so that a validated read covers no more than it must.
-			p.response.ResumeKey = protocol.GetNextKey(bytes.Clone(c.iterator.Key()))
+			p.response.ResumeKey = protocol.GetNextKey(c.iterator.Key())
 			return nil
 		}
 	}
@@ -97,46 +81,75 @@ func (p *pageBuilder) isFull() bool {
 	return len(p.response.Rows) >= maxPageBytes || p.scan.RowLimit > 0 && p.response.RowCount >= uint64(p.scan.RowLimit)
 }
 
-// addEntry adds the row of one key of the selection, if it matches the filter.
-func (p *pageBuilder) addEntry(key, value []byte) (err error) {
-	if p.isIndex && p.scan.CountOnly && !p.scan.ComputeDigest && len(p.filter) == 0 {
-		p.response.RowCount++
-		return nil
+// needsValues reports whether the page depends on more than the scanned keys.
+func (p *pageBuilder) needsValues() bool {
+	return len(p.filter) > 0 || p.scan.ComputeDigest || !p.scan.CountOnly && !p.omitsValues
+}
+
+// readCurrentRow is readRow for the key of c.
+func (p *pageBuilder) readCurrentRow(c *cursor) (protocol.PackedRow, error) {
+	value, err := getValue(c.iterator)
+	if err != nil {
+		return protocol.PackedRow{}, err
 	}
-	row := protocol.PackedRow{Key: key, Value: value}
 	if p.isIndex {
-		p.rowKey = p.schema.AppendRowKey(p.rowKey[:0], key, value)
-		row = protocol.PackedRow{Key: p.rowKey, IndexKey: key}
-		if row.Value, err = seekValue(p.lookup, p.rowKey); err != nil {
-			return err
-		}
-		if row.Value == nil {
-			return newInvalidRequest("index entry %x refers to the missing row %x", key, p.rowKey)
-		}
+		c.keyBudget -= stepsPerLookup
 	}
-	if len(p.filter) > 0 && p.schema != nil {
-		if matches, err := p.evaluator.Match(p.schema, p.filter, row.Value); err != nil || !matches {
-			return err
-		}
+	return p.readRow(c.iterator.Key(), value)
+}
+
+// locateRow returns the keys of the row of a scanned key. value is read only for an index
+// entry. The result is valid until the next call.
+func (p *pageBuilder) locateRow(key, value []byte) protocol.PackedRow {
+	if !p.isIndex {
+		return protocol.PackedRow{Key: key}
 	}
+	p.rowKey = p.schema.AppendRowKey(p.rowKey[:0], key, value)
+	return protocol.PackedRow{Key: p.rowKey, IndexKey: key}
+}
+
+// readRow is locateRow with the row's value, if the page needs it. value may be nil for a primary key.
+func (p *pageBuilder) readRow(key, value []byte) (row protocol.PackedRow, err error) {
+	if row = p.locateRow(key, value); !p.isIndex {
+		row.Value = value
+	}
+	if row.Value == nil && p.needsValues() {
+		row.Value, err = p.seekRow(row.Key)
+	}
+	return row, err
+}
+
+func (p *pageBuilder) seekRow(key []byte) ([]byte, error) {
+	value, err := seekValue(p.lookup, key)
+	if value == nil && err == nil {
+		err = newInvalidRequest("an index refers to the missing row %x", key)
+	}
+	return value, err
+}
+
+func (p *pageBuilder) matchRow(value []byte) (bool, error) {
+	return p.evaluator.Match(p.schema, p.filter, value)
+}
+
+// addRow adds row if it matches the filter.
+func (p *pageBuilder) addRow(row protocol.PackedRow) error {
+	isMatch, err := p.matchRow(row.Value)
+	if isMatch {
+		p.addMatchingRow(row)
+	}
+	return err
+}
+
+func (p *pageBuilder) addMatchingRow(row protocol.PackedRow) {
 	p.response.RowCount++
 	if p.scan.ComputeDigest {
 		p.response.Digest.AddRow(row.Key, row.Value)
 	}
-	if !p.scan.CountOnly {
-		p.response.Rows = protocol.AppendPackedRow(p.response.Rows, row)
+	if p.scan.CountOnly {
+		return
 	}
-	return nil
-}
-
-// addKey is addEntry for a key whose value is not at hand.
-func (p *pageBuilder) addKey(key []byte) error {
-	value, err := seekValue(p.lookup, key)
-	if err != nil {
-		return err
+	if p.omitsValues {
+		row.Value = nil
 	}
-	if value == nil {
-		return fmt.Errorf("key %x disappeared from a consistent view of the database", key)
-	}
-	return p.addEntry(key, bytes.Clone(value))
+	p.response.Rows = protocol.AppendPackedRow(p.response.Rows, row)
 }

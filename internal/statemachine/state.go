@@ -46,7 +46,7 @@ type State struct {
 	locks       lockFilter                             // Summarizes prepared.
 
 	barrier *protocol.BarrierState // Of the newest backup, or nil.
-	newest  *newestCache           // Replaced whenever the partition's span changes.
+	keys    *cachedKeys            // Replaced whenever the partition's span changes.
 	changes *changeLog             // Replaced whenever the partition's span changes.
 	rows    cachedRows
 	// lastRunKeys has the bit of each key that the last run wrote; see getRunKeyBit.
@@ -65,7 +65,7 @@ func newState(partitionID uint64) *State {
 	prefix, _ := GetMetadataSpan(partitionID)
 	return &State{
 		prefix:   prefix,
-		newest:   &newestCache{},
+		keys:     &cachedKeys{},
 		changes:  &changeLog{},
 		tables:   map[uint32]table{},
 		outcomes: map[slotID]*outcome{},

@@ -25,6 +25,8 @@ type candidate struct {
 	hasValue  bool
 }
 
+func (c candidate) getKey() []byte { return c.data[:c.keyLength] }
+
 // topKeys keeps the first capacity keys in suffix order. Once it is full, it
 // is a heap with the last of them at the root, and it narrows the cursor's
 // bounds to the keys that would displace that one. The cost of a page is then
@@ -122,7 +124,9 @@ func (t *topKeys) collectBackward(firstKey []byte) error {
 	c := t.cursor
 	c.seekCount++
 	for valid := c.iterator.SeekLT(c.buildKey(c.upper)); valid; valid = c.iterator.Prev() {
-		c.visitedCount++
+		if c.visitedCount++; c.onKey != nil {
+			c.onKey()
+		}
 		if key := c.iterator.Key(); bytes.Compare(key, firstKey) < 0 || bytes.Compare(key[c.vectorLength:], c.lower) < 0 {
 			break
 		}
@@ -133,36 +137,27 @@ func (t *topKeys) collectBackward(firstKey []byte) error {
 	return c.iterator.Error()
 }
 
-// addInSuffixOrder fills the page with the first rows in suffix order. It
-// selects keys before it evaluates the filter, so that a filter that rarely
-// matches cannot make the work unbounded, and returns those keys.
-func (p *pageBuilder) addInSuffixOrder(c *cursor) ([]candidate, error) {
-	capacity := int(min(p.scan.RowLimit, maxCandidateCount))
-	if capacity == 0 {
-		capacity = maxCandidateCount
-	}
-	if len(p.filter) > 0 {
-		capacity = min(max(4*capacity, 128), maxCandidateCount)
-	}
-	top := &topKeys{cursor: c, order: p.scan.Order, capacity: capacity, candidates: make([]candidate, 0, min(capacity, 64))}
-	if err := top.collect(); err != nil {
-		return nil, err
-	}
-	p.response.ResumeKey = c.getResumeKey(false)
-	for index, next := range top.candidates {
-		var err error
-		if key := next.data[:next.keyLength]; next.hasValue {
-			err = p.addEntry(key, next.data[next.keyLength:])
-		} else {
-			err = p.addKey(key)
+// collectMatches is collect for the keys whose rows match the filter of page. It only moves
+// forward, which Pebble does fastest, so it costs at most as much as a scan in storage order.
+func (t *topKeys) collectMatches(page *pageBuilder) error {
+	c := t.cursor
+	for isAtMatch := c.moveToFirst(); isAtMatch; isAtMatch = c.moveToNext() {
+		row, err := page.readCurrentRow(c)
+		if err != nil {
+			return err
+		}
+		isMatch, err := page.matchRow(row.Value)
+		if isMatch {
+			err = t.addCurrentKey()
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if index == capacity-1 || p.isFull() {
-			p.response.LastSuffix = top.getSuffix(next)
+		if c.isBudgetSpent() {
+			c.resumeKey = protocol.GetNextKey(c.iterator.Key())
 			break
 		}
 	}
-	return top.candidates, nil
+	slices.SortFunc(t.candidates, t.compare)
+	return nil
 }

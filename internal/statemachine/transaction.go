@@ -61,7 +61,7 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 	if err != nil {
 		return nil, err
 	}
-	page, err := scanPage(iterator, schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true}, newestPlan{}, keyBudget, nil)
+	page, err := scanPage(iterator, schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true}, keyBudget, nil)
 	if closeErr := iterator.Close(); closeErr != nil {
 		return nil, closeErr
 	}

@@ -65,6 +65,7 @@ func (q *read) start(payload []byte) {
 		return
 	}
 	q.replica, q.confirmation.Owner = r, q
+	r.holds.update(&q.request)
 	q.submit()
 }
 

@@ -46,7 +46,7 @@ func (w *write) start(payload []byte) {
 		w.finish(&protocol.WriteResponse{Failure: failure})
 	case statemachine.IsCleanup(&w.request):
 		w.propose()
-	default:
+	case !w.replica.holds.delayWrite(w):
 		w.submit()
 	}
 }

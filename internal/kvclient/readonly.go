@@ -1,0 +1,33 @@
+package kvclient
+
+import "context"
+
+// SetReadOnly promises that the transaction will not write. Its lists then run as in an autocommit
+// query. Commit succeeds without a log entry, however the first list's range has changed since, if
+// the other reads were current at that list's instant. A call after the first read has no effect.
+func (t *Transaction) SetReadOnly() {
+	if t.readOnlyReads == nil && t.size.byteCount == 0 {
+		t.readOnlyReads = &ReadSet{client: t.client}
+	}
+}
+
+// trackReads returns the context for a read of t.
+func (t *Transaction) trackReads(ctx context.Context) context.Context {
+	if t.readOnlyReads == nil {
+		return ctx
+	}
+	if findReadSet(ctx) != nil { // A context has only one set.
+		t.readOnlyReads.Abandon()
+		return ctx
+	}
+	return t.readOnlyReads.Attach(ctx)
+}
+
+// isSerializedAtList reports whether a read-only transaction needs no commit.
+func (t *Transaction) isSerializedAtList(ctx context.Context) bool {
+	if t.readOnlyReads == nil || t.readOnlyReads.IsAbandoned() || len(t.writes.Writes) > 0 || t.startedCommit != nil {
+		return false
+	}
+	isCurrent, _ := t.readOnlyReads.holdsAtAnchor(ctx) // The commit meets the error again, or has no need to.
+	return isCurrent
+}

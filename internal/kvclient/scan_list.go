@@ -1,0 +1,215 @@
+package kvclient
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+)
+
+// listSource runs a descending scan with a limit as a list. Its rows need no further validation,
+// unless the query has other reads.
+//
+// The lists of a seller with several pieces share their rounds. Any other list first reads its
+// rows in pages, and is done if one response has them all.
+type listSource struct {
+	scanContext
+	limit int
+	rest  rowSource // Set if the rows are too large to hold back.
+	op    operation // Starts with the first round.
+}
+
+func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
+	if s.rest != nil {
+		return s.rest.fetchRows(neededCount)
+	}
+	reads := s.list.reads
+	readCount := reads.countReads()
+	l, err := s.runList()
+	if err != nil {
+		return nil, false, err
+	}
+	if l.lastPieces == nil {
+		reads.Abandon()
+	} else {
+		s.recordList(l, readCount)
+	}
+	return l.rows, s.rest == nil, s.recordInTransaction(l.rows)
+}
+
+// recordInTransaction adds the checks for the case that the commit cannot use the list's instant.
+func (s *listSource) recordInTransaction(rows []scannedRow) error {
+	if s.transaction == nil {
+		return nil
+	}
+	for _, row := range rows { // Reading one of them again then returns the listed version.
+		if err := s.transaction.recordRead(s.schema, row.Key, row.Value); err != nil {
+			return err
+		}
+	}
+	var frontier []byte
+	if len(rows) >= s.limit || s.rest != nil {
+		frontier = rows[len(rows)-1].sortKey
+	}
+	keyCount := uint64(len(rows))
+	if len(s.selection.Filter) > 0 {
+		keyCount = MaxScannedKeys
+	}
+	return s.recordOrderedRows(rows, frontier, keyCount)
+}
+
+func (s *listSource) close() {}
+
+// runList returns a list without lastPieces if the scan is too large to validate.
+func (s *listSource) runList() (*list, error) {
+	s.op = s.client.newOperation(s.ctx)
+	entry, err := s.client.findRoute(&s.op, s.selection.Start)
+	if err != nil {
+		return nil, err
+	}
+	l := &list{selection: s.selection, limit: s.limit}
+	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
+		l.startScan()
+		err = s.waitForList(l, func() { s.client.submitList(s.schema, l) })
+		if !errors.Is(err, errNeedsPages) {
+			return l, err
+		}
+	}
+	for isFirst := true; ; isFirst = false {
+		g, err := s.readPages(l)
+		if g == nil || err != nil {
+			return l, err
+		}
+		if isFirst { // Each page had a timeout of its own.
+			s.op = s.client.newOperation(s.ctx)
+		}
+		if err = s.waitForList(l, func() { go g.run() }); !errors.Is(err, errNeedsPages) {
+			return l, err
+		}
+	}
+}
+
+// waitForList calls start, which passes l to a group.
+func (s *listSource) waitForList(l *list, start func()) error {
+	// The group may still hold a canceled list when the caller reuses its buffers.
+	l.selection, l.done = s.selection.CloneVT(), make(chan error, 1)
+	s.client.lists.listCount.Inc()
+	start()
+	timer := time.NewTimer(time.Until(s.op.deadline))
+	defer timer.Stop()
+	select {
+	case err := <-l.done:
+		return err
+	case <-timer.C:
+	case <-s.ctx.Done():
+	}
+	l.isCanceled.Store(true)
+	return s.op.checkDeadline("the partitions of a list did not answer in time")
+}
+
+// readPages finds the rows of l with an ordered scan. Unless they are the result, it returns a
+// group of its own that watches them.
+func (s *listSource) readPages(l *list) (*listGroup, error) {
+	pages := &ReadSet{client: s.client}
+	source := &suffixOrderSource{scanContext: s.scanContext}
+	source.ctx, source.transaction, source.list = pages.Attach(s.ctx), nil, nil
+	source.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
+	rowCount, byteCount, isLast := l.limit, 0, false
+	if l.scanCount > 0 {
+		rowCount = l.getWatchLimit()
+	}
+	for l.rows = nil; !isLast && len(l.rows) < rowCount; {
+		rows, isLastRound, err := source.fetchRows(rowCount - len(l.rows))
+		if err != nil {
+			return nil, err
+		}
+		if isLast = isLastRound; l.rows == nil {
+			l.rows = rows
+		} else {
+			l.rows = append(l.rows, rows...)
+		}
+		if byteCount += countRowBytes(rows); byteCount > maxQueryBytes {
+			if l.lastPieces = nil; !isLast {
+				s.rest, source.transaction = source, s.transaction
+			}
+			return nil, nil
+		}
+	}
+	switch isAbandoned := pages.IsAbandoned(); {
+	case isAbandoned && len(l.rows) < l.limit:
+		l.lastPieces = nil // A log of changes does not last as long as such a scan.
+		return nil, nil
+	case !isAbandoned && pages.hasSingleVersion():
+		page := &pages.reads[0]
+		l.lastPieces = []pieceCursor{{start: s.selection.Start, end: s.selection.End, cursor: page.cursor, version: page.version}}
+		l.rows, l.firstPieces = l.rows[:min(len(l.rows), l.limit)], l.lastPieces
+		return nil, nil
+	}
+	return s.newPrivateGroup(l, pages.reads, isLast)
+}
+
+// newPrivateGroup returns a group in which l watches l.rows from the cursors of pages on.
+func (s *listSource) newPrivateGroup(l *list, pages []recordedRead, isWholeRange bool) (*listGroup, error) {
+	g := s.client.newListGroup(s.schema, s.selection.CloneVT())
+	if err := g.updatePieces(); err != nil {
+		return nil, err
+	}
+	isSeeded := make([]bool, len(g.pieces))
+	for _, page := range pages {
+		index := g.findPiece(page.selection.Start)
+		for ; index < len(g.pieces) && bytes.Compare(g.pieces[index].start, page.selection.End) < 0; index++ {
+			if piece := g.pieces[index]; isSeeded[index] {
+				piece.cursor = getEarlierCursor(piece.cursor, page.cursor)
+			} else {
+				piece.cursor, isSeeded[index] = page.cursor, true
+			}
+		}
+	}
+	l.startScan()
+	if l.spare, l.rows, l.firstPieces = l.rows, nil, g.listCursors(); !isWholeRange {
+		l.frontier = l.spare[len(l.spare)-1].sortKey
+	}
+	g.lists = []*list{l}
+	if err := l.finishScan(&g.rowTable); err != nil {
+		return nil, err
+	}
+	for index := range l.spare {
+		l.spare[index].Value = nil // No round checks a spare row.
+	}
+	return g, nil
+}
+
+// getEarlierCursor returns nil unless both cursors are in one log.
+func getEarlierCursor(left, right *protocol.ChangeCursor) *protocol.ChangeCursor {
+	switch {
+	case left.GetLogId() != right.GetLogId():
+		return nil
+	case left.GetPosition() < right.GetPosition():
+		return left
+	}
+	return right
+}
+
+// recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
+func (s *listSource) recordList(l *list, readCount int) {
+	pages := make([]recordedRead, len(l.lastPieces))
+	for index, piece := range l.lastPieces {
+		pages[index] = recordedRead{
+			schema: s.schema, selection: s.selection.WithSpan(piece.start, piece.end),
+			version: piece.version, cursor: piece.cursor, list: s.list,
+		}
+	}
+	if len(l.rows) < l.limit { // The pages are then validated as ranges.
+		for _, row := range l.rows {
+			index, _ := slices.BinarySearchFunc(pages[:len(pages)-1], row.Key, func(page recordedRead, key []byte) int {
+				return bytes.Compare(page.selection.End, key)
+			})
+			pages[index].getDigest().AddRow(row.Key, row.Value)
+		}
+	}
+	s.list.reads.setAnchor(listAnchor{list: s.list, pieces: l.firstPieces, readCount: readCount})
+	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), pages...)
+}
