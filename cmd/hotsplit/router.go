@@ -57,7 +57,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	running, err := router.Open(ctx, router.Config{
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
-		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed,
+		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed, RequiresRootPassword: isProtected,
 		RootPassword: rootPassword, AllowsRemoteRoot: f.isInsecure, MaxConnections: f.maxConnectionCount,
 		Logger: n.logger, Metrics: n.metrics,
 	})

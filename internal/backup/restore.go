@@ -152,7 +152,7 @@ func (s *session) restorePrivileges(ctx context.Context, privileges []byte) erro
 			return err
 		}
 		current := watcher.Get().Catalog
-		restored, err := accounts.KeepRootPassword(privileges, current.Privileges)
+		restored, err := accounts.KeepRootPassword(privileges, current)
 		if err == nil {
 			isDone, err = watcher.SetPrivileges(ctx, current.PrivilegesVersion, restored)
 		}

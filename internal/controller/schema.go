@@ -163,6 +163,7 @@ func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRe
 }
 
 func (s *service) setPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (*protocol.SetPrivilegesResponse, error) {
+	routerCount := s.watchers.getRouterCount()
 	response, err := s.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
 		if s.catalog.Catalog.PrivilegesVersion != request.ExpectedVersion {
 			return sqlerror.New(sqlerror.Retryable, "the privileges changed meanwhile")
@@ -178,6 +179,9 @@ func (s *service) setPrivileges(ctx context.Context, request *protocol.SetPrivil
 		return &protocol.SetPrivilegesResponse{}, nil
 	case err == nil && !response.Done:
 		return nil, errBusy
+	case err == nil:
+		// A grant must not stay usable through another router after REVOKE has returned.
+		s.watchers.waitForRouters(ctx, routerCount)
 	}
 	return &protocol.SetPrivilegesResponse{Swapped: true}, err
 }

@@ -189,6 +189,10 @@ func (c *connection) logIn(request loginRequest) (err error) {
 		Wake:            c.wake,
 		Disconnect:      c.close,
 	})
+	// The account may have been replaced since its password was verified.
+	if current, found := handler.GetPasswordHash(request.user, host); !found || !bytes.Equal(current, hash) {
+		return newAccessDeniedError(request.user, host, len(request.authResponse) > 0)
+	}
 	if err != nil || request.database == "" {
 		return err
 	}

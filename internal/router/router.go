@@ -42,6 +42,8 @@ type Config struct {
 	RootPassword string
 	// AllowsRemoteRoot lets root without a password log in from any host.
 	AllowsRemoteRoot bool
+	// RequiresRootPassword refuses to serve a stored root account that has no password.
+	RequiresRootPassword bool
 	// MaxConnections limits SQL clients; zero means mysqlserver.DefaultMaxConnections.
 	MaxConnections int
 
@@ -87,7 +89,8 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 		return nil, fmt.Errorf("open router: load the partition map from %v: %w", config.Controllers, err)
 	}
 	engine, err := sqlengine.New(ctx, sqlengine.Config{
-		KV: kv, Controller: controller, Watcher: watcher, RootPassword: config.RootPassword, AllowsRemoteRoot: config.AllowsRemoteRoot, Logger: logger,
+		KV: kv, Controller: controller, Watcher: watcher, Logger: logger, RootPassword: config.RootPassword,
+		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open router: %w", err)

@@ -13,7 +13,6 @@ package sqlengine
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -63,6 +62,8 @@ type Config struct {
 	// root can connect only from a loopback address, unless AllowsRemoteRoot is set.
 	RootPassword     string
 	AllowsRemoteRoot bool
+	// RequiresRootPassword makes New fail, and later refuses the login, if a stored root has no password.
+	RequiresRootPassword bool
 	// StatementMemoryBytes defaults to DefaultStatementMemoryBytes.
 	StatementMemoryBytes int
 	Logger               *slog.Logger
@@ -70,22 +71,18 @@ type Config struct {
 
 // Engine is safe for concurrent use. It has no goroutines.
 type Engine struct {
-	kv         *kvclient.Client
-	controller *controlclient.Client
-	watcher    *controlclient.Watcher
-	logger     *slog.Logger
-	startTime  time.Time
-	memory     scalar.MemoryBudget
-	accounts   atomic.Pointer[accountsVersion]
+	kv                   *kvclient.Client
+	controller           *controlclient.Client
+	watcher              *controlclient.Watcher
+	logger               *slog.Logger
+	startTime            time.Time
+	memory               scalar.MemoryBudget
+	accounts             atomic.Pointer[accountsVersion]
+	requiresRootPassword bool
 	// sessions maps connection ids to *Session.
 	sessions sync.Map
 	// sequences maps table ids to *sequence.
 	sequences sync.Map
-}
-
-type accountsVersion struct {
-	*accounts.Accounts
-	version uint64
 }
 
 // New returns an Engine. In a new cluster it creates the root account.
@@ -93,44 +90,11 @@ func New(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{kv: config.KV, controller: config.Controller, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
 	e.memory.StatementBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
 	e.memory.TotalBytes = totalMemoryFactor * e.memory.StatementBytes
-	if current := e.watcher.Get().Catalog; len(current.Privileges) == 0 {
-		encoded, err := accounts.EncodeRoot(config.RootPassword, config.RootPassword != "" || config.AllowsRemoteRoot)
-		if err == nil {
-			// If another router wins the swap, its root account applies.
-			_, err = e.watcher.SetPrivileges(ctx, current.PrivilegesVersion, encoded)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("create the root account: %w", err)
-		}
+	e.requiresRootPassword = config.RequiresRootPassword
+	if err := e.initializeAccounts(ctx, config); err != nil {
+		return nil, err
 	}
 	return e, nil
-}
-
-// getAccounts returns the accounts of the newest known catalog.
-func (e *Engine) getAccounts() *accountsVersion {
-	current := e.watcher.Get().Catalog
-	if cached := e.accounts.Load(); cached != nil && cached.version == current.PrivilegesVersion {
-		return cached
-	}
-	decoded, err := accounts.Decode(current.Privileges)
-	if err != nil {
-		e.logger.Error("cannot decode the accounts; access is denied", "version", current.PrivilegesVersion, "error", err)
-		decoded, _ = accounts.Decode(nil)
-	}
-	loaded := &accountsVersion{decoded, current.PrivilegesVersion}
-	e.accounts.Store(loaded)
-	return loaded
-}
-
-// GetCredential returns SHA1(SHA1(password)) of the account that user gets from
-// the IP address host. The hash is empty if the account has no password.
-func (e *Engine) GetCredential(user, host string) (passwordHash []byte, found bool) {
-	if _, passwordHash, found = e.getAccounts().FindLogin(user, host); !found {
-		// Another router may just have created the account.
-		e.tryRefresh(context.Background())
-		_, passwordHash, found = e.getAccounts().FindLogin(user, host)
-	}
-	return passwordHash, found
 }
 
 // tryRefresh returns the current catalog, or the cached one without a controller.

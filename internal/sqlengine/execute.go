@@ -11,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
@@ -168,7 +167,7 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	}
 	x.parsed = statement
 	switch node := statement.Node.(type) {
-	case nil:
+	case nil, *syntax.ActivateAllRoles:
 		return nil
 	case ast.SelectStatement:
 		return x.retryWithNewerCatalog(func() error { return x.runSelect(node) })
@@ -212,9 +211,8 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return x.showCluster(node)
 	case *ast.LockTables, *ast.UnlockTables, *ast.Flush, *ast.Analyze, *syntax.ToggleKeys:
 		return x.runMaintenance(node)
-	}
-	if accounts.IsStatement(statement.Node) {
-		return x.runAccountStatement(statement.Node.(ast.Statement))
+	case *syntax.ShowGrants:
+		return x.showGrants(node)
 	}
 	if change := x.findSchemaChange(statement.Node); change != nil {
 		if x.tableLock != nil && x.tableLock.hasRead {

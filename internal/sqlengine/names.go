@@ -9,18 +9,16 @@ import (
 	"github.com/hotsplit/hotsplit/internal/catalog"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/metadata"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
-// accountsDatabaseName is the read-only database that shows users and grants.
-const accountsDatabaseName = "mysql"
-
 var errNoDatabase = sqlerror.New(sqlerror.NoDatabaseSelected, "No database selected")
 
 func isSystemDatabase(name string) bool {
-	return strings.EqualFold(name, metadata.InformationSchemaName) || strings.EqualFold(name, accountsDatabaseName)
+	return strings.EqualFold(name, metadata.InformationSchemaName) || strings.EqualFold(name, accounts.DatabaseName)
 }
 
 // resolveDatabase returns a database that the account can see.
@@ -86,13 +84,13 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 			return relation, nil
 		}
 		return nil, sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%.100s' in information_schema", table)
-	case accountsDatabaseName:
+	case accounts.DatabaseName:
 		if err := x.getGrants().Check(database, table, PrivilegeSelect); err != nil {
 			return nil, err
 		}
-		columnNames, rows, err := x.engine.getAccounts().ReadTable(x.ctx, table)
+		columnNames, rows := x.engine.getAccounts().ReadTable(table)
 		if columnNames == nil {
-			return nil, cmp.Or(err, x.newUnknownTableError(name))
+			return nil, x.newUnknownTableError(name)
 		}
 		return scalar.NewTable(columnNames, rows), nil
 	}

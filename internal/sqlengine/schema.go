@@ -17,6 +17,8 @@ import (
 // findSchemaChange returns nil unless statement is a supported schema or partition change.
 func (x *execution) findSchemaChange(statement any) func() error {
 	switch node := statement.(type) {
+	case syntax.AccountStatement:
+		return func() error { return x.changeAccounts(node) }
 	case *syntax.CreateTable:
 		return func() error { return x.createTable(node) }
 	case *syntax.CreateTableGroup:

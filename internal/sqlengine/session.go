@@ -34,7 +34,7 @@ type SessionOptions struct {
 type Session struct {
 	engine  *Engine
 	options SessionOptions
-	account accounts.Name
+	account accounts.Identity
 	// grants caches the account's privileges at grantsVersion.
 	grants        *accounts.Grants
 	grantsVersion uint64
@@ -74,9 +74,7 @@ type sessionState struct {
 // NewSession starts a session. The caller must close it.
 func (e *Engine) NewSession(options SessionOptions) *Session {
 	s := &Session{engine: e, options: options, activity: activity{startTime: time.Now()}}
-	if name, _, found := e.getAccounts().FindLogin(options.User, options.Host); found {
-		s.account = name
-	}
+	s.account, _, _ = e.getAccounts().FindLogin(options.User, options.Host)
 	s.Reset()
 	e.sessions.Store(options.ConnectionID, s)
 	return s

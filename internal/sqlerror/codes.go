@@ -53,11 +53,14 @@ const (
 	TooManyTables             Code = 1116
 	TooManyColumns            Code = 1117
 	RowTooLarge               Code = 1118
+	NoMatchingAccount         Code = 1133
 	ValueCountMismatch        Code = 1136
 	InvalidRegexp             Code = 1139
 	NoSuchGrant               Code = 1141
 	TableAccessDenied         Code = 1142
+	IllegalGrant              Code = 1144
 	UnknownTable              Code = 1146
+	NoSuchTableGrant          Code = 1147
 	LocalFileDisabled         Code = 1148
 	PacketTooLarge            Code = 1153
 	PacketsOutOfOrder         Code = 1156
@@ -88,6 +91,7 @@ const (
 	OutOfRange                Code = 1264
 	DataTruncated             Code = 1265
 	IllegalCollationMix       Code = 1267
+	CannotRevokeAll           Code = 1269
 	UnknownCollation          Code = 1273
 	WrongIndexName            Code = 1280
 	NotUpdatable              Code = 1288
@@ -108,6 +112,7 @@ const (
 	TooManyPlaceholders       Code = 1390
 	AccountOperationFailed    Code = 1396
 	DataTooLong               Code = 1406
+	GrantToUnknownAccount     Code = 1410
 	TableDefinitionChanged    Code = 1412
 	ScaleTooBig               Code = 1425
 	PrecisionTooBig           Code = 1426
@@ -116,6 +121,7 @@ const (
 	DateTimeOverflow          Code = 1441
 	TooManyPreparedStatements Code = 1461
 	AutoIncrementExhausted    Code = 1467
+	NameTooLong               Code = 1470
 	UnknownPartitionColumn    Code = 1488
 	TooManyPartitions         Code = 1499
 	KeyLacksPartitionColumn   Code = 1503
@@ -127,15 +133,20 @@ const (
 	UnknownPartition          Code = 1735
 	TableGroupMismatch        Code = 1736
 	ReadOnlyTransaction       Code = 1792
+	WrongPasswordHash         Code = 1827
 	MalformedPacket           Code = 1835
 	QueryTimeout              Code = 3024
 	InvalidJSON               Code = 3140
 	JSONInKey                 Code = 3152
 	SecureTransportRequired   Code = 3159
 	CapacityExceeded          Code = 3170
+	UnknownRole               Code = 3523
+	RoleNotGranted            Code = 3530
+	CannotRenameRole          Code = 3532
 	InvalidWindowFunction     Code = 3593
 	RecursionTooDeep          Code = 3636
 	LocalFilesDisabled        Code = 3948
+	RoleCycle                 Code = 4027
 )
 
 // GetSQLState returns the SQLSTATE that MySQL sends with c.
@@ -180,7 +191,8 @@ func (c Code) GetSQLState() string {
 		PrivilegeRequired, WrongVariableValue, NotSupported, WrongIndexName, DoesNotExist, ScaleTooBig,
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
 		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
-		CollationMismatch, WrongFieldTerminators:
+		CollationMismatch, WrongFieldTerminators, NoMatchingAccount, IllegalGrant, NoSuchTableGrant,
+		GrantToUnknownAccount:
 		return "42000"
 	case TableExists:
 		return "42S01"

@@ -174,3 +174,23 @@ func TestDrainLetsTransactionsCommit(t *testing.T) {
 	<-drained
 	requireEqual(t, queryText(t, f.db, "SELECT * FROM order_items"), "7|1|1|5")
 }
+
+func TestProtectedRouterNeverServesRootWithoutPassword(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	config := router.Config{
+		Listener: listener, Network: transport.TCP{}, Controllers: []string{f.Controllers[0].Address},
+		RootPassword: "unused", RequiresRootPassword: true,
+	}
+	if _, err := router.Open(t.Context(), config); err == nil || !strings.Contains(err.Error(), "has no password") {
+		t.Fatalf("expected a refusal to start, actual: %v", err)
+	}
+	f.db.SetMaxOpenConns(1)
+	f.Execute(f.db, "ALTER USER root@localhost IDENTIFIED BY 'secret'")
+	_, address := f.startRouter(config)
+	_, err = testmysql.Open(t, "root:secret@tcp("+address+")/").Exec("SET PASSWORD = ''")
+	requireErrorCode(t, err, sqlerror.AccountOperationFailed)
+	f.Execute(f.db, "SET PASSWORD = ''")
+	requireErrorCode(t, testmysql.Open(t, "root@tcp("+address+")/").Ping(), sqlerror.AccessDenied)
+}

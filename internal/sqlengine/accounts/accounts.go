@@ -1,202 +1,121 @@
-// Package accounts holds users and grants.
+// Package accounts holds users, roles and grants.
 //
-// go-mysql-server defines their encoding and runs the statements that change
-// them. The encoded form is one value in the catalog, which a router replaces by
+// Their encoded form is one value in the catalog, which a router replaces by
 // compare-and-swap. An Accounts is one immutable version of it.
+//
+// A statement names an account by its exact user and host. Only a login matches
+// hosts as patterns. See journal/accounts.md.
 package accounts
 
 import (
 	"cmp"
-	"encoding/hex"
-	"errors"
-	"net/netip"
-	"regexp"
 	"slices"
-	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 )
 
-// Privilege is a set of privileges.
-type Privilege uint16
-
-// The privileges that hotsplit checks, in the order of libraryPrivileges.
 const (
-	PrivilegeSelect Privilege = 1 << iota
-	PrivilegeInsert
-	PrivilegeUpdate
-	PrivilegeDelete
-	PrivilegeCreate
-	PrivilegeDrop
-	PrivilegeAlter
-	PrivilegeIndex
-	PrivilegeProcess
-	PrivilegeSuper
-	privilegeCreateUser
+	rootUser  = "root"
+	localHost = "localhost"
 )
 
-var libraryPrivileges = []sql.PrivilegeType{
-	sql.PrivilegeType_Select, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_Delete,
-	sql.PrivilegeType_Create, sql.PrivilegeType_Drop, sql.PrivilegeType_Alter, sql.PrivilegeType_Index,
-	sql.PrivilegeType_Process, sql.PrivilegeType_Super, sql.PrivilegeType_CreateUser,
-}
-
-// tablePrivileges are those that can be granted on a table.
-var tablePrivileges = libraryPrivileges[:slices.Index(libraryPrivileges, sql.PrivilegeType_Process)]
-
-const localHost = "localhost"
-
-// Name identifies an account. Host may be a pattern.
+// Name identifies an account. Host is in lower case and may be a pattern.
 type Name struct {
 	User, Host string
 }
 
 func (n Name) String() string { return "'" + n.User + "'@'" + n.Host + "'" }
 
-// Accounts is safe for concurrent use.
+func (n Name) quote() string { return syntax.QuoteName(n.User) + "@" + syntax.QuoteName(n.Host) }
+
+func compareNames(left, right Name) int {
+	return cmp.Or(cmp.Compare(left.User, right.User), cmp.Compare(left.Host, right.Host))
+}
+
+func getName(account *protocol.Account) Name { return Name{account.User, account.Host} }
+
+func getRoleName(role *protocol.RoleGrant) Name { return Name{role.User, role.Host} }
+
+// Identity is the account that a session logged in to. It never refers to an
+// account that was created later under the same name.
+type Identity struct {
+	Name
+	ID uint64
+}
+
+// Accounts is safe for concurrent use. The zero value has no accounts.
 type Accounts struct {
-	database *mysql_db.MySQLDb
+	// Invariant: sorted by name without duplicates, and every granted role is in it.
+	sorted []*protocol.Account
 }
 
-// EncodeRoot returns accounts that hold only root. Unless allowsRemote is set,
+// NewRoot returns accounts that hold only root. Unless allowsRemote is set,
 // root can connect only from a loopback address.
-func EncodeRoot(password string, allowsRemote bool) ([]byte, error) {
-	database, persisted := mysql_db.CreateEmptyMySQLDb(), &persister{}
-	database.SetPersister(persisted)
-	editor := database.Editor()
-	defer editor.Close()
-	database.AddSuperUser(editor, "root", map[bool]string{false: localHost, true: "%"}[allowsRemote], password)
-	err := database.Persist(sql.NewEmptyContext(), editor)
-	return persisted.encoded, err
+func NewRoot(password string, allowsRemote bool) *Accounts {
+	root := &protocol.Account{User: rootUser, Host: localHost, PasswordHash: hashPassword(password)}
+	if allowsRemote {
+		root.Host = "%"
+	}
+	setPrivileges(root, object{}, globalPrivileges|privilegeGrantOption)
+	return &Accounts{[]*protocol.Account{root}}
 }
 
-// KeepRootPassword returns restored, with the root accounts of current if restored
-// has a root without a password. A restore must not unprotect a cluster.
-func KeepRootPassword(restored, current []byte) ([]byte, error) {
-	result, restoredErr := Decode(restored)
-	existing, currentErr := Decode(current)
-	if err := errors.Join(restoredErr, currentErr); err != nil {
-		return nil, err
-	}
-	persisted := &persister{}
-	result.database.SetPersister(persisted)
-	editor, reader := result.database.Editor(), existing.database.Reader()
-	defer editor.Close()
-	defer reader.Close()
-	replaced, kept := slices.Clone(editor.GetUsersByUsername("root")), reader.GetUsersByUsername("root")
-	if len(kept) == 0 || !slices.ContainsFunc(replaced, func(account *mysql_db.User) bool { return account.AuthString == "" }) {
-		return restored, nil
-	}
-	for _, account := range replaced {
-		editor.RemoveUser(mysql_db.UserPrimaryKey{User: account.User, Host: account.Host})
-	}
-	for _, account := range kept {
-		editor.PutUser(account)
-	}
-	err := result.database.Persist(sql.NewEmptyContext(), editor)
-	return persisted.encoded, err
-}
-
-// Decode parses encoded accounts.
-func Decode(encoded []byte) (*Accounts, error) {
-	database := mysql_db.CreateEmptyMySQLDb()
-	return &Accounts{database}, database.LoadData(sql.NewEmptyContext(), encoded)
-}
-
-// FindLogin returns the most specific account of user that matches the client's
-// address, and its SHA1(SHA1(password)), which is empty without a password.
-func (a *Accounts) FindLogin(user, address string) (name Name, passwordHash []byte, found bool) {
-	reader := a.database.Reader()
-	defer reader.Close()
-	candidates := slices.DeleteFunc(slices.Clone(reader.GetUsersByUsername(user)), func(account *mysql_db.User) bool {
-		return !matchHost(account.Host, address)
+func (a *Accounts) search(name Name) (index int, found bool) {
+	return slices.BinarySearchFunc(a.sorted, name, func(account *protocol.Account, name Name) int {
+		return compareNames(getName(account), name)
 	})
-	if len(candidates) == 0 {
-		return Name{}, nil, false
-	}
-	best := slices.MaxFunc(candidates, func(left, right *mysql_db.User) int {
-		return cmp.Or(cmp.Compare(getSpecificity(left.Host), getSpecificity(right.Host)), cmp.Compare(right.Host, left.Host))
-	})
-	passwordHash, err := hex.DecodeString(strings.TrimPrefix(best.AuthString, "*"))
-	return Name{best.User, best.Host}, passwordHash, err == nil && !best.Locked && !best.IsRole
 }
 
-// getSpecificity is higher the later the first wildcard comes.
-func getSpecificity(pattern string) uint {
-	return uint(strings.IndexAny(pattern, "%_"))
-}
-
-func matchHost(pattern, address string) bool {
-	if parsed, err := netip.ParseAddr(address); err == nil && parsed.IsLoopback() && strings.EqualFold(pattern, localHost) {
-		return true
-	}
-	wildcards := strings.NewReplacer("%", ".*", "_", ".")
-	isMatch, err := regexp.MatchString("(?i)^"+wildcards.Replace(regexp.QuoteMeta(pattern))+"$", address)
-	return err == nil && isMatch
-}
-
-// Grants holds the privileges of one account, including those of its roles.
-type Grants struct {
-	name       Name
-	privileges mysql_db.PrivilegeSet
-}
-
-// GetGrants returns empty grants for an account that does not exist.
-func (a *Accounts) GetGrants(name Name) *Grants {
-	reader := a.database.Reader()
-	defer reader.Close()
-	grants := &Grants{name, mysql_db.NewPrivilegeSet()}
-	keys := []mysql_db.UserPrimaryKey{{User: name.User, Host: name.Host}}
-	for _, edge := range reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: name.User, ToHost: name.Host}) {
-		keys = append(keys, mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost})
-	}
-	for _, key := range keys {
-		if account, found := reader.GetUser(key); found {
-			grants.privileges.UnionWith(account.PrivilegeSet)
-		}
-	}
-	return grants
-}
-
-// Check requires privilege on a table, on a whole database if table is empty, or
-// on everything if database is empty too.
-func (g *Grants) Check(database, table string, privilege Privilege) error {
-	onDatabase := g.privileges.Database(database)
-	for bit, required := range libraryPrivileges {
-		switch {
-		case privilege&(1<<bit) == 0 || g.privileges.Has(required):
-		case database == "":
-			return sqlerror.New(sqlerror.PrivilegeRequired, "Access denied; you need the %s privilege for this operation", required)
-		case onDatabase.Has(required):
-		case table == "":
-			return g.NewDatabaseError(database)
-		case !onDatabase.Table(table).Has(required):
-			return g.NewTableError(required.String(), database, table)
-		}
+// getAccount returns nil if there is no such account.
+func (a *Accounts) getAccount(name Name) *protocol.Account {
+	if index, found := a.search(name); found {
+		return a.sorted[index]
 	}
 	return nil
 }
 
-// CanSee reports whether the account has any privilege on a table, or within a
-// database if table is empty.
-func (g *Grants) CanSee(database, table string) bool {
-	onDatabase := g.privileges.Database(database)
-	hasGlobal := slices.ContainsFunc(tablePrivileges, func(privilege sql.PrivilegeType) bool { return g.privileges.Has(privilege) })
-	if table == "" {
-		return hasGlobal || onDatabase.HasPrivileges()
+// addAccount does nothing and returns false if the name is taken.
+func (a *Accounts) addAccount(account *protocol.Account) bool {
+	index, found := a.search(getName(account))
+	if !found {
+		a.sorted = slices.Insert(a.sorted, index, account)
 	}
-	return hasGlobal || onDatabase.Count() > 0 || onDatabase.Table(table).HasPrivileges()
+	return !found
 }
 
-// NewDatabaseError returns error 1044.
-func (g *Grants) NewDatabaseError(database string) error {
-	return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user %s to database '%s'", g.name, database)
+func (a *Accounts) removeAccount(name Name) {
+	if index, found := a.search(name); found {
+		a.sorted = slices.Delete(a.sorted, index, index+1)
+	}
 }
 
-// NewTableError returns error 1142.
-func (g *Grants) NewTableError(command, database, table string) error {
-	return sqlerror.New(sqlerror.TableAccessDenied, "%s command denied to user %s for table '%s.%s'", command, g.name, database, table)
+// removeDanglingRoles keeps a later account from inheriting the members of a dropped role.
+func (a *Accounts) removeDanglingRoles() {
+	for _, account := range a.sorted {
+		account.Roles = slices.DeleteFunc(account.Roles, func(role *protocol.RoleGrant) bool {
+			return a.getAccount(getRoleName(role)) == nil
+		})
+	}
+}
+
+func (a *Accounts) listAccountsOfUser(user string) []*protocol.Account {
+	start, _ := a.search(Name{User: user})
+	end, _ := a.search(Name{User: user + "\x00"})
+	return a.sorted[start:end]
+}
+
+// FindUnprotectedRoot returns a root account that can log in without a password.
+func (a *Accounts) FindUnprotectedRoot() (name Name, found bool) {
+	for _, account := range a.listAccountsOfUser(rootUser) {
+		if IsUnprotectedRoot(account.User, account.PasswordHash) && !account.Locked {
+			return getName(account), true
+		}
+	}
+	return Name{}, false
+}
+
+// IsUnprotectedRoot reports whether a login is that of a root without a password.
+func IsUnprotectedRoot(user string, passwordHash []byte) bool {
+	return user == rootUser && len(passwordHash) == 0
 }

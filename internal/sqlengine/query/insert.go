@@ -190,6 +190,14 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema, values 
 	if s.Err() != nil {
 		return nil
 	}
+	if slices.ContainsFunc(targets[0].assignments, func(current assignment) bool {
+		return slices.Contains(current.value.Sources, existing.source)
+	}) {
+		// An error message, or the count of affected rows, would reveal the value.
+		if _, err := s.Tables.ResolveTable(node.Table, accounts.PrivilegeSelect); err != nil {
+			s.Fail(err)
+		}
+	}
 	return &upsert{target: targets[0], inserted: s.inserted}
 }
 

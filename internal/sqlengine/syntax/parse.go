@@ -50,7 +50,9 @@ func Parse(query string, mode Mode) (*Statement, error) {
 		p.tokens = p.tokens[:len(p.tokens)-1]
 	}
 	if scanner.keepsTokens {
-		statement.Node = statementParsers[strings.ToUpper(p.readText())](p)
+		if statement.Node = parseAccountStatement(p); statement.Node == nil {
+			statement.Node = statementParsers[strings.ToUpper(p.readText())](p)
+		}
 		if statement.Node != nil && p.peek().kind != tokenEnd {
 			p.failAtToken("the end of the statement")
 		}

@@ -84,6 +84,19 @@ func (p *parser) readName() string {
 	}
 }
 
+// readString reads a string literal and decodes its escapes.
+func (p *parser) readString() string {
+	if p.peek().kind == tokenString {
+		for _, node := range p.parseExpressionList(p.readText()) {
+			if literal, ok := node.(*ast.SQLVal); ok {
+				return string(literal.Val)
+			}
+		}
+	}
+	p.failAtToken("a string")
+	return ""
+}
+
 func (p *parser) readNameList() []string {
 	names := []string{p.readName()}
 	for p.accept(",") {

@@ -17,6 +17,9 @@ var statementParsers = map[string]func(*parser) any{
 	"CREATE":   parseCreate,
 	"DO":       func(p *parser) any { return &Do{Expressions: p.parseExpressionList(p.readRest())} },
 	"DROP":     parseDrop,
+	"GRANT":    deferToLibrary,
+	"RENAME":   deferToLibrary,
+	"REVOKE":   deferToLibrary,
 	"ROLLBACK": func(p *parser) any { return parseEndTransaction(p, false) },
 	"SET":      parseSet,
 	"SHOW":     parseShow,
@@ -91,6 +94,9 @@ type ShowWarnings struct {
 }
 
 const maxShowLimit = 10_000
+
+// deferToLibrary registers a keyword that only parseAccountStatement needs the tokens of.
+func deferToLibrary(*parser) any { return nil }
 
 func parseBegin(p *parser) any {
 	p.accept("WORK")
