@@ -36,14 +36,19 @@ type list struct {
 	firstPieces, lastPieces []pieceCursor
 
 	needsScan                 bool
+	scan                      *keyScan // Of the current round, if needsScan.
 	scanCount, shortScanCount int
 	spare                     []scannedRow // Keys that the scan found below the watched ones, in order.
 	frontier                  []byte       // The scan is complete down to this suffix; nil for its whole range.
 	watched                   []listEntry
 	// checksPhantoms is set while every round since the scan has reported the rows that entered
 	// the range. A list with fewer rows than its limit needs that: it also says that there are no others.
-	checksPhantoms bool
-	phantoms       []phantom // Reported by the latest round.
+	checksPhantoms  bool
+	phantoms        []phantom // Reported by the latest round.
+	mayLackPhantoms bool      // A piece of that round had lost its cursor.
+	// mayLackMovedRows asks for one such report after pages of an index: a row may have
+	// moved from a page that was still to be read to one that had been.
+	mayLackMovedRows bool
 
 	// If only one piece has changed between the last two rounds, rows were current when that
 	// piece answered, provided that the others stay unchanged for another round.
@@ -71,58 +76,64 @@ func (l *list) getWatchLimit() int { return l.limit + (l.limit/16+1)<<min(l.scan
 
 // startScan discards all but the counters.
 func (l *list) startScan() {
-	l.needsScan, l.checksPhantoms, l.changingPiece = true, false, nil
+	l.needsScan, l.checksPhantoms, l.mayLackMovedRows, l.changingPiece = true, false, false, nil
 	l.spare, l.frontier, l.watched = nil, nil, l.watched[:0]
 }
 
-// addKeys takes one piece's answer to the scan.
-func (l *list) addKeys(keys *protocol.ListKeys) (err error) {
-	if keys.IsRefused {
-		return errNeedsPages
-	}
-	if bytes.Compare(keys.LastSuffix, l.frontier) > 0 {
-		l.frontier = keys.LastSuffix
-	}
-	return protocol.VisitPackedRows(keys.Rows, func(row protocol.PackedRow) {
-		if found := newScannedRow(l.selection, Descending, row); bytes.Compare(found.sortKey, l.frontier) >= 0 {
-			l.spare = append(l.spare, found)
-		}
-	})
-}
-
-// finishScan starts to watch the first keys, or asks for more.
+// finishScan takes the keys of l.scan, or asks for more.
 func (l *list) finishScan(table *rowTable) error {
-	l.spare = slices.DeleteFunc(l.spare, func(row scannedRow) bool { return bytes.Compare(row.sortKey, l.frontier) < 0 })
-	defer func() { l.scanCount++ }()
-	if len(l.spare) < l.limit && l.frontier != nil {
-		if l.shortScanCount++; l.shortScanCount > maxShortScans {
-			return errNeedsPages
-		}
-		l.startScan()
-		return nil
+	switch scan := l.scan; {
+	case scan.err != nil:
+		return scan.err
+	case len(scan.keys) >= l.limit || scan.frontier == nil:
+		l.startWatching(table, scan.keys, scan.frontier)
+	case scan.shortScanCount >= maxShortScans:
+		return errNeedsPages
+	default:
+		l.shortScanCount = scan.shortScanCount + 1
 	}
-	sortRows(l.spare, Descending)
-	l.watchSpareRows(table, l.getWatchLimit())
-	l.needsScan, l.checksPhantoms = false, l.frontier == nil && len(l.spare) == 0
 	return nil
 }
 
-// watchSpareRows watches up to count more rows. One that has a value is known as of the pieces' cursors.
-func (l *list) watchSpareRows(table *rowTable, count int) {
+// startWatching takes the sorted rows of the range down to frontier, or to its end if that is nil.
+func (l *list) startWatching(table *rowTable, rows []scannedRow, frontier []byte) {
+	l.spare, l.frontier = l.watchRows(table, rows, l.getWatchLimit()), frontier
+	l.needsScan, l.checksPhantoms = false, l.mayLackMovedRows || l.watchesWholeRange()
+	l.scanCount++
+}
+
+func (l *list) watchesWholeRange() bool { return l.frontier == nil && len(l.spare) == 0 }
+
+// watchRows watches up to count more of rows, and returns the rest. One that
+// has a value is known as of its piece's cursor.
+func (l *list) watchRows(table *rowTable, rows []scannedRow, count int) []scannedRow {
 	table.markCount++
 	for _, entry := range l.watched {
 		entry.row.mark = table.markCount
 	}
-	for l.watched = slices.Grow(l.watched, min(count, len(l.spare))); count > 0 && len(l.spare) > 0; l.spare = l.spare[1:] {
-		if row := table.addRow(l.spare[0].Row); row.mark != table.markCount {
+	for l.watched = slices.Grow(l.watched, min(count, len(rows))); count > 0 && len(rows) > 0; rows = rows[1:] {
+		if row := table.addRow(rows[0].Row); row.mark != table.markCount {
 			l.watched, row.mark = append(l.watched, listEntry{row: row}), table.markCount
 			count--
 		}
 	}
+	return rows
+}
+
+func (l *list) watchPhantoms(table *rowTable) {
+	rows := make([]scannedRow, len(l.phantoms))
+	for index, entered := range l.phantoms {
+		rows[index].Key = entered.key
+	}
+	l.watchRows(table, rows, len(rows))
 }
 
 // evaluate takes the outcome of a round in which the list watched rows. It reports whether l.rows is the result.
 func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
+	if l.mayLackMovedRows {
+		l.watchPhantoms(table)
+		l.mayLackMovedRows, l.checksPhantoms = false, l.watchesWholeRange()
+	}
 	changes := l.summarizeChanges(table.round)
 	if l.changingPiece != nil && changes.piece == l.changingPiece && !changes.hasManyPieces {
 		return true, nil
@@ -138,16 +149,13 @@ func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 		l.checksPhantoms, l.phantoms = false, nil
 		changes = l.summarizeChanges(table.round)
 	case len(l.spare) > 0:
-		l.watchSpareRows(table, l.getWatchLimit()-len(l.rows))
+		l.spare = l.watchRows(table, l.spare, l.getWatchLimit()-len(l.rows))
 		changes.isIncomplete = true
 	case !l.checksPhantoms:
 		l.startScan()
 		changes.isIncomplete = true
 	case len(l.phantoms) > 0:
-		for _, entered := range l.phantoms {
-			l.spare = append(l.spare, scannedRow{Row: Row{Key: entered.key}})
-		}
-		l.watchSpareRows(table, len(l.spare))
+		l.watchPhantoms(table)
 	}
 	if changes.piece == nil && !changes.isIncomplete {
 		return true, l.checkSize()

@@ -68,6 +68,7 @@ type listGroup struct {
 
 	lists     []*list
 	pieces    []*listPiece
+	scans     []*keyScan           // Of the current round.
 	lockTimes map[string]time.Time // When each reported transaction was first seen, by id.
 	holdID    uint64               // Nonzero while the rounds hold writes.
 	holdTime  time.Time            // When the last hold began or ended.

@@ -118,6 +118,7 @@ func (g *listGroup) runRound() error {
 		return err
 	}
 	g.assignRows()
+	g.planScans()
 	var pieces []*listPiece
 	var requests []*protocol.ReadRequest
 	for _, piece := range g.pieces {
@@ -132,16 +133,16 @@ func (g *listGroup) runRound() error {
 		return err
 	}
 	g.client.lists.roundCount.Inc()
-	listErrs, holders := make([]error, len(g.lists)), []*protocol.LockHolder(nil)
+	var holders []*protocol.LockHolder
 	for index, piece := range pieces {
 		response := responses[index]
-		if err := cmp.Or(g.takeRows(piece, response.List), g.takeKeys(piece, response.List, listErrs)); err != nil {
+		if err := cmp.Or(g.takeRows(piece, response.List), g.takeKeys(piece, response.List)); err != nil {
 			return err
 		}
 		piece.cursor, piece.version, piece.holdID = response.ChangeCursor, getVersion(requests[index], response), g.holdID
 		holders = append(holders, response.Detail.GetHolders()...)
 	}
-	g.advanceLists(listErrs)
+	g.advanceLists()
 	return g.resolveExpiredLocks(holders)
 }
 
@@ -164,7 +165,7 @@ func (g *listGroup) assignRows() {
 				piece.newRows = append(piece.newRows, row)
 			}
 		}
-		l.phantoms = nil
+		l.phantoms, l.mayLackPhantoms = nil, false
 	}
 	maps.DeleteFunc(g.rows, func(_ string, row *watchedRow) bool { return row.sentRound != g.round })
 }
@@ -196,17 +197,14 @@ func (g *listGroup) newRequest(piece *listPiece) *protocol.ReadRequest {
 	step := request.List
 	step.LogId, step.Position = piece.cursor.GetLogId(), piece.cursor.GetPosition()
 	step.HoldId, step.IsHolding = cmp.Or(g.holdID, piece.holdID), g.holdID != 0
+	for _, scan := range g.scans {
+		rowLimit := estimatePieceRows(scan.rowCount, piece.share, scan.shortScanCount)
+		step.Scans = append(step.Scans, newListRange(scan.selection, rowLimit))
+	}
 	for _, l := range g.lists {
-		if !l.needsScan && !l.checksPhantoms {
-			continue
-		}
-		listRange := &protocol.ListRange{Lower: l.selection.Lower, Upper: l.selection.Upper, Filter: l.selection.Filter}
 		if l.checksPhantoms {
-			step.PhantomChecks = append(step.PhantomChecks, listRange)
-			continue
+			step.PhantomChecks = append(step.PhantomChecks, newListRange(l.selection, 0))
 		}
-		listRange.RowLimit = uint32(estimatePieceRows(l.getWatchLimit(), piece.share, l.shortScanCount))
-		step.Scans = append(step.Scans, listRange)
 	}
 	step.Keys, step.KnownKeyCount = make([][]byte, rowCount), uint32(len(piece.knownRows))
 	for index := range step.Keys {
@@ -267,40 +265,39 @@ func (g *listGroup) takeRows(piece *listPiece, result *protocol.ListResult) (err
 	return nil
 }
 
-// takeKeys passes the scans and the phantoms of piece to their lists, whose errors it adds to listErrs.
-func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult, listErrs []error) error {
-	scans, phantoms := result.GetScans(), result.GetPhantoms()
-	for index, l := range g.lists {
-		var err error
-		switch {
-		case l.needsScan && len(scans) == 0, l.checksPhantoms && len(phantoms) == 0:
-			return errListResult
-		case l.needsScan:
-			err, scans = l.addKeys(scans[0]), scans[1:]
-		case l.checksPhantoms && result.IsCursorLost:
-			err, phantoms = errCursorLost, phantoms[1:]
-		case l.checksPhantoms:
-			addPhantom := func(row protocol.PackedRow) { l.phantoms = append(l.phantoms, phantom{row.Key, piece}) }
-			err, phantoms = protocol.VisitPackedRows(phantoms[0].Rows, addPhantom), phantoms[1:]
+// takeKeys passes the keys of piece to the scans, and its phantoms to the lists.
+func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) error {
+	if len(result.GetScans()) != len(g.scans) {
+		return errListResult
+	}
+	for index, scan := range g.scans {
+		scan.addKeys(result.Scans[index])
+	}
+	phantoms := result.GetPhantoms()
+	for _, l := range g.lists {
+		if !l.checksPhantoms {
+			continue
 		}
-		listErrs[index] = cmp.Or(listErrs[index], err)
+		addPhantom := func(row protocol.PackedRow) { l.phantoms = append(l.phantoms, phantom{row.Key, piece}) }
+		if len(phantoms) == 0 || protocol.VisitPackedRows(phantoms[0].Rows, addPhantom) != nil {
+			return errListResult
+		}
+		l.mayLackPhantoms, phantoms = l.mayLackPhantoms || result.IsCursorLost, phantoms[1:]
 	}
 	return nil
 }
 
-// errCursorLost says that a list may have missed a row that entered its range.
-var errCursorLost = errors.New("a partition has lost the cursor of a list")
-
 // advanceLists ends the lists that are done.
-func (g *listGroup) advanceLists(listErrs []error) {
-	cursors, unfinished := g.listCursors(), g.lists[:0]
-	for index, l := range g.lists {
-		isDone, err := false, listErrs[index]
+func (g *listGroup) advanceLists() {
+	for _, scan := range g.scans {
+		scan.sortKeys()
+	}
+	cursors := g.listCursors()
+	g.lists = slices.DeleteFunc(g.lists, func(l *list) (isDone bool) {
+		var err error
 		switch {
-		case errors.Is(err, errCursorLost):
+		case l.mayLackPhantoms:
 			l.startScan()
-			err = nil
-		case err != nil:
 		case l.needsScan:
 			l.firstPieces, err = cursors, l.finishScan(&g.rowTable)
 		default:
@@ -308,14 +305,11 @@ func (g *listGroup) advanceLists(listErrs []error) {
 				l.lastPieces = cursors
 			}
 		}
-		if isDone || err != nil || l.isCanceled.Load() {
+		if isDone = isDone || err != nil || l.isCanceled.Load(); isDone {
 			l.done <- err
-		} else {
-			unfinished = append(unfinished, l)
 		}
-	}
-	clear(g.lists[len(unfinished):])
-	g.lists = unfinished
+		return isDone
+	})
 }
 
 // resolveExpiredLocks ends the transactions of holders that have blocked a list for lockTimeout.

@@ -139,7 +139,9 @@ func TestListShowsOneInstant(t *testing.T) {
 		actual := runList(t, client, scan)
 		store.setReadHook(nil)
 		isSelected := func(o order) bool { return o[columnCode] >= minimumCode }
-		compare := func(left, right order) int { return (&modelRun{table: listedTable}).compareOrders(index, Descending, left, right) }
+		compare := func(left, right order) int {
+			return (&modelRun{table: listedTable}).compareOrders(index, Descending, left, right)
+		}
 		require.True(t, model.isValid(actual, scan.Limit, isSelected, compare), "step %d: list %v of %d states", step, actual, len(model.states))
 	}
 	require.Equal(t, writeCount, store.writeCount.Load(), "write requests")

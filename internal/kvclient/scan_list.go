@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -169,13 +170,14 @@ func (s *listSource) newPrivateGroup(l *list, pages []recordedRead, isWholeRange
 		}
 	}
 	l.startScan()
-	if l.spare, l.rows, l.firstPieces = l.rows, nil, g.listCursors(); !isWholeRange {
-		l.frontier = l.spare[len(l.spare)-1].sortKey
+	isIndex := binary.BigEndian.Uint32(s.selection.Lower) != s.selection.TableId
+	g.lists, l.firstPieces, l.mayLackMovedRows = []*list{l}, g.listCursors(), isIndex && len(pages) > 0
+	var frontier []byte
+	if !isWholeRange {
+		frontier = l.rows[len(l.rows)-1].sortKey
 	}
-	g.lists = []*list{l}
-	if err := l.finishScan(&g.rowTable); err != nil {
-		return nil, err
-	}
+	l.startWatching(&g.rowTable, l.rows, frontier)
+	l.rows = nil
 	for index := range l.spare {
 		l.spare[index].Value = nil // No round checks a spare row.
 	}
