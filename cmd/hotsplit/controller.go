@@ -62,6 +62,10 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxControllerProcessorCount {
 		runtime.GOMAXPROCS(maxControllerProcessorCount)
 	}
+	markerLocation, err := f.prepareMarkerLocation(n.logger)
+	if err != nil {
+		return err
+	}
 	listener, err := n.network.Listen(f.listenAddress)
 	if err != nil {
 		return fmt.Errorf("invalid --listen: %w", err)
@@ -69,7 +73,7 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 	server := transport.NewServer(n.logger)
 	member, err := controller.Open(controller.Config{
 		FS: vfs.Default, Directory: f.dataDirectory, Network: n.network, Server: server,
-		Address: address, InitialAddresses: f.joinAddresses,
+		Address: address, InitialAddresses: f.joinAddresses, MarkerLocation: markerLocation,
 		Settings: f.applyTo(command, &protocol.ClusterSettings{}),
 		Now:      time.Now, Logger: n.logger, Metrics: n.metrics,
 	})

@@ -45,6 +45,7 @@ type nodeFlags struct {
 	// Controllers and stores only.
 	advertiseAddress string
 	dataDirectory    string
+	runtimeDirectory string
 }
 
 func (f *nodeFlags) addFlags(command *cobra.Command, defaultListenAddress string) {
@@ -63,6 +64,8 @@ func (f *nodeFlags) addStorageFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "`address` at which other nodes reach this one, fixed for the life of its data (default: --listen)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` for this node's data")
+	flags.StringVar(&f.runtimeDirectory, "runtime-dir", "",
+		"`directory` on tmpfs that outlasts the process, for the restart marker (default: /dev/shm/hotsplit-UID)")
 	requireFlags(command, "data-dir")
 }
 

@@ -80,6 +80,10 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	}
 	heapBudget := getHeapBudget(int64(f.memoryBytes))
 	cpuCount := tuneStoreRuntime(signalContext, heapBudget)
+	markerLocation, err := f.prepareMarkerLocation(n.logger)
+	if err != nil {
+		return err
+	}
 	// Listening comes first: registering would make a running store at this address lost.
 	listener, err := n.network.Listen(f.listenAddress)
 	if err != nil {
@@ -104,8 +108,8 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		GetWitnesses: link.client.GetWitnesses,
-		Zone:         f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, Logger: n.logger, Metrics: n.metrics,
+		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation,
+		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: osutil.NewYield(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/store"
 	"github.com/hotsplit/hotsplit/internal/transport"
 	"github.com/hotsplit/hotsplit/internal/wait"
@@ -49,6 +50,8 @@ type Config struct {
 	// InitialAddresses lists the founding controllers, in the same order on
 	// each of them. A controller that is not listed joins their group.
 	InitialAddresses []string
+	// MarkerLocation is as in store.Config.
+	MarkerLocation restartmarker.Location
 	// Settings apply when the cluster is created. Zero fields take defaults.
 	Settings *protocol.ClusterSettings
 	Now      func() time.Time
@@ -134,7 +137,8 @@ func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
 	localStore, err := store.Open(store.Config{
 		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
 		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness,
-		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
+		MarkerLocation: c.config.MarkerLocation,
+		Now:            c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
 	})
 	if err != nil {
 		return err

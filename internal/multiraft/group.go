@@ -177,6 +177,11 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 		g.removed = true
 		return g, nil
 	}
+	// Tables that are older than the start of the log were rolled back, and the log is discarded.
+	stored, exists := n.config.Log.GetState(g.id)
+	if n.lineage.marker.GetReplica(g.id).ReplicaID != g.replicaID || (exists && stored.BaseIndex > config.AppliedIndex) {
+		n.lineage.deleteClaim(g.id)
+	}
 	if !isContinued {
 		n.logQueue.batch.Reset(g.id, g.replicaID, g.hardState, config.AppliedIndex, config.AppliedTerm)
 		g.queueLogWrite(nil)
@@ -215,6 +220,9 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 		g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	} else {
 		g.electionDeadline = time.Now().Add(firstElectionDelay)
+	}
+	if !g.recovery.isActive() {
+		g.addClaim()
 	}
 	g.wake()
 	n.replayEarlyMessages(g.id)

@@ -68,6 +68,7 @@ func (n *Node) DropLog(partitionID uint64) {
 	n.mu.Lock()
 	defer n.unlock()
 	if n.groups[partitionID] == nil {
+		n.lineage.deleteClaim(partitionID)
 		n.logQueue.batch.Drop(partitionID)
 		n.requestLogWrite()
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/raftlog"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
@@ -48,6 +49,7 @@ type Host interface {
 type Config struct {
 	Identity *protocol.StoreIdentity
 	Log      *raftlog.Log
+	Marker   *restartmarker.Marker // Begun, and receiving the syncs of Log.
 	Network  transport.Network
 	Host     Host
 	Now      func() time.Time
@@ -90,10 +92,11 @@ type Node struct {
 	mu              sync.Mutex // Guards the fields below and the Raft state of all groups.
 	peers           map[uint64]*peer
 	forgotten       map[uint64]bool // Stores that the operator declared gone for good.
-	activeGroups    []*Group        // Need ticks.
-	dirtyGroups     []*Group        // May have a Ready.
-	proposerGroups  []*Group        // Have proposals that are not in the log.
-	dirtyPeers      []*peer         // Have output.
+	lineage         lineage
+	activeGroups    []*Group // Need ticks.
+	dirtyGroups     []*Group // May have a Ready.
+	proposerGroups  []*Group // Have proposals that are not in the log.
+	dirtyPeers      []*peer  // Have output.
 	earlyMessages   []earlyMessage
 	logQueue        *logQueue
 	entryCacheBytes int64
@@ -119,6 +122,7 @@ func NewNode(config Config) *Node {
 		stop:         make(chan struct{}),
 		groups:       map[uint64]*Group{},
 		peers:        map[uint64]*peer{},
+		lineage:      newLineage(config.Marker),
 		forgotten:    map[uint64]bool{},
 		logQueue:     &logQueue{},
 		lastTick:     time.Now(),

@@ -39,8 +39,9 @@ type peer struct {
 	// same from both sides.
 	live bool
 
-	dirty  bool
-	output protocol.RaftBatch
+	lineage peerLineage
+	dirty   bool
+	output  protocol.RaftBatch
 
 	confirms confirmQueue // Guarded by readConfirmer.mu.
 }
@@ -121,6 +122,7 @@ func (n *Node) sendBatch(p *peer) {
 	batch.FromBootId, batch.ToStoreId = n.bootID, p.storeID
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
 	batch.HeartbeatsRequired = p.groupCount > 0
+	n.lineage.completeBatch(&p.lineage, batch)
 
 	messages := batch.Messages
 	for rest := messages; ; {
@@ -165,6 +167,9 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	now := time.Now()
 	if now.Sub(p.lastHeard) >= peerTimeout || p.bootID != batch.FromBootId {
 		n.markPeerDirty(p) // Tells it at once that it is heard.
+	}
+	if n.lineage.receiveBatch(&p.lineage, batch) {
+		n.markPeerDirty(p)
 	}
 	p.lastHeard = now
 	if batch.HeartbeatsRequired {

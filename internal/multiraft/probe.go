@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 )
 
 // MustChildRecover reports whether the children of the split at index need
@@ -15,6 +16,13 @@ func (g *Group) MustChildRecover(index uint64) bool {
 	g.node.mu.Lock()
 	defer g.node.unlock()
 	return g.recovery.mustChildRecover(index)
+}
+
+// PrepareSplit must precede AddGroup for the children of the split at index.
+func (g *Group) PrepareSplit(index uint64, childIDs []uint64) {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	g.node.lineage.inheritClaim(g.id, index, childIDs)
 }
 
 // ForgetStores stops waiting for reports from stores that are gone for good.
@@ -52,10 +60,12 @@ func (g *Group) getLocalState() localState {
 }
 
 func (g *Group) startRecovery() {
-	now := time.Now()
+	now, marker := time.Now(), g.node.lineage.marker
+	claim := marker.GetReplica(g.id)
 	g.recovery = newRecovery(recoveryConfig{
 		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now,
 		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.loadedGeneration),
+		claim: claim, hasLostRecords: claim.ReplicaID == 0 && marker.HasLostRecords(),
 	})
 	g.tickRecovery(now)
 }
@@ -88,6 +98,18 @@ func (g *Group) executeRecovery(actions recoveryActions) {
 		g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, g.recovery.floorTerm)
 		g.wake()
 	}
+	if actions.hasEndedWait && !actions.isClaimConfirmed {
+		g.node.lineage.deleteClaim(g.id)
+	}
+	if actions.hasFinished {
+		g.addClaim()
+	}
+}
+
+func (g *Group) addClaim() {
+	g.node.lineage.addClaim(g.id, restartmarker.Replica{
+		ReplicaID: g.replicaID, FloorTerm: g.recovery.floorTerm, InheritIndex: g.recovery.inheritIndex,
+	})
 }
 
 func (g *Group) sendProbes() {
@@ -108,7 +130,7 @@ func (g *Group) sendProbes() {
 func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 	report := &protocol.RaftNotice{
 		PartitionId: probe.PartitionId, Kind: protocol.NoticeKind_NOTICE_REPORT, To: probe.From, BootId: probe.BootId,
-		Unverified: true,
+		Unverified: true, LineageConfirmed: p.lineage.isRecorded,
 	}
 	if g := n.groups[probe.PartitionId]; g != nil {
 		g.raiseTerm(probe.Term)

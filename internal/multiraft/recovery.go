@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 )
 
 const (
@@ -38,6 +39,9 @@ const (
 // group may have moved on to members that no report names. A witness outside the
 // group then supplies a membership from which the reports lead to the newest one.
 //
+// A replica whose log is complete by the restart marker has forgotten nothing. It needs
+// no floor, only a quorum that confirms its lineage.
+//
 // recovery is a pure state machine: it does no I/O, reads no clock and takes no lock.
 // probe.go connects it to a Group.
 type recovery struct {
@@ -65,6 +69,10 @@ type recoveryConfig struct {
 	startEntry entryID // The last entry of the log.
 	// startGeneration is the highest generation that applying the whole log could give.
 	startGeneration uint64
+	// claim is the replica's entry in the restart marker, or the zero value.
+	claim restartmarker.Replica
+	// hasLostRecords is set if the marker shows that the log lacks synced records.
+	hasLostRecords bool
 }
 
 // localState is the part of a replica's current state that its recovery reads.
@@ -80,8 +88,12 @@ type recoveryActions struct {
 	shouldProbe bool
 	// hasEndedWait is set once. The replica must raise its term to floorTerm.
 	hasEndedWait bool
+	// isClaimConfirmed accompanies hasEndedWait. Otherwise the claim may be false, and must be deleted.
+	isClaimConfirmed bool
 	// hasLostEntries accompanies hasEndedWait if a sole voter lacks committed entries.
 	hasLostEntries bool
+	// hasFinished is set once, when the log is known to be complete.
+	hasFinished bool
 }
 
 type entryID struct{ term, index uint64 }
@@ -111,7 +123,7 @@ func (r *recovery) mustChildRecover(index uint64) bool { return r.waiting || ind
 func (r *recovery) tick(local localState, now time.Time) recoveryActions {
 	actions := r.evaluate(local, now)
 	if r.admitsLog(local.lastWritten.term, local.lastWritten.index) {
-		r.reports = nil
+		r.reports, actions.hasFinished = nil, true
 	} else if now.Sub(r.lastProbe) >= probeInterval {
 		r.lastProbe, actions.shouldProbe = now, true
 	}
@@ -278,7 +290,8 @@ func (r *recovery) computeFloor(memberships []*protocol.Descriptor) (floor entry
 		}
 	}
 	newest := memberships[0]
-	if r.witness != nil && max(newest.Generation, r.witness.MinGeneration) > r.startGeneration {
+	lacksGeneration := r.witness != nil && max(newest.Generation, r.witness.MinGeneration) > r.startGeneration
+	if lacksGeneration || (r.hasLostRecords && newest.FindSoleVoter(nil).GetReplicaId() == r.replicaID) {
 		raise(entryID{r.startEntry.term, r.startEntry.index + 1})
 	}
 	if !r.isSoleVoter(newest) {
@@ -293,9 +306,40 @@ func (r *recovery) computeFloor(memberships []*protocol.Descriptor) (floor entry
 	return floor, floor.compare(r.startEntry) > 0
 }
 
+// isClaimConfirmed reports whether a quorum of each membership has seen no other lineage.
+func (r *recovery) isClaimConfirmed(memberships []*protocol.Descriptor) bool {
+	if r.claim.ReplicaID != r.replicaID || slices.ContainsFunc(memberships, r.isSoleVoter) {
+		return false
+	}
+	for _, partition := range memberships {
+		for _, voters := range listVoterSets(partition) {
+			var confirmedCount, unverifiedCount int
+			for _, replica := range voters {
+				report := r.reports[replica.StoreId]
+				isConfirmed := report.GetLineageConfirmed() && !r.isSilent(replica) && !r.forgotten[replica.StoreId]
+				if isConfirmed || replica.ReplicaId == r.replicaID {
+					confirmedCount++
+				}
+				if isConfirmed && report.Unverified {
+					unverifiedCount++
+				}
+			}
+			if confirmedCount-countOtherOldDisks(len(voters), unverifiedCount) <= len(voters)/2 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // evaluate sets the floors, and ends the wait, once the reports suffice.
 func (r *recovery) evaluate(local localState, now time.Time) recoveryActions {
 	memberships := r.listPossibleMemberships(local)
+	if r.waiting && r.isClaimConfirmed(memberships) {
+		r.waiting, r.reports = false, nil
+		r.floorTerm, r.inheritIndex = r.claim.FloorTerm, max(r.claim.InheritIndex, r.startEntry.index)
+		return recoveryActions{hasEndedWait: true, hasFinished: true, isClaimConfirmed: true}
+	}
 	isSufficient, needsFence := r.checkReports(memberships)
 	if !isSufficient || r.needsWitness(local) {
 		return recoveryActions{}

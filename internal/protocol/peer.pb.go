@@ -113,8 +113,14 @@ type RaftBatch struct {
 	HeartbeatsRequired bool           `protobuf:"varint,7,opt,name=heartbeats_required,json=heartbeatsRequired,proto3" json:"heartbeats_required,omitempty"`
 	Messages           []*RaftMessage `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
 	Notices            []*RaftNotice  `protobuf:"bytes,9,rep,name=notices,proto3" json:"notices,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Shared by the starts of the sender that each found the previous one's disk.
+	LineageId uint64 `protobuf:"fixed64,30,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// Random. Set while the sender has not recorded the receiver's lineage.
+	LineageChallenge uint64 `protobuf:"fixed64,31,opt,name=lineage_challenge,json=lineageChallenge,proto3" json:"lineage_challenge,omitempty"`
+	// The receiver's challenge, if the sender's restart marker is known to be true.
+	LineageResponse uint64 `protobuf:"fixed64,32,opt,name=lineage_response,json=lineageResponse,proto3" json:"lineage_response,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -208,6 +214,27 @@ func (x *RaftBatch) GetNotices() []*RaftNotice {
 		return x.Notices
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetLineageChallenge() uint64 {
+	if x != nil {
+		return x.LineageChallenge
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetLineageResponse() uint64 {
+	if x != nil {
+		return x.LineageResponse
+	}
+	return 0
 }
 
 // RaftMessage holds the fields of raftpb.Message that stores exchange.
@@ -478,9 +505,11 @@ type RaftNotice struct {
 	// In a report: the sender's own disk may be old, and it has not caught up yet.
 	Unverified bool `protobuf:"varint,14,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// In a report: the last entry that the sender knows to be committed.
-	CommitIndex   uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// In a report: the sender has recorded the lineage of the probe, and seen no other since.
+	LineageConfirmed bool `protobuf:"varint,31,opt,name=lineage_confirmed,json=lineageConfirmed,proto3" json:"lineage_confirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftNotice) Reset() {
@@ -616,6 +645,13 @@ func (x *RaftNotice) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
+}
+
+func (x *RaftNotice) GetLineageConfirmed() bool {
+	if x != nil {
+		return x.LineageConfirmed
+	}
+	return false
 }
 
 // ConfirmRequest asks a store whether its replicas have seen a higher term than
@@ -817,7 +853,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\rreplica.proto\"\xe1\x02\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\rreplica.proto\"\xd8\x03\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -829,7 +865,11 @@ const file_peer_proto_rawDesc = "" +
 	"\ahealthy\x18\x06 \x01(\bR\ahealthy\x12/\n" +
 	"\x13heartbeats_required\x18\a \x01(\bR\x12heartbeatsRequired\x121\n" +
 	"\bmessages\x18\b \x03(\v2\x15.hotsplit.RaftMessageR\bmessages\x12.\n" +
-	"\anotices\x18\t \x03(\v2\x14.hotsplit.RaftNoticeR\anotices\"\xd4\x03\n" +
+	"\anotices\x18\t \x03(\v2\x14.hotsplit.RaftNoticeR\anotices\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x1e \x01(\x06R\tlineageId\x12+\n" +
+	"\x11lineage_challenge\x18\x1f \x01(\x06R\x10lineageChallenge\x12)\n" +
+	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\"\xd4\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -855,7 +895,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xde\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x8b\x04\n" +
 	"\n" +
 	"RaftNotice\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12(\n" +
@@ -876,7 +916,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"unverified\x18\x0e \x01(\bR\n" +
 	"unverified\x12!\n" +
-	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\"\xc1\x01\n" +
+	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12+\n" +
+	"\x11lineage_confirmed\x18\x1f \x01(\bR\x10lineageConfirmed\"\xc1\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

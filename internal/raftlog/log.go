@@ -55,6 +55,8 @@ type Options struct {
 	Directory string // Created if it does not exist. Holds no other files.
 	// SegmentBytes is the size to which segments grow; 0 selects 16 MiB.
 	SegmentBytes int64
+	// OnSync, if set, receives the number of each record after its sync and before its Write returns.
+	OnSync func(recordNumber uint64)
 }
 
 // Log is an open Raft log.
@@ -63,6 +65,8 @@ type Log struct {
 	wakeReclaimer chan struct{}
 	closed        chan struct{}
 	background    sync.WaitGroup
+
+	recoveredRecordNumber uint64 // Immutable after Open.
 
 	// writeLock is a semaphore of capacity 1 that guards writer. Unlike a
 	// sync.Mutex, it may be held across I/O in a synctest bubble.
@@ -142,7 +146,7 @@ func (l *Log) GetState(groupID uint64) (GroupState, bool) {
 func (l *Log) ListGroups() []uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.Sorted(maps.Keys(l.groups))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.groups)), func(id uint64) bool { return id == incarnationGroupID })
 }
 
 // GetTerm returns the term at an index in [BaseIndex, LastIndex]. It returns

@@ -67,7 +67,7 @@ func (l *Log) recoverSegments() error {
 		}
 		l.liveBytes += l.groups[groupID].getLiveBytes()
 	}
-	l.writer.lastRecordNumber = r.lastRecordNumber
+	l.writer.lastRecordNumber, l.recoveredRecordNumber = r.lastRecordNumber, r.lastRecordNumber
 	if err := l.resumeWriting(&content); err != nil {
 		return err
 	}

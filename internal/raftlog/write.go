@@ -141,6 +141,9 @@ func (l *Log) writeRecord(changes []change, firstSequence uint32, class reserveC
 		return l.failWriter(err)
 	}
 	w.lastRecordNumber++
+	if onSync := l.directory.options.OnSync; onSync != nil {
+		onSync(w.lastRecordNumber)
+	}
 
 	l.mu.Lock()
 	for i := range changes {

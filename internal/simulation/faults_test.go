@@ -33,6 +33,9 @@ var allFaults = []fault{
 	{"sync-error", (*injector).failSyncs},
 	{"old-disk", (*injector).rollBackDisk},
 	soleVoterDiskFault,
+	{"old-marker", (*injector).returnToOldMarker},
+	{"old-tables", (*injector).rollBackTables},
+	{"total-kill", (*injector).killAllProcesses},
 	{"empty-disk", (*injector).eraseDisk},
 	{"damaged-disk", (*injector).damageDisk},
 	{"cloned-disk", (*injector).runClone},
@@ -115,12 +118,17 @@ func (j *injector) cutPower() {
 }
 
 func (j *injector) cutAllPower() {
-	var restores []func()
 	survivalRate := drawSurvivalRate()
+	j.interruptMany(func(n *node) func() { return n.cutPowerKeeping(survivalRate) })
+}
+
+// interruptMany stops the stores, the controllers or all nodes at once, and restores them one by one.
+func (j *injector) interruptMany(interrupt func(*node) (restore func())) {
+	var restores []func()
 	for _, n := range chooseOne(j.stores, j.controllers, j.listNodes()) {
 		if !j.isBusy[n.name] {
 			j.isBusy[n.name] = true
-			restores = append(restores, combineFunctions(n.cutPowerKeeping(survivalRate), func() { j.isBusy[n.name] = false }))
+			restores = append(restores, combineFunctions(interrupt(n), func() { j.isBusy[n.name] = false }))
 		}
 	}
 	for _, index := range rand.Perm(len(restores)) {

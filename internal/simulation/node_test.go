@@ -16,6 +16,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/controller"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/simulation/deterministic"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
@@ -38,6 +39,7 @@ type node struct {
 	zone    string
 	main    func(*instance) error
 	disk    *simdisk.Disk
+	memory  *simdisk.Disk // The tmpfs. Nil until the first start after a boot.
 	// earlyDisk is a copy from the time when the node may have been a sole voter, or nil.
 	earlyDisk   *simdisk.Disk
 	diskFaults  simdisk.Faults
@@ -88,6 +90,13 @@ func (n *node) setDiskFaults(faults simdisk.Faults) {
 func (n *node) replaceDisk(disk *simdisk.Disk) {
 	n.disk = disk
 	n.setDiskFaults(n.diskFaults)
+}
+
+func (n *node) getMarkerLocation() restartmarker.Location {
+	if n.memory == nil {
+		n.memory = simdisk.New()
+	}
+	return restartmarker.Location{FS: n.memory, Directory: "/"}
 }
 
 // start does nothing if the process is running.
@@ -169,6 +178,7 @@ func (n *node) cutPowerKeeping(survivalRate float64) (restore func()) {
 	heal := n.cluster.isolate(n)
 	n.kill()
 	n.replaceDisk(n.disk.CloneAfterPowerLoss(survivalRate))
+	n.memory = nil
 	return func() {
 		heal()
 		n.start()
@@ -232,6 +242,7 @@ func runController(i *instance) error {
 	server := transport.NewServer(i.logger)
 	running, err := controller.Open(controller.Config{
 		FS: i.disk, Directory: dataDirectory, Network: i.host, Server: server, Address: i.address,
+		MarkerLocation:   i.getMarkerLocation(),
 		InitialAddresses: i.cluster.listControllerAddresses(), Settings: i.cluster.options.settings, Now: i.getTime, Logger: i.logger,
 	})
 	if err != nil {
@@ -249,7 +260,7 @@ func runStore(i *instance) (err error) {
 	config.FS, config.Directory, config.Network, config.Server = i.disk, dataDirectory, i.host, transport.NewServer(i.logger)
 	client.RelayRoutes(config.Server)
 	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
-	config.GetWitnesses = client.GetWitnesses
+	config.GetWitnesses, config.MarkerLocation = client.GetWitnesses, i.getMarkerLocation()
 	config.Now, config.GetCPUTime, config.Logger = i.getTime, func() time.Duration { return 0 }, i.logger
 	if i.store, err = store.Open(config); err != nil {
 		return err

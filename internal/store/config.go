@@ -12,6 +12,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	// GetWitnesses confirms the membership of restarted sole voters. It is nil only for a store
 	// outside a cluster, which then trusts its disk.
 	GetWitnesses WitnessFunc
+	// MarkerLocation holds the restart marker. Without one, every start may be a rollback.
+	MarkerLocation restartmarker.Location
 	// MemoryBytes sizes the block cache and the memtables.
 	MemoryBytes int64
 	Now         func() time.Time

@@ -30,6 +30,7 @@ func (s *Store) openLog() (err error) {
 	fileSystem, directory := s.config.FS, s.config.Directory
 	options := raftlog.Options{
 		FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: s.config.LogSegmentBytes,
+		OnSync: s.marker.SetRecordNumber,
 	}
 	if names, _ := fileSystem.List(options.Directory); len(names) == 0 {
 		if err := s.checkNoSoleVoter(errors.New("the Raft log is missing")); err != nil {

@@ -79,6 +79,7 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 	r.tracker.Store(nil)
 	s.metrics.splitCount.Add(1)
 
+	r.group.PrepareSplit(entry.Index, split.ChildIds)
 	// A child keeps any log that it wrote before a crash made this split replay.
 	config := multiraft.GroupConfig{Recover: r.group.MustChildRecover(entry.Index), Campaign: r.group.GetStatus().Leading}
 	replicas := []*replica{r}

@@ -32,6 +32,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/raftlog"
+	"github.com/hotsplit/hotsplit/internal/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
 	"github.com/hotsplit/hotsplit/internal/transport"
 	"github.com/hotsplit/hotsplit/internal/workerpool"
@@ -47,6 +48,7 @@ type Store struct {
 	db            *pebble.DB
 	writerOptions sstable.WriterOptions
 	log           *raftlog.Log
+	marker        *restartmarker.Marker
 	node          *multiraft.Node
 	layouts       layoutRegistry
 	seeker        *statemachine.Seeker
@@ -122,7 +124,7 @@ func Open(config Config) (*Store, error) {
 	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)
 	s.node = multiraft.NewNode(multiraft.Config{
-		Identity: config.Identity, Log: s.log, Network: config.Network, Host: (*raftHost)(s),
+		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
 		CPUCount: config.CPUCount, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
@@ -156,15 +158,20 @@ func (s *Store) openFiles() (err error) {
 		return fmt.Errorf("%w (if the files are damaged, empty the directory and the store is rebuilt from its peers)", err)
 	}
 	s.writerOptions = pebbleOptions.MakeWriterOptions(len(pebbleOptions.Levels)-1, s.db.TableFormat())
+	s.openMarker()
 	if err := s.openLog(); err != nil {
-		return errors.Join(err, s.db.Close())
+		return errors.Join(err, s.marker.Close(), s.db.Close())
 	}
 	spool := fileSystem.PathJoin(directory, spoolDirectoryName)
-	if err = errors.Join(fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory)); err != nil {
-		return errors.Join(err, s.log.Close(), s.db.Close())
+	err = errors.Join(s.beginIncarnation(),
+		fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory))
+	if err != nil {
+		return errors.Join(err, s.closeFiles())
 	}
 	return nil
 }
+
+func (s *Store) closeFiles() error { return errors.Join(s.log.Close(), s.marker.Close(), s.db.Close()) }
 
 func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodWrite, s.handleWrite)
@@ -270,7 +277,7 @@ func (s *Store) Close() error {
 			}
 		}
 	}
-	return errors.Join(s.log.Close(), s.db.Close())
+	return s.closeFiles()
 }
 
 // IsReady reports whether every replica has finished waiting for its peers'
