@@ -251,6 +251,7 @@ func (g *Group) remove() {
 	}
 	g.removed = true
 	g.storage.evict(math.MaxUint64)
+	g.node.logReader.wakeIfWaiting(&g.node.logReader.applier)
 	g.term.Store(math.MaxUint64)
 	g.status.Store(&Status{Term: g.hardState.Term})
 	g.refuseProposals()
@@ -293,7 +294,9 @@ func (g *Group) wake() {
 // step passes m to Raft. Step fails only for a dropped proposal or a response
 // from a replica that is no member, and neither needs handling here.
 func (g *Group) step(m *raftpb.Message) {
+	g.storage.isCampaigning = m.GetType() == raftpb.MsgHup || m.GetType() == raftpb.MsgTimeoutNow
 	_ = g.raw.Step(m)
+	g.storage.isCampaigning = false
 	g.markDirty()
 }
 

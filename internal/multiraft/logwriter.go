@@ -69,6 +69,7 @@ func (n *Node) DropLog(partitionID uint64) {
 	defer n.unlock()
 	if n.groups[partitionID] == nil {
 		n.lineage.deleteClaim(partitionID)
+		n.dropCount.Add(1)
 		n.logQueue.batch.Drop(partitionID)
 		n.requestLogWrite()
 	}
@@ -136,6 +137,11 @@ func (n *Node) writeLog(batch *raftlog.Batch) error {
 	for {
 		err := n.config.Log.Write(batch)
 		if !errors.Is(err, raftlog.ErrDiskFull) {
+			n.isLogFull.Store(false)
+			return err
+		}
+		n.isLogFull.Store(true)
+		if err := n.writeTruncations(batch); err != nil && !errors.Is(err, raftlog.ErrDiskFull) {
 			return err
 		}
 		select {
@@ -145,6 +151,21 @@ func (n *Node) writeLog(batch *raftlog.Batch) error {
 		}
 	}
 }
+
+// writeTruncations frees space for a refused batch. It writes the truncations in that batch
+// and behind it, for which the log keeps a reserve. They can go first because they discard
+// only applied entries, and they do nothing when their own turn comes.
+func (n *Node) writeTruncations(refused *raftlog.Batch) error {
+	var truncations raftlog.Batch
+	truncations.CopyTruncations(refused)
+	n.mu.Lock()
+	truncations.CopyTruncations(&n.logQueue.batch)
+	n.mu.Unlock()
+	return n.config.Log.Write(&truncations)
+}
+
+// IsLogFull reports whether a log write is waiting for disk space.
+func (n *Node) IsLogFull() bool { return n.isLogFull.Load() }
 
 func (n *Node) finishLogWrites(queue *logQueue) {
 	n.mu.Lock()
@@ -161,41 +182,4 @@ func (n *Node) finishLogWrites(queue *logQueue) {
 	for _, waiter := range queue.waiters {
 		close(waiter)
 	}
-}
-
-// Retention bounds the log that a group keeps for members that are behind.
-type Retention struct {
-	// LiveBytes applies to members on live stores, including one that copies a snapshot.
-	LiveBytes uint64
-	// DeadBytes applies to the others.
-	DeadBytes uint64
-}
-
-// TruncateLog discards entries up to durableIndex, the applied index that the
-// state machine has on disk, except those that retention keeps.
-func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
-	n := g.node
-	n.mu.Lock()
-	defer n.unlock()
-	if g.removed {
-		return
-	}
-	index := min(durableIndex, g.applied)
-	if n.config.Log.GetBytesAfter(g.id, max(g.liveMatch, g.storage.baseIndex)) <= retention.LiveBytes {
-		index = min(index, g.liveMatch)
-	}
-	if n.config.Log.GetBytesAfter(g.id, max(g.allMatch, g.storage.baseIndex)) <= retention.DeadBytes {
-		index = min(index, g.allMatch)
-	}
-	if index <= g.storage.baseIndex {
-		return
-	}
-	term, err := g.storage.Term(index)
-	if err != nil {
-		panic(fmt.Sprintf("partition %d: applied entry %d is not in the log: %v", g.id, index, err))
-	}
-	g.storage.evict(index)
-	g.storage.baseIndex, g.storage.baseTerm = index, term
-	n.logQueue.batch.Truncate(g.id, index)
-	n.requestLogWrite()
 }

@@ -2,8 +2,8 @@
 //
 // A Node has one mutex for the Raft state of all its groups. Whichever
 // goroutine has an event takes it, steps the groups and queues their output, so
-// a message costs no goroutine hand-off. One goroutine packs proposals and writes
-// the log, one ticks, and a varying number of workers apply committed entries.
+// a message costs no goroutine hand-off. The mutex is never held across disk I/O:
+// other goroutines write the log, read it, apply committed entries, and tick.
 //
 // Idle groups cost nothing. Liveness is tracked for each pair of stores, and
 // only groups with work to do are ticked. No clock is used for safety.
@@ -84,6 +84,8 @@ type Node struct {
 	stop         chan struct{}
 	stopped      sync.WaitGroup
 	stalled      atomic.Bool // A log write is overdue or has failed.
+	isLogFull    atomic.Bool
+	dropCount    atomic.Uint64 // Counts the calls of DropLog.
 
 	// groupsMu and mu are both held to change groups, and either to read it.
 	groupsMu sync.RWMutex
@@ -98,7 +100,9 @@ type Node struct {
 	proposerGroups  []*Group // Have proposals that are not in the log.
 	dirtyPeers      []*peer  // Have output.
 	earlyMessages   []earlyMessage
+	tombstones      map[uint64]*protocol.Descriptor // For the batch being received.
 	logQueue        *logQueue
+	logReader       logReader
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
 	appliers        *applyScheduler
@@ -125,6 +129,7 @@ func NewNode(config Config) *Node {
 		lineage:      newLineage(config.Marker),
 		forgotten:    map[uint64]bool{},
 		logQueue:     &logQueue{},
+		logReader:    logReader{wakeup: make(chan struct{}, 1)},
 		lastTick:     time.Now(),
 	}
 	n.appliers = newApplyScheduler(n)
@@ -137,6 +142,9 @@ func (n *Node) Start(server *transport.Server) {
 	server.Handle(protocol.MethodRaft, n.handleBatch)
 	server.Handle(protocol.MethodConfirm, n.handleConfirm)
 	n.stopped.Go(n.runLogWriter)
+	for range logReaderCount {
+		n.stopped.Go(n.runLogReader)
+	}
 	n.appliers.start()
 	n.stopped.Go(n.runTicker)
 }
@@ -184,10 +192,7 @@ func (n *Node) fail(err error) {
 
 // unlock ends every critical section of mu: it processes the output of the
 // groups that were stepped, sends it, releases mu and runs the callbacks.
-// It must be deferred wherever a group is stepped, because it recovers the
-// storageError with which a failed log read unwinds the Raft library.
 func (n *Node) unlock() {
-	n.handlePanic(recover())
 	n.flush()
 	callbacks := n.callbacks
 	n.callbacks = nil
@@ -197,25 +202,14 @@ func (n *Node) unlock() {
 	}
 }
 
-func (n *Node) handlePanic(value any) {
-	if value == nil {
-		return
-	}
-	failure, isStorageError := value.(storageError)
-	if !isStorageError {
-		panic(value)
-	}
-	n.fail(failure.err)
-}
-
 func (n *Node) flush() {
-	defer func() { n.handlePanic(recover()) }()
 	// processReady can mark groups dirty again, which extends the slice.
 	for index := 0; index < len(n.dirtyGroups); index++ {
 		g := n.dirtyGroups[index]
 		g.dirty = false
 		if !g.removed {
 			g.processReady()
+			g.queuePages()
 		}
 	}
 	n.dirtyGroups = resetSlice(n.dirtyGroups)

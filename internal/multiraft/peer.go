@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -42,6 +44,7 @@ type peer struct {
 	lineage peerLineage
 	dirty   bool
 	output  protocol.RaftBatch
+	pages   pageQueue
 
 	confirms confirmQueue // Guarded by readConfirmer.mu.
 }
@@ -52,7 +55,7 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 	if p == nil {
 		now := time.Now()
 		p = &peer{storeID: storeID, address: address, live: true, lastHeard: now, lastHealthy: now, lastRequired: now}
-		n.peers[storeID] = p
+		p.pages.peer, n.peers[storeID] = p, p
 	}
 	return p
 }
@@ -172,6 +175,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 		n.markPeerDirty(p)
 	}
 	p.lastHeard = now
+	n.logReader.wakeIfWaiting(&p.pages)
 	if batch.HeartbeatsRequired {
 		p.lastRequired = now
 	}
@@ -191,7 +195,7 @@ func (n *Node) tickPeers(now time.Time) {
 	paused := now.Sub(n.lastTick) > peerTimeout/2
 	stalled := !paused && !n.logWriteStart.IsZero() && now.Sub(n.logWriteStart) > stallTimeout
 	if n.stalled.Swap(stalled) != stalled {
-		n.config.Logger.Warn("log write progress changed", "stalled", stalled)
+		n.logAfterUnlock(slog.LevelWarn, "log write progress changed", "stalled", stalled)
 		for _, g := range n.listGroups() {
 			g.wake()
 		}
@@ -221,7 +225,7 @@ func (n *Node) tickPeers(now time.Time) {
 // notifyGroups wakes the groups that include p after its liveness or boot id changed.
 func (n *Node) notifyGroups(p *peer, restarted bool) {
 	if p.groupCount > 0 {
-		n.config.Logger.Info("peer changed", "peer", p.storeID, "live", p.live, "restarted", restarted)
+		n.logAfterUnlock(slog.LevelInfo, "peer changed", "peer", p.storeID, "live", p.live, "restarted", restarted)
 	}
 	for _, g := range n.listGroups() {
 		members := g.members
@@ -242,6 +246,11 @@ func (n *Node) notifyGroups(p *peer, restarted bool) {
 			g.wake()
 		}
 	}
+}
+
+// logAfterUnlock postpones a log record, because its file may be on a slow disk.
+func (n *Node) logAfterUnlock(level slog.Level, message string, attributes ...any) {
+	n.callbacks = append(n.callbacks, func() { n.config.Logger.Log(context.Background(), level, message, attributes...) })
 }
 
 // IsStoreLive reports whether a store that shares a group with this one is live.

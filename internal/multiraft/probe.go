@@ -146,10 +146,10 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		// awaits the replay of a split. If it is the longest log, no leader can be elected
 		// until it has a state machine again, so the prober must offer a snapshot.
 		n.reportMissing(p, probe.PartitionId, probe.To, probe.From)
-		report.Partition = n.config.Host.GetTombstone(probe.PartitionId)
+		report.Partition = n.tombstones[probe.PartitionId]
 		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
 		report.LogTerm, report.Index, report.CommitIndex = stored.LastTerm, stored.LastIndex, stored.HardState.Commit
-	} else if report.Partition = n.config.Host.GetTombstone(probe.PartitionId); !isRemovedBy(report.Partition, probe) {
+	} else if report.Partition = n.tombstones[probe.PartitionId]; !isRemovedBy(report.Partition, probe) {
 		report.From = probe.To // The replica has never run.
 	}
 	n.sendNotice(p, report)

@@ -33,7 +33,7 @@ func (n *Node) handleBatch(call transport.Call) {
 		batch.ToStoreId != identity.StoreId || batch.FromStoreId == identity.StoreId {
 		return
 	}
-	n.mu.Lock()
+	n.lockWithTombstones(&batch)
 	defer n.unlock()
 	if n.halted {
 		return
@@ -85,7 +85,7 @@ func (n *Node) reportMissing(p *peer, partitionID, replicaID, senderID uint64) {
 	if g := n.groups[partitionID]; g != nil {
 		notice.Partition = g.partition
 	} else {
-		notice.Partition = n.config.Host.GetTombstone(partitionID)
+		notice.Partition = n.tombstones[partitionID]
 		// The snapshot that continues an orphan log may need an entry that p has not applied.
 		if stored, exists := n.config.Log.GetState(partitionID); exists {
 			notice.Index = min(max(stored.HardState.Commit, stored.BaseIndex), stored.LastIndex)

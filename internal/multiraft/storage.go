@@ -2,9 +2,9 @@ package multiraft
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,9 +19,6 @@ const (
 	maxCacheBytes = 4 << 20
 )
 
-// storageError is the panic value of a failed log read; Node.unlock recovers it.
-type storageError struct{ err error }
-
 // storage implements raft.Storage for one group. It is guarded by Node.mu.
 type storage struct {
 	group               *Group
@@ -32,6 +29,16 @@ type storage struct {
 	// cache holds the last entries of the log, up to lastIndex.
 	cache      []*raftpb.Entry
 	cacheBytes int
+	// page holds entries before the cache while the log reader lends them.
+	page             []*raftpb.Entry
+	isPageUsed       bool
+	hasMissed        bool         // Raft asked for entries that are only on disk.
+	hasApplierMissed bool         // They follow the applied index.
+	queues           []*pageQueue // In which the group waits for its turn.
+	// changeIndexes are the ascending indexes of the membership changes that may be unapplied.
+	changeIndexes    []uint64
+	isCampaigning    bool // See listEntryTypes.
+	isBacklogDropped bool // See TruncateLog.
 }
 
 // loadLog initializes the storage and hard state for a state machine at
@@ -63,6 +70,7 @@ func (g *Group) loadLog(appliedIndex, appliedTerm uint64) (bool, error) {
 			return false, err
 		}
 		g.recordEntries(entries)
+		g.storage.recordChanges(entries)
 		index += uint64(len(entries))
 	}
 	return true, nil
@@ -85,7 +93,38 @@ func (s *storage) append(entries []*raftpb.Entry) {
 	}
 	s.cache = append(s.cache, entries...)
 	s.lastIndex = entries[len(entries)-1].GetIndex()
+	s.recordChanges(entries)
+	if s.isCacheFull() && s.group.state != raft.StateLeader {
+		// The applier will not reach the newest entries soon, and each keeps a whole frame in memory.
+		s.evict(s.lastIndex)
+	}
 	s.evict(0)
+}
+
+// recordChanges updates changeIndexes for entries, which now end the log.
+func (s *storage) recordChanges(entries []*raftpb.Entry) {
+	s.changeIndexes = slices.DeleteFunc(s.changeIndexes, func(index uint64) bool {
+		return index <= s.group.applied || index >= entries[0].GetIndex()
+	})
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			s.changeIndexes = append(s.changeIndexes, entry.GetIndex())
+		}
+	}
+}
+
+// lendPage lets Entries return entries, which were read without Node.mu.
+//
+// Invariant: Entries returns only what the log holds now. By Raft's log matching, that
+// is true of all of entries if the log has the term of the last one at its index.
+func (s *storage) lendPage(entries []*raftpb.Entry) {
+	s.page, s.isPageUsed = nil, false
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		if term, err := s.Term(last.GetIndex()); err == nil && term == last.GetTerm() {
+			s.page = entries
+		}
+	}
 }
 
 // evict removes the entries up to index, and any above the size bound, from the cache.
@@ -118,19 +157,23 @@ func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, buildConfState(s.group.partition), nil
 }
 
+// Entries never reads the disk; see logReader.
 func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.baseIndex {
 		return nil, raft.ErrCompacted
 	}
-	start := s.getCacheStart()
-	if low < start {
-		entries, err := s.group.node.config.Log.ReadEntries(s.group.id, low, high, maxBytes)
-		if err != nil {
-			panic(storageError{fmt.Errorf("read entries [%d, %d) of partition %d: %w", low, high, s.group.id, err)})
-		}
-		return entries, nil
+	var entries []*raftpb.Entry
+	switch start := s.getCacheStart(); {
+	case low >= start:
+		entries = s.cache[low-start : high-start]
+	case s.isCampaigning:
+		return s.listEntryTypes(low, high), nil
+	case len(s.page) > 0 && s.page[0].GetIndex() == low:
+		entries, s.isPageUsed = s.page[:min(uint64(len(s.page)), high-low)], true
+	default:
+		s.hasMissed, s.hasApplierMissed = true, s.hasApplierMissed || low == s.group.applied+1
+		return nil, nil
 	}
-	entries := s.cache[low-start : high-start]
 	count := 1
 	for byteCount := len(entries[0].Data); count < len(entries); count++ {
 		if byteCount += len(entries[count].Data); uint64(byteCount) > maxBytes {
@@ -138,6 +181,22 @@ func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		}
 	}
 	return entries[:count:count], nil
+}
+
+var normalEntries = slices.Repeat([]*raftpb.Entry{{}}, 4096)
+
+// listEntryTypes returns a prefix of [low, high) as entries that have only their type.
+// Before a campaign, Raft searches all unapplied entries for a membership change.
+func (s *storage) listEntryTypes(low, high uint64) []*raftpb.Entry {
+	position, isChange := slices.BinarySearch(s.changeIndexes, low)
+	if isChange {
+		return []*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum()}}
+	}
+	if position < len(s.changeIndexes) {
+		high = min(high, s.changeIndexes[position])
+	}
+	count := min(high-low, uint64(len(normalEntries)))
+	return normalEntries[:count:count]
 }
 
 func (s *storage) Term(index uint64) (uint64, error) {

@@ -51,6 +51,15 @@ func (b *Batch) Truncate(groupID, index uint64) {
 	b.operations = append(b.operations, operation{kind: operationTruncate, groupID: groupID, state: GroupState{BaseIndex: index}})
 }
 
+// CopyTruncations adds the truncations of source.
+func (b *Batch) CopyTruncations(source *Batch) {
+	for _, operation := range source.operations {
+		if operation.kind == operationTruncate {
+			b.operations = append(b.operations, operation)
+		}
+	}
+}
+
 // Drop removes a group, if it exists.
 func (b *Batch) Drop(groupID uint64) {
 	b.operations = append(b.operations, operation{kind: operationDrop, groupID: groupID})

@@ -182,3 +182,8 @@ func (l *Log) GetUsage() (liveBytes, diskBytes uint64) {
 	defer l.mu.RUnlock()
 	return l.liveBytes, uint64(l.directory.diskBytes.Load())
 }
+
+// RemoveSpareFiles deletes all but one of the files that are kept for recycling.
+func (l *Log) RemoveSpareFiles() error {
+	return l.directory.removeSpares(func(_ spareFile, spareCount int) bool { return spareCount > 1 })
+}

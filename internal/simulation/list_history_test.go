@@ -23,7 +23,9 @@ func (h *listHistory) addRow() (id int) {
 	return len(h.rows) - 1
 }
 
-func (h *listHistory) isBusy(id int) bool { return h.rows[id][len(h.rows[id])-1].write.endTime.IsZero() }
+func (h *listHistory) isBusy(id int) bool {
+	return h.rows[id][len(h.rows[id])-1].write.endTime.IsZero()
+}
 
 // interval includes both ends.
 type interval struct{ start, end time.Time }

@@ -56,7 +56,8 @@ type Config struct {
 	// LogFlushBytes is the growth of the Raft log that forces a flush, which
 	// bounds the log and its replay after a crash.
 	LogFlushBytes uint64
-	// LogRetentionBytes is the log that a partition keeps for a dead member.
+	// LogRetentionBytes is the log that a partition keeps for a dead member. The default
+	// follows the size of the partition.
 	LogRetentionBytes uint64
 	// CatchUpRetentionBytes is the log that the store keeps, over all partitions,
 	// for live members that are behind or copy a snapshot. The default follows the free disk space.
@@ -98,7 +99,6 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.LogFlushBytes = cmp.Or(c.LogFlushBytes, 128<<20)
-	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 16<<20)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 64<<20)
 	c.DiskReserveBytes = cmp.Or(c.DiskReserveBytes, 512<<20)

@@ -8,14 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 const (
 	maintenanceInterval = 500 * time.Millisecond
 	// idleFlushInterval bounds how long a quiet store keeps its log.
-	idleFlushInterval = 5 * time.Minute
+	idleFlushInterval     = 5 * time.Minute
+	fullDiskFlushInterval = 2 * time.Second
 	// truncationInterval applies when no flush has made more of the log obsolete.
 	truncationInterval = 10 * time.Second
 	// orphanLogTimeout is how long a log without a replica waits for a snapshot to
@@ -31,11 +31,13 @@ type maintainer struct {
 	// flushedLogBytes is the least size of the log since the last flush.
 	flushedLogBytes uint64
 	orphanSince     map[uint64]time.Time
-	availableBytes  uint64 // The free disk space at the last tick.
+	availableBytes  uint64 // The free space of the log's disk at the last tick.
+	retention       retentionPolicy
 }
 
 func (s *Store) runMaintenance() {
-	m := maintainer{Store: s, lastFlush: time.Now()}
+	m := maintainer{Store: s, lastFlush: time.Now(), retention: retentionPolicy{config: &s.config}}
+	m.checkDiskSpace()
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
@@ -58,12 +60,7 @@ func (s *Store) runMaintenance() {
 }
 
 func (m *maintainer) tick() error {
-	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil {
-		m.availableBytes = usage.AvailBytes
-		if isFull := usage.AvailBytes < m.config.DiskReserveBytes; m.diskFull.Swap(isFull) != isFull {
-			m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", usage.AvailBytes)
-		}
-	}
+	m.checkDiskSpace()
 	m.sources.closeIdle(snapshotIdleTimeout)
 	m.exports.closeIdle(exportIdleTimeout)
 
@@ -72,14 +69,45 @@ func (m *maintainer) tick() error {
 	if logBytes-m.flushedLogBytes > uint64(m.config.getMemTableBytes()/2) {
 		m.recordPebbleMetrics(m.db.Metrics())
 	}
-	if growth := logBytes - m.flushedLogBytes; growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > idleFlushInterval) {
+	flushDelay, truncationDelay := idleFlushInterval, truncationInterval
+	if m.diskFull.Load() { // Only a flush and a truncation free the log's space.
+		flushDelay, truncationDelay = fullDiskFlushInterval, 0
+		m.releaseSpareLogFiles()
+	}
+	growth := logBytes - m.flushedLogBytes
+	if growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > flushDelay) {
 		m.lastFlush, m.flushedLogBytes = time.Now(), logBytes
 		m.spawn(func() { _ = m.flush(m.ctx) }) // Fails only when the store stops.
 	}
-	if time.Since(m.lastTruncation) > truncationInterval {
+	if time.Since(m.lastTruncation) > truncationDelay {
 		return m.truncateLogs()
 	}
 	return nil
+}
+
+// checkDiskSpace sets diskFull. The log's directory may be on a disk of its own.
+func (m *maintainer) checkDiskSpace() {
+	fileSystem := m.config.FS
+	tableUsage, tableErr := fileSystem.GetDiskUsage(m.config.Directory)
+	logUsage, logErr := fileSystem.GetDiskUsage(fileSystem.PathJoin(m.config.Directory, logDirectoryName))
+	if tableErr != nil || logErr != nil {
+		return
+	}
+	m.availableBytes = logUsage.AvailBytes
+	availableBytes := min(tableUsage.AvailBytes, m.availableBytes)
+	if isFull := availableBytes < m.config.DiskReserveBytes || m.node.IsLogFull(); m.diskFull.Swap(isFull) != isFull {
+		m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", availableBytes)
+	}
+}
+
+// releaseSpareLogFiles gives the space of truncated entries back, unless the log waits for it.
+func (m *maintainer) releaseSpareLogFiles() {
+	if m.node.IsLogFull() {
+		return
+	}
+	if err := m.log.RemoveSpareFiles(); err != nil {
+		m.logger.Warn("cannot remove the spare files of the Raft log", "error", err)
+	}
 }
 
 // truncateLogs discards the entries, and the logs of destroyed replicas, that
@@ -93,14 +121,7 @@ func (m *maintainer) truncateLogs() error {
 	}
 	seek := func(key []byte) bool { return durable.SeekGE(key) && bytes.Equal(durable.Key(), key) }
 	logBytes, logFileBytes := m.log.GetUsage()
-	liveBytes := m.config.getCatchUpRetentionBytes(m.availableBytes + logFileBytes)
-	retention := multiraft.Retention{LiveBytes: liveBytes, DeadBytes: m.config.LogRetentionBytes}
-	if m.diskFull.Load() {
-		retention = multiraft.Retention{}
-	} else if logBytes > liveBytes+2*m.config.LogFlushBytes {
-		// The partitions that hold the most give up their lagging members.
-		retention = multiraft.Retention{LiveBytes: liveBytes / 16}
-	}
+	m.retention.update(logBytes, m.availableBytes+logFileBytes, m.diskFull.Load())
 	// Invariant: no log is dropped for its age while a split may yet be replayed. The
 	// parent can lack a quorum for any time, and its children's logs hold acknowledged writes.
 	if slices.ContainsFunc(m.replicas.list(), (*replica).isReplaying) {
@@ -112,7 +133,7 @@ func (m *maintainer) truncateLogs() error {
 			var applied protocol.AppliedState
 			if stored, _ := m.log.GetState(partitionID); stored.LastIndex > stored.BaseIndex &&
 				seek(r.appliedKey) && applied.UnmarshalVT(durable.Value()) == nil && applied.ReplicaId == r.replicaID && m.ctx.Err() == nil {
-				r.group.TruncateLog(applied.Index, retention)
+				r.group.TruncateLog(applied.Index, m.retention.getRetention(r.sizeBytes.Load()))
 			}
 			continue
 		}

@@ -308,6 +308,10 @@ func (s *Store) ForgetStores(storeIDs []uint64) { s.node.ForgetStores(storeIDs) 
 type raftHost Store
 
 func (h *raftHost) GetTombstone(partitionID uint64) *protocol.Descriptor {
+	if !(*Store)(h).enter() {
+		return nil
+	}
+	defer h.tasks.Done()
 	return (*Store)(h).getTombstone(partitionID)
 }
 
