@@ -230,6 +230,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 	}
 	if err != nil {
 		e.isAmbiguous = e.isAmbiguous || !errors.Is(err, transport.ErrNotSent)
+		e.client.probeStore(store)
 		e.client.retries.WithLabelValues("TRANSPORT").Inc()
 		e.recordFailure(store, err.Error())
 		return false
@@ -271,6 +272,7 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 		return true
 	}
 	store.SetSilent(true)
+	e.client.probeStore(store)
 	e.reason = fmt.Sprintf("store %s did not answer", store.Address)
 	e.client.retries.WithLabelValues("TIMEOUT").Inc()
 	return false

@@ -209,6 +209,10 @@ func (f *fakeStore) applyWrite(request *protocol.WriteRequest) *protocol.WriteRe
 }
 
 func (f *fakeStore) handleRead(call transport.Call) {
+	if len(call.Payload) == 0 { // From probeStore.
+		call.Reply(&protocol.ReadResponse{})
+		return
+	}
 	request := &protocol.ReadRequest{}
 	must(0, request.UnmarshalVTUnsafe(call.Payload))
 	f.readCount.Add(1)

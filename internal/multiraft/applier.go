@@ -72,7 +72,8 @@ func (g *Group) queueApply(m *raftpb.Message) {
 // queuePrefetch announces the entries that a follower appends. A leader's writes are prefetched
 // before they are proposed. A follower with a backlog would lose the rows before it needs them.
 func (g *Group) queuePrefetch(entries []*raftpb.Entry) {
-	if len(entries) == 0 || g.state == raft.StateLeader || g.applyQueue.byteCount > maxApplyBytes/2 {
+	hasBacklog := g.applyQueue.byteCount > maxApplyBytes/2 || len(g.storage.queues) > 0
+	if len(entries) == 0 || g.state == raft.StateLeader || hasBacklog {
 		return
 	}
 	g.node.callbacks = append(g.node.callbacks, func() {

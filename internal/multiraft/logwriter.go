@@ -170,6 +170,7 @@ func (n *Node) IsLogFull() bool { return n.isLogFull.Load() }
 func (n *Node) finishLogWrites(queue *logQueue) {
 	n.mu.Lock()
 	defer n.unlock()
+	n.performance.logWrite = max(n.performance.logWrite, time.Since(n.logWriteStart))
 	n.logWriteStart = time.Time{}
 	for _, write := range queue.writes {
 		g := write.group

@@ -61,6 +61,8 @@ type Config struct {
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
+	// GetWorkload must not block. If it is nil, the Node keeps its leaderships however slow it is.
+	GetWorkload func() Workload
 	// LeaseReads lets one confirmation cover a partition's reads for 400 ms, which saves
 	// a round trip and store CPU on each read. It is off by default because a clock
 	// that stops or runs 20% slow, as in a suspended virtual machine, then permits
@@ -103,6 +105,7 @@ type Node struct {
 	tombstones      map[uint64]*protocol.Descriptor // For the batch being received.
 	logQueue        *logQueue
 	logReader       logReader
+	performance     performanceMonitor
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
 	appliers        *applyScheduler

@@ -24,6 +24,7 @@ type pacer struct {
 	percent        atomic.Int64 // Of the maximum intervals.
 	isUsed         atomic.Bool  // An interval was requested since the last sample.
 	lastSample     time.Time    // Owned by the ticker.
+	utilization    float64      // The last sample. Owned by the ticker.
 }
 
 func (p *pacer) scale(maxInterval time.Duration) time.Duration {
@@ -40,7 +41,8 @@ func (p *pacer) tick(now time.Time) {
 	p.lastSample = now
 	target := 0.0
 	if p.isUsed.Swap(false) { // An idle store takes no samples.
-		target = min(max((p.getUtilization()-minPacedUtilization)/(maxPacedUtilization-minPacedUtilization), 0), 1)
+		p.utilization = p.getUtilization()
+		target = min(max((p.utilization-minPacedUtilization)/(maxPacedUtilization-minPacedUtilization), 0), 1)
 	}
 	p.percent.Store((p.percent.Load() + int64(100*target)) / 2)
 }

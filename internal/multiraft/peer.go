@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -46,7 +47,8 @@ type peer struct {
 	output  protocol.RaftBatch
 	pages   pageQueue
 
-	confirms confirmQueue // Guarded by readConfirmer.mu.
+	performance peerPerformance
+	confirms    confirmQueue // Guarded by readConfirmer.mu.
 }
 
 // getPeer returns the peer for a store. A new peer starts as live.
@@ -126,6 +128,7 @@ func (n *Node) sendBatch(p *peer) {
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
 	batch.HeartbeatsRequired = p.groupCount > 0
 	n.lineage.completeBatch(&p.lineage, batch)
+	n.stampBatch(p)
 
 	messages := batch.Messages
 	for rest := messages; ; {
@@ -137,7 +140,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.pool.Send(p.address, protocol.MethodRaft, batch)
-		batch.Notices = resetSlice(batch.Notices)
+		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
 		if len(rest) == 0 {
 			break
 		}
@@ -160,8 +163,10 @@ func (n *Node) sendHeartbeats() {
 	if n.halted {
 		return
 	}
-	for _, storeID := range slices.Sorted(maps.Keys(n.peers)) {
-		n.markPeerDirty(n.peers[storeID])
+	peers := slices.SortedFunc(maps.Values(n.peers), func(a, b *peer) int { return cmp.Compare(a.storeID, b.storeID) })
+	n.endPerformancePeriod(peers)
+	for _, p := range peers {
+		n.markPeerDirty(p)
 	}
 }
 
@@ -175,6 +180,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 		n.markPeerDirty(p)
 	}
 	p.lastHeard = now
+	n.measureBatch(p, batch, now)
 	n.logReader.wakeIfWaiting(&p.pages)
 	if batch.HeartbeatsRequired {
 		p.lastRequired = now

@@ -14,12 +14,16 @@ type tickTimer struct {
 	timer       *time.Timer
 	startTime   time.Time
 	isRequested atomic.Bool
+	dueTime     atomic.Int64 // Of the requested tick, since startTime.
 }
 
 // requestTick may be called from any goroutine.
 func (t *tickTimer) requestTick() {
 	if !t.isRequested.Load() && !t.isRequested.Swap(true) {
-		t.timer.Reset(tickInterval - time.Since(t.startTime)%tickInterval)
+		elapsed := time.Since(t.startTime)
+		delay := tickInterval - elapsed%tickInterval
+		t.dueTime.Store(int64(elapsed + delay))
+		t.timer.Reset(delay)
 	}
 }
 
@@ -39,7 +43,9 @@ func (n *Node) runTicker() {
 		case <-n.stop:
 			return
 		case <-n.ticks.timer.C:
+			dueTime := n.ticks.startTime.Add(time.Duration(n.ticks.dueTime.Load()))
 			n.tick()
+			n.performance.timerDelay = max(n.performance.timerDelay, time.Since(dueTime))
 		case <-heartbeatTimer.C:
 			if !n.ticks.isRequested.Load() {
 				n.tick()

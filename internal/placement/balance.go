@@ -70,7 +70,7 @@ func (r *round) transferLeadership(o *objective, source *store) bool {
 		}
 		leadership := getLeadershipUsage(r.getReplicaUsage(p))
 		for _, target := range p.voters {
-			if gain := o.getTransferGain(source, target, &leadership); gain > bestGain && !target.refusesWrites() && r.isJustified(o, source, p, placement{p.voters, target}) {
+			if gain := o.getTransferGain(source, target, &leadership); gain > bestGain && !target.refusesLeadership() && r.isJustified(o, source, p, placement{p.voters, target}) {
 				best, bestTarget, bestGain = p, target, gain
 			}
 		}

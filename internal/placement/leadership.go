@@ -92,7 +92,7 @@ func (r *round) findTransferChain(o *objective, source *store) *transferChain {
 			relief := chain.gain + o.getCost(&remaining, &moved) - o.getMarginCost(&moved)
 			for _, receiver := range p.voters {
 				known, gain := chains[receiver], relief-o.getCost(&receiver.usage, &moved)
-				if receiver.refusesWrites() || (known != nil && (known.length <= chain.length || known.gain >= gain)) {
+				if receiver.refusesLeadership() || (known != nil && (known.length <= chain.length || known.gain >= gain)) {
 					continue
 				}
 				if known == nil {

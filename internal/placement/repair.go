@@ -204,8 +204,11 @@ func (r *round) separateReplicas(o *objective, p *partition) {
 	}
 }
 
-// refusesWrites reports whether the store fails the writes of the partitions that it leads.
-func (s *store) refusesWrites() bool { return s.Statistics.GetDiskFull() }
+// refusesLeadership reports whether the store fails the writes of the partitions that it
+// leads, or is slow and hands them over.
+func (s *store) refusesLeadership() bool {
+	return s.Statistics.GetDiskFull() || s.Statistics.GetSlowReason() != ""
+}
 
 // transferAllLeaders gives each leadership of source to the voter with the fewest that accepts writes.
 func (r *round) transferAllLeaders(source *store) {
@@ -214,7 +217,7 @@ func (r *round) transferAllLeaders(source *store) {
 		if p.leader != source || !p.isStable || !r.canStartOperator(p, repairClass) || r.isAtOperatorLimit() {
 			continue
 		}
-		if targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.isActive() || s.refusesWrites() }); len(targets) > 0 {
+		if targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.isActive() || s.refusesLeadership() }); len(targets) > 0 {
 			r.addRepair(p, placement{voters: p.voters, leader: findLeastUsed(targets, leaderCountDimension)},
 				Operator{Reason: fmt.Sprintf("the disk of store %d is full", source.ID)})
 		}
@@ -226,7 +229,7 @@ func (r *round) transferAllLeaders(source *store) {
 func (r *round) relieveFullStores() {
 	const maxCandidateCount = 16
 	for _, source := range r.activeStores {
-		if source.refusesWrites() {
+		if source.Statistics.GetDiskFull() {
 			r.transferAllLeaders(source)
 		}
 		if source.isReleasing {

@@ -157,7 +157,7 @@ func (s selector) selectPlacement(kept []*store) placement {
 		if candidate != p.leader {
 			cost += s.objective.getMarginCost(&leadership) + minMoveCost
 		}
-		if candidate.refusesWrites() {
+		if candidate.refusesLeadership() {
 			cost = math.Inf(1)
 		}
 		if candidate.isActive() && (target.leader == nil || cost < bestCost) {

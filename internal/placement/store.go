@@ -121,7 +121,7 @@ func (s *store) isActive() bool {
 }
 
 // canLead reports whether the store may receive leaderships.
-func (s *store) canLead() bool { return s.isActive() && !s.refusesWrites() }
+func (s *store) canLead() bool { return s.isActive() && !s.refusesLeadership() }
 
 // canKeepReplicas reports whether the store's voters may stay.
 func (s *store) canKeepReplicas() bool {

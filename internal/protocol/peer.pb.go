@@ -119,8 +119,14 @@ type RaftBatch struct {
 	LineageChallenge uint64 `protobuf:"fixed64,31,opt,name=lineage_challenge,json=lineageChallenge,proto3" json:"lineage_challenge,omitempty"`
 	// The receiver's challenge, if the sender's restart marker is known to be true.
 	LineageResponse uint64 `protobuf:"fixed64,32,opt,name=lineage_response,json=lineageResponse,proto3" json:"lineage_response,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nanoseconds since the sender started.
+	Timestamp int64 `protobuf:"varint,14,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A timestamp from the receiver, plus the time for which the sender has held it.
+	EchoedTimestamp int64 `protobuf:"varint,15,opt,name=echoed_timestamp,json=echoedTimestamp,proto3" json:"echoed_timestamp,omitempty"`
+	// Present once in each heartbeat interval.
+	Performance   *PerformanceReport `protobuf:"bytes,16,opt,name=performance,proto3" json:"performance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -235,6 +241,27 @@ func (x *RaftBatch) GetLineageResponse() uint64 {
 		return x.LineageResponse
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetEchoedTimestamp() int64 {
+	if x != nil {
+		return x.EchoedTimestamp
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetPerformance() *PerformanceReport {
+	if x != nil {
+		return x.Performance
+	}
+	return nil
 }
 
 // RaftMessage holds the fields of raftpb.Message that stores exchange.
@@ -853,7 +880,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\rreplica.proto\"\xd8\x03\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xe0\x04\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -869,7 +896,10 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18\x1e \x01(\x06R\tlineageId\x12+\n" +
 	"\x11lineage_challenge\x18\x1f \x01(\x06R\x10lineageChallenge\x12)\n" +
-	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\"\xd4\x03\n" +
+	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x0e \x01(\x03R\ttimestamp\x12)\n" +
+	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
+	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\"\xd4\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -960,30 +990,32 @@ func file_peer_proto_rawDescGZIP() []byte {
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_peer_proto_goTypes = []any{
-	(NoticeKind)(0),         // 0: hotsplit.NoticeKind
-	(*RaftBatch)(nil),       // 1: hotsplit.RaftBatch
-	(*RaftMessage)(nil),     // 2: hotsplit.RaftMessage
-	(*RaftEntry)(nil),       // 3: hotsplit.RaftEntry
-	(*RaftNotice)(nil),      // 4: hotsplit.RaftNotice
-	(*ConfirmRequest)(nil),  // 5: hotsplit.ConfirmRequest
-	(*ConfirmResponse)(nil), // 6: hotsplit.ConfirmResponse
-	(*LogEntry)(nil),        // 7: hotsplit.LogEntry
-	(*Descriptor)(nil),      // 8: hotsplit.Descriptor
-	(*ControlCommand)(nil),  // 9: hotsplit.ControlCommand
+	(NoticeKind)(0),           // 0: hotsplit.NoticeKind
+	(*RaftBatch)(nil),         // 1: hotsplit.RaftBatch
+	(*RaftMessage)(nil),       // 2: hotsplit.RaftMessage
+	(*RaftEntry)(nil),         // 3: hotsplit.RaftEntry
+	(*RaftNotice)(nil),        // 4: hotsplit.RaftNotice
+	(*ConfirmRequest)(nil),    // 5: hotsplit.ConfirmRequest
+	(*ConfirmResponse)(nil),   // 6: hotsplit.ConfirmResponse
+	(*LogEntry)(nil),          // 7: hotsplit.LogEntry
+	(*PerformanceReport)(nil), // 8: hotsplit.PerformanceReport
+	(*Descriptor)(nil),        // 9: hotsplit.Descriptor
+	(*ControlCommand)(nil),    // 10: hotsplit.ControlCommand
 }
 var file_peer_proto_depIdxs = []int32{
-	2, // 0: hotsplit.RaftBatch.messages:type_name -> hotsplit.RaftMessage
-	4, // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
-	3, // 2: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
-	0, // 3: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
-	8, // 4: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
-	8, // 5: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
-	9, // 6: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: hotsplit.RaftBatch.messages:type_name -> hotsplit.RaftMessage
+	4,  // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
+	8,  // 2: hotsplit.RaftBatch.performance:type_name -> hotsplit.PerformanceReport
+	3,  // 3: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
+	0,  // 4: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
+	9,  // 5: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
+	9,  // 6: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
+	10, // 7: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -992,6 +1024,7 @@ func file_peer_proto_init() {
 		return
 	}
 	file_partition_proto_init()
+	file_performance_proto_init()
 	file_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -8,7 +8,11 @@ func (s *Store) findLeader(key []byte) (*replica, *protocol.Failure) {
 	if r == nil {
 		return nil, s.newNotOwnerFailure(key)
 	}
-	return r, r.checkLeading()
+	failure := r.checkLeading()
+	if failure != nil {
+		r.group.RecordRedirect()
+	}
+	return r, failure
 }
 
 func (r *replica) checkLeading() *protocol.Failure {

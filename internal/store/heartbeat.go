@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hotspot"
+	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
@@ -151,5 +152,18 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 	}
 	_, statistics.LogBytes = h.log.GetUsage()
 	statistics.DiskUsedBytes = statistics.LogBytes + h.metrics.tableBytes.Load()
+	statistics.SlowReason = h.node.GetSlowReason()
 	statistics.DiskFull, statistics.Stopping = h.diskFull.Load(), h.stopping.Load()
+}
+
+// newWorkloadReader returns multiraft.Config.GetWorkload. A controller's store has none: it
+// is off the data path, and a change of its leader makes every store report all partitions.
+func (s *Store) newWorkloadReader() func() multiraft.Workload {
+	if s.config.Controller == nil {
+		return nil
+	}
+	return func() multiraft.Workload {
+		requestCount := s.metrics.readCount.Load() + s.metrics.writeCount.Load()
+		return multiraft.Workload{RequestCount: requestCount, CPUTime: s.config.GetCPUTime()}
+	}
 }

@@ -50,10 +50,13 @@ type Frame struct {
 
 // Deliver queues a frame that an Interceptor took. It may be called repeatedly,
 // and does nothing once the frame's connection is closed.
-func (f Frame) Deliver() {
+func (f Frame) Deliver() { f.DeliverAfter(0) }
+
+// DeliverAfter is Deliver for a frame that arrives after delay.
+func (f Frame) DeliverAfter(delay time.Duration) {
 	f.pipe.network.mu.Lock()
 	defer f.pipe.network.mu.Unlock()
-	f.pipe.insertLocked(time.Now(), f.encoded)
+	f.pipe.insertLocked(time.Now().Add(delay), f.encoded)
 }
 
 // Interceptor sees each frame as it is sent, and returns true to take it off

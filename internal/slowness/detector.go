@@ -1,0 +1,156 @@
+// Package slowness decides whether a store should give up its leaderships because it
+// serves much worse than its peers would.
+//
+// A Detector is a pure state machine: its caller measures and supplies one Observation
+// for each period. Every rule compares the store with its peers, so a cluster that is
+// slow or busy everywhere moves no leadership. See journal/slow-stores.md.
+package slowness
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// A delay is an outlier if it exceeds minDelay, and outlierFactor times the peers' median.
+	minDelay      = 30 * time.Millisecond
+	outlierFactor = 3
+	// A symptom counts once it has appeared in minBadPeriods of the last 8 periods, so that
+	// a flush, a garbage collection or an election moves nothing.
+	minBadPeriods = 6
+	// saturatedUtilization is the CPU utilization from which requests queue for the CPU.
+	saturatedUtilization = 0.85
+
+	// A store stays slow for a hold time after its last symptom, which may have vanished only
+	// with its load. The hold time doubles if it is slow again within relapseTimeout.
+	minHoldTime    = 10 * time.Second
+	maxHoldTime    = 10 * time.Minute
+	relapseTimeout = 10 * time.Minute
+)
+
+// Report is what a store tells its peers about itself. A zero delay was not measured.
+type Report struct {
+	RoundTrip, LogWrite time.Duration
+	CPUCores            float64
+}
+
+// Peer is a store's view of one live peer in one period.
+type Peer struct {
+	Report Report
+	// RoundTrip is the longest one, including the waits for a CPU at both ends.
+	RoundTrip time.Duration
+}
+
+// Observation holds the measurements of one period.
+type Observation struct {
+	Now   time.Time
+	Peers []Peer
+	// LogWrite is the longest write of the Raft log.
+	LogWrite time.Duration
+	// TimerDelay is the longest wait of an expired timer for a CPU.
+	TimerDelay               time.Duration
+	CPUCores, CPUUtilization float64
+	// RequestCount counts the requests that routers sent to this store, and RedirectCount
+	// those that its followers refused by naming it as the leader.
+	RequestCount, RedirectCount uint64
+}
+
+// Detector follows one store. Its zero value is a store that is not slow.
+type Detector struct {
+	// One bit for each of the last periods is set if it had the symptom.
+	roundTripHistory, logWriteHistory, redirectHistory uint8
+
+	current, previous Report
+	reason            string
+	symptomTime       time.Time
+	holdTime          time.Duration
+	awaitsRequest     bool // No router has reached the store since it was found unreachable.
+}
+
+// GetReason returns why the store is slow, or "".
+func (d *Detector) GetReason() string { return d.reason }
+
+// GetReport covers two periods, so that a delay that hits all stores is in every report
+// with which it is compared.
+func (d *Detector) GetReport() Report {
+	return Report{
+		RoundTrip: max(d.current.RoundTrip, d.previous.RoundTrip),
+		LogWrite:  max(d.current.LogWrite, d.previous.LogWrite),
+		CPUCores:  (d.current.CPUCores + d.previous.CPUCores) / 2,
+	}
+}
+
+// Observe ends a period.
+func (d *Detector) Observe(o Observation) {
+	// A slow peer lengthens one round trip of this store, and a fault of its own all of them.
+	roundTrip, _ := findMedians(o.Peers, func(p Peer) time.Duration { return p.RoundTrip })
+	roundTrip = max(roundTrip, o.TimerDelay) // Sparse messages can miss the pauses of a CPU quota.
+	d.previous, d.current = d.current, Report{RoundTrip: roundTrip, LogWrite: o.LogWrite, CPUCores: o.CPUCores}
+	_, peerRoundTrip := findMedians(o.Peers, func(p Peer) time.Duration { return p.Report.RoundTrip })
+	_, peerLogWrite := findMedians(o.Peers, func(p Peer) time.Duration { return p.Report.LogWrite })
+	_, peerCores := findMedians(o.Peers, func(p Peer) float64 { return p.Report.CPUCores })
+	// A saturated store that gets more CPU time than its peers is hot, not starved. Its load
+	// would saturate the next leader too; only the planner's splits and moves help.
+	isHot := o.CPUUtilization >= saturatedUtilization && d.GetReport().CPUCores > peerCores
+
+	if recordSymptom(&d.roundTripHistory, !isHot && isOutlier(roundTrip, peerRoundTrip)) {
+		d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
+	}
+	if recordSymptom(&d.logWriteHistory, !isHot && isOutlier(o.LogWrite, peerLogWrite)) {
+		d.markSlow(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
+	}
+	// A router with a stale route follows each redirect with a request to the leader.
+	if recordSymptom(&d.redirectHistory, o.RedirectCount > 2*o.RequestCount) {
+		d.markSlow(o.Now, "routers cannot reach it")
+		d.awaitsRequest = true
+	} else if o.RequestCount > 0 {
+		d.awaitsRequest = false
+	}
+	if quietTime := o.Now.Sub(d.symptomTime); quietTime > d.holdTime && (!d.awaitsRequest || quietTime > maxHoldTime) {
+		d.reason, d.awaitsRequest = "", false
+	}
+}
+
+func (d *Detector) markSlow(now time.Time, reason string) {
+	if d.reason == "" {
+		if now.Sub(d.symptomTime) > d.holdTime+relapseTimeout {
+			d.holdTime = 0
+		}
+		d.reason, d.holdTime = reason, min(max(2*d.holdTime, minHoldTime), maxHoldTime)
+	}
+	d.symptomTime = now
+}
+
+// recordSymptom adds a period to history, and reports whether the symptom is present and sustained.
+func recordSymptom(history *uint8, isPresent bool) bool {
+	if *history <<= 1; isPresent {
+		*history |= 1
+	}
+	return isPresent && bits.OnesCount8(*history) >= minBadPeriods
+}
+
+func isOutlier(delay, peerDelay time.Duration) bool {
+	return peerDelay > 0 && delay > max(minDelay, outlierFactor*peerDelay)
+}
+
+func describeDelay(operations string, delay, peerDelay time.Duration) string {
+	const precision = 100 * time.Microsecond
+	return fmt.Sprintf("its %s take %v, and its peers' %v", operations, delay.Round(precision), peerDelay.Round(precision))
+}
+
+// findMedians returns the lower and the upper median of the nonzero values, or zeros.
+func findMedians[T time.Duration | float64](peers []Peer, getValue func(Peer) T) (lower, upper T) {
+	values := make([]T, 0, len(peers))
+	for _, p := range peers {
+		if value := getValue(p); value > 0 {
+			values = append(values, value)
+		}
+	}
+	if len(values) == 0 {
+		return 0, 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2], values[len(values)/2]
+}

@@ -1,0 +1,101 @@
+package slowness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	period    = 200 * time.Millisecond
+	longDelay = 150 * time.Millisecond
+)
+
+type fixture struct {
+	Detector
+	elapsed time.Duration
+}
+
+// observeFor supplies the observations of a healthy store with four peers, as changed by edit.
+func (f *fixture) observeFor(duration time.Duration, edit func(*Observation)) {
+	for end := f.elapsed + duration; f.elapsed < end; f.elapsed += period {
+		peer := Peer{Report{time.Millisecond, time.Millisecond, 0.5}, time.Millisecond}
+		o := Observation{
+			Now: time.Unix(0, 0).Add(f.elapsed), Peers: []Peer{peer, peer, peer, peer},
+			LogWrite: time.Millisecond, CPUCores: 0.5, CPUUtilization: 0.5, RequestCount: 100,
+		}
+		edit(&o)
+		f.Observe(o)
+	}
+}
+
+func delayRoundTrips(o *Observation) {
+	for index := range o.Peers {
+		o.Peers[index].RoundTrip = longDelay
+	}
+}
+
+func changeNothing(*Observation) {}
+
+func TestVerdicts(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSlow bool
+		edit   func(*Observation)
+	}{
+		"healthy":                  {false, changeNothing},
+		"slow network":             {true, delayRoundTrips},
+		"slow disk":                {true, func(o *Observation) { o.LogWrite = longDelay }},
+		"unreachable":              {true, func(o *Observation) { o.RequestCount, o.RedirectCount = 0, 5 }},
+		"stale routers":            {false, func(o *Observation) { o.RedirectCount = o.RequestCount }},
+		"starved":                  {true, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 0.1 }},
+		"hot":                      {false, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 1 }},
+		"one of two peers is slow": {false, func(o *Observation) { o.Peers, o.Peers[0].RoundTrip = o.Peers[:2], longDelay }},
+		"one slow write a second": {false, func(o *Observation) {
+			if o.Now.Nanosecond() == 0 {
+				o.LogWrite = longDelay
+			}
+		}},
+		"all are slow": {false, func(o *Observation) {
+			o.LogWrite = longDelay
+			for index := range o.Peers {
+				o.Peers[index] = Peer{Report{longDelay / 2, longDelay / 2, 1}, longDelay}
+			}
+		}},
+		"the peers that write are as slow": {false, func(o *Observation) {
+			for index := range o.Peers {
+				o.Peers[index].Report.LogWrite = 0
+			}
+			o.LogWrite, o.Peers[0].Report.LogWrite = longDelay, longDelay
+		}},
+	} {
+		var f fixture
+		f.observeFor(2*time.Second, test.edit)
+		require.Equal(t, test.isSlow, f.GetReason() != "", name)
+		f.observeFor(time.Minute, test.edit)
+		require.Equal(t, test.isSlow, f.GetReason() != "", name)
+	}
+}
+
+func TestHoldTimeDoublesAfterRelapse(t *testing.T) {
+	var f fixture
+	for range 2 {
+		for _, expected := range []time.Duration{minHoldTime, 2 * minHoldTime, 4 * minHoldTime} {
+			f.observeFor(2*time.Second, delayRoundTrips)
+			f.observeFor(expected-time.Second, changeNothing)
+			require.NotEmpty(t, f.GetReason())
+			f.observeFor(2*time.Second, changeNothing)
+			require.Empty(t, f.GetReason())
+		}
+		f.observeFor(relapseTimeout, changeNothing)
+	}
+}
+
+func TestUnreachableStoreWaitsForARequest(t *testing.T) {
+	var f fixture
+	f.observeFor(2*time.Second, func(o *Observation) { o.RequestCount, o.RedirectCount = 0, 5 })
+	f.observeFor(5*time.Minute, func(o *Observation) { o.RequestCount = 0 })
+	require.NotEmpty(t, f.GetReason())
+	f.observeFor(period, changeNothing)
+	require.Empty(t, f.GetReason())
+}
