@@ -35,6 +35,7 @@ type service struct {
 	cancel    context.CancelCauseFunc
 	isServing atomic.Bool
 	watchers  *watchHub
+	kills     killRelay
 	upgrade   upgradeState
 
 	updateLock     semaphore // Held by commitUpdate.

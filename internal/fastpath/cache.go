@@ -12,6 +12,7 @@ package fastpath
 
 import (
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
@@ -76,8 +77,10 @@ func (c *Cache) getPlan(key, statement []byte, database string, snapshot *catalo
 		return cached
 	}
 	built := buildPlan(statement, tokenKind(key[0]), database, snapshot)
+	ownedKey := string(key)
+	_, built.text, _ = strings.Cut(ownedKey, "\x00")
 	if built.estimatedBytes += len(key); built.estimatedBytes <= maxPlanBytes {
-		c.addPlan(string(key), built)
+		c.addPlan(ownedKey, built)
 	}
 	return built
 }

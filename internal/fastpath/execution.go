@@ -27,6 +27,8 @@ type execution struct {
 	now    time.Time // Zero until getNow.
 	// returnedRowCount counts the rows of a SELECT.
 	returnedRowCount int64
+	// skippedRowCount counts those before its OFFSET.
+	skippedRowCount int
 	// isSnapshot is cleared by a SELECT that was too large to validate.
 	isSnapshot bool
 	// heldRows are the encoded rows of a SELECT that await validation.
@@ -64,7 +66,7 @@ func (e *execution) release() {
 		return
 	}
 	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]
-	e.now = time.Time{}
+	e.now, e.skippedRowCount = time.Time{}, 0
 	e.executions.Put(e)
 }
 

@@ -29,7 +29,7 @@ func (s *Session) Resume(ctx context.Context, writer *mysqlserver.ResultWriter) 
 	if s.pending.plan, s.pending.filter = nil, nil; cap(s.pending.buffer) > maxIdleBufferBytes {
 		s.pending.buffer = nil
 	}
-	return result, s.convertError(err, plan, writer)
+	return result, s.finishStatement(ctx, err, plan, writer)
 }
 
 // startMutations starts to apply e.mutations, if the statement can be pending.

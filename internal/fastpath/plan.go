@@ -15,6 +15,8 @@ import (
 // parameters, then one value for each of derivedValues.
 type plan struct {
 	catalogVersion uint64
+	// text is the statement with "?" for its parameters.
+	text string
 	// operation is nil if the statement is left to the engine.
 	operation operation
 	// schema is nil if the statement uses no table.

@@ -135,7 +135,7 @@ func (e *execution) finishSelect(err error) (result mysqlserver.Result, _ error)
 	if err != nil {
 		return result, err
 	}
-	if e.session.RecordFastStatement(-1, e.returnedRowCount, 0); !e.isSnapshot {
+	if e.session.RecordFastStatement(-1, e.returnedRowCount+int64(e.skippedRowCount), 0); !e.isSnapshot {
 		result.WarningCount = e.session.WarnNotSnapshot()
 	}
 	return result, nil
@@ -228,9 +228,10 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvcli
 // reads, which may be nil, can still be validated.
 func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, offset int, reads *kvclient.ReadSet) error {
 	defer scanner.Close()
+	e.skippedRowCount = 0
 	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
-		if offset > 0 {
-			offset--
+		if e.skippedRowCount < offset {
+			e.skippedRowCount++
 			continue
 		}
 		if e.heldRows = append(e.heldRows, row.Value); reads == nil || reads.IsAbandoned() {

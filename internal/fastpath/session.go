@@ -64,6 +64,9 @@ type Statement struct {
 
 // Prepare binds text to the current database. It does not validate text.
 func (s *Session) Prepare(text string) Statement {
+	if !s.session.BindStatement(text).HasDefaultGrammar() {
+		text = "" // It has no plan, even after sql_mode is reset.
+	}
 	return Statement{session: s, text: text, database: s.session.GetDatabase()}
 }
 
@@ -127,20 +130,30 @@ func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer 
 	if plan.operation == nil || len(e.values) != plan.parameterCount || !s.isAuthorized(plan) || e.appendDerivedValues(plan) != nil {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
+	if timeout := s.session.GetQueryTimeout(); timeout > 0 && plan.columns != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+		writer.ForbidPending() // Nothing would wake the statement at its deadline.
+	}
+	s.session.SetRunningText(&plan.text)
 	e.bind(s, plan, writer)
 	result, err := plan.operation.run(ctx, e)
 	if errors.Is(err, mysqlserver.ErrPending) {
 		s.pending.plan, s.pending.buffer, e.buffer = plan, e.buffer, s.pending.buffer
 		return result, err
 	}
-	return result, s.convertError(err, plan, writer)
+	return result, s.finishStatement(ctx, err, plan, writer)
 }
 
-// convertError records an operation's error, if any, unless the engine must repeat the statement.
-func (s *Session) convertError(err error, plan *plan, writer *mysqlserver.ResultWriter) error {
+// finishStatement records an operation's error, if any, unless the engine must repeat the statement.
+func (s *Session) finishStatement(ctx context.Context, err error, plan *plan, writer *mysqlserver.ResultWriter) error {
+	s.session.SetRunningText(nil)
 	switch {
 	case err == nil || errors.Is(err, ErrUnsupported):
 		return err
+	case ctx.Err() != nil && !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) && plan.schema != nil:
+		err = ctx.Err()
 	case errors.Is(err, kvclient.ErrStaleSchema) && plan.schema != nil:
 		if writer.Discard() {
 			return ErrUnsupported // The engine refreshes the catalog.

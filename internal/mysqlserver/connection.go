@@ -327,7 +327,7 @@ func (c *connection) writeEndOfRows(warningCount uint16, extraStatus Status) {
 }
 
 func (c *connection) writeColumnDefinitions(columns *ColumnSet) {
-	for _, definition := range columns.definitions {
+	for _, definition := range c.encoding.encodeColumns(columns).definitions {
 		c.writePacket(definition)
 	}
 	if len(columns.definitions) > 0 && c.capabilities&clientDeprecateEOF == 0 {

@@ -63,7 +63,8 @@ func (s *packetStream) writeError(err error) {
 	sqlError := sqlerror.From(err)
 	payload := binary.LittleEndian.AppendUint16([]byte{markerError}, uint16(sqlError.Code))
 	payload = append(append(payload, '#'), sqlError.GetSQLState()...)
-	s.writePacket(append(payload, sqlError.Message[:min(len(sqlError.Message), maxErrorMessageBytes)]...))
+	message := s.encoding.encodeText(sqlError.Message[:min(len(sqlError.Message), maxErrorMessageBytes)])
+	s.writePacket(append(payload, message...))
 }
 
 // sendError reports err to a client that is about to be disconnected.

@@ -30,6 +30,9 @@ type Client struct {
 	// OpenLocalFile requests a file of the client for LOAD DATA LOCAL. Only the
 	// running statement may call it, before it writes a result.
 	OpenLocalFile func(name string) (io.ReadCloser, error)
+	// SetResultCharacterSet converts the text of later responses if name is "latin1" or "ascii".
+	// Only a method of the Handler or the Session may call it.
+	SetResultCharacterSet func(name string)
 	// Disconnect closes the connection. Any goroutine may call it.
 	Disconnect func()
 	// Wake ends the wait of a statement that returns ErrPending. Any goroutine may

@@ -38,6 +38,7 @@ var errInterrupted = errors.New("wait for command interrupted")
 type packetStream struct {
 	socket   net.Conn
 	sequence byte
+	encoding resultEncoding
 	// maxPacketBytes limits the payload that readPacket accepts.
 	maxPacketBytes int
 	// isAuthenticated selects the meaning of a read timeout: the handshake

@@ -30,6 +30,9 @@ type pendingCommand struct {
 // AllowsPending reports whether the running statement may return ErrPending.
 func (w *ResultWriter) AllowsPending() bool { return w.connection.pending.isAllowed }
 
+// ForbidPending makes AllowsPending false for the running statement.
+func (w *ResultWriter) ForbidPending() { w.connection.pending.isAllowed = false }
+
 // suspendCommand leaves the connection, unless its statement can already continue.
 func (c *connection) suspendCommand(packet []byte) error {
 	c.pending.isActive, c.pending.packet = true, append(c.pending.packet[:0], packet...)

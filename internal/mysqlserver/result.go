@@ -54,6 +54,9 @@ func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
 		output = append(append(output, markerOK), make([]byte, (len(values)+reservedNullBitCount+7)/8)...)
 	}
 	for index, value := range values {
+		if c.encoding != 0 {
+			value = c.encoding.encodeValue(value)
+		}
 		switch bit := index + reservedNullBitCount; {
 		case value.IsNull() && w.isBinary:
 			output[bitmapOffset+bit/8] |= 1 << (bit % 8)

@@ -17,7 +17,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +46,8 @@ type Config struct {
 	TLS *tls.Config
 	// RequireTLS refuses clients that do not start TLS.
 	RequireTLS bool
+	// NewConnectionID is called until it returns an id that is not in use. By default ids count from 1.
+	NewConnectionID func() uint32
 
 	MaxConnections int
 	// MaxPacketBytes limits one command or result row. It also limits, per connection, the
@@ -66,9 +70,8 @@ type Server struct {
 	running sync.WaitGroup // Counts the connections.
 	poller  *poller.Poller // Nil if the system has none. Used only by the accept loop.
 
-	mu               sync.Mutex
-	connections      map[*connection]struct{} // Guarded by mu.
-	lastConnectionID uint32                   // Guarded by mu.
+	mu          sync.Mutex
+	connections map[uint32]*connection // Guarded by mu. By id.
 }
 
 // Start serves clients of listener, which the Server owns, until Drain or Close.
@@ -78,7 +81,11 @@ func Start(listener net.Listener, config Config) *Server {
 	config.MaxPreparedStatements = cmp.Or(config.MaxPreparedStatements, DefaultMaxPreparedStatements)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	server := &Server{config: config, listener: listener, startTime: time.Now(), done: make(chan struct{}), connections: map[*connection]struct{}{}}
+	if lastID := new(atomic.Uint32); config.NewConnectionID == nil {
+		config.NewConnectionID = func() uint32 { return lastID.Add(1) }
+	}
+	server := &Server{config: config, listener: listener, startTime: time.Now(), done: make(chan struct{})}
+	server.connections = map[uint32]*connection{}
 	go server.acceptConnections()
 	return server
 }
@@ -122,16 +129,17 @@ func (s *Server) addConnection(c *connection) error {
 	if len(s.connections) >= s.config.MaxConnections {
 		return newTooManyConnectionsError(s.config.MaxConnections)
 	}
-	s.lastConnectionID++
-	c.id = s.lastConnectionID
-	s.connections[c] = struct{}{}
+	for c.id == 0 || s.connections[c.id] != nil {
+		c.id = s.config.NewConnectionID()
+	}
+	s.connections[c.id] = c
 	s.running.Add(1)
 	return nil
 }
 
 func (s *Server) removeConnection(c *connection) {
 	s.mu.Lock()
-	delete(s.connections, c)
+	delete(s.connections, c.id)
 	s.mu.Unlock()
 	c.close()
 	s.running.Done()
@@ -170,10 +178,7 @@ func (s *Server) Close() {
 func (s *Server) stop(stopConnection func(*connection)) {
 	s.mu.Lock()
 	s.isDraining.Store(true)
-	connections := make([]*connection, 0, len(s.connections))
-	for c := range s.connections {
-		connections = append(connections, c)
-	}
+	connections := slices.Collect(maps.Values(s.connections))
 	s.mu.Unlock()
 	s.listener.Close()
 	for _, c := range connections {

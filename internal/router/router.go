@@ -21,6 +21,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/fastpath"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
@@ -73,6 +74,9 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	if config.RequireTLS && config.TLS == nil {
 		return nil, errors.New("open router: TLS is required of SQL clients, but no certificate is configured")
 	}
+	if limit := 1 << protocol.ConnectionCounterBits; config.MaxConnections > limit {
+		return nil, fmt.Errorf("open router: a limit of %d connections exceeds %d", config.MaxConnections, limit)
+	}
 	pool := transport.NewPool(config.Network)
 	r.closers = append(r.closers, pool.Close)
 	controller := controlclient.New(pool, config.Controllers)
@@ -95,6 +99,8 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open router: %w", err)
 	}
+	kills := startKillListener(ctx, controller, engine)
+	r.closers = append(r.closers, kills.close)
 	plans := fastpath.NewCache(engine, kv, watcher)
 	r.metrics = startMetrics()
 	r.closers = append(r.closers, r.metrics.close)
@@ -106,6 +112,8 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 		RequireTLS:     config.RequireTLS,
 		MaxConnections: config.MaxConnections,
 		MaxPacketBytes: sqlengine.MaxPacketBytes,
+
+		NewConnectionID: kills.newConnectionID,
 	})
 	r.closers = append(r.closers, r.server.Close)
 	if config.Metrics != nil {

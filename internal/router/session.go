@@ -24,7 +24,7 @@ func (h *handler) GetPasswordHash(user, host string) (hash []byte, found bool) {
 }
 
 func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mysqlserver.Session, error) {
-	engineSession := h.engine.NewSession(sqlengine.SessionOptions{
+	engineSession, err := h.engine.NewSession(sqlengine.SessionOptions{
 		ConnectionID:    client.ConnectionID,
 		User:            client.User,
 		Host:            client.Host,
@@ -32,7 +32,12 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		FoundRows:       client.CountsFoundRows,
 		OpenLocalFile:   client.OpenLocalFile,
 		CloseConnection: client.Disconnect,
+
+		SetResultCharacterSet: client.SetResultCharacterSet,
 	})
+	if err != nil {
+		return nil, err
+	}
 	s := &session{engine: engineSession, metrics: h.metrics}
 	s.fastPath.Initialize(h.plans, engineSession, client)
 	return s, nil
@@ -73,20 +78,28 @@ func (s *session) Close() {
 	s.engine.Close()
 }
 
+func (s *session) startStatement(ctx context.Context, kind statementKind) context.Context {
+	s.startTime, s.kind = time.Now(), kind
+	return s.engine.StartStatement(ctx, s.startTime)
+}
+
 func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	s.startTime, s.kind = time.Now(), classifyStatement(text)
+	if err := s.engine.CheckClientText(text); err != nil {
+		return mysqlserver.Result{}, err
+	}
+	ctx = s.startStatement(ctx, classifyStatement(text))
 	path := pathCached
 	result, err := s.fastPath.Query(ctx, text, writer)
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		path = pathEngine
-		result, err = s.runOnEngine(ctx, string(text), nil, writer)
+		result, err = s.runOnEngine(ctx, s.engine.BindStatement(string(text)), nil, writer)
 	}
 	s.recordStatement(path, err)
 	return result, err
 }
 
-func (s *session) Resume(ctx context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	result, err := s.fastPath.Resume(ctx, writer)
+func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	result, err := s.fastPath.Resume(s.engine.GetStatementContext(), writer)
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		return result, mysqlserver.ErrRestart // The engine needs the text and the parameters.
 	}
@@ -101,8 +114,11 @@ func (s *session) recordStatement(path executionPath, err error) {
 	}
 }
 
-func (s *session) runOnEngine(ctx context.Context, text string, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	result, err := s.engine.Execute(ctx, text, parameters, rowSink{writer})
+func (s *session) runOnEngine(
+	ctx context.Context, bound sqlengine.PreparedStatement,
+	parameters []rowcodec.Value, writer *mysqlserver.ResultWriter,
+) (mysqlserver.Result, error) {
+	result, err := s.engine.ExecutePrepared(ctx, bound, parameters, rowSink{writer})
 	return mysqlserver.Result{
 		AffectedRowCount: result.AffectedRows,
 		LastInsertID:     result.LastInsertID,
@@ -131,19 +147,20 @@ func convertColumns(columns []sqlengine.Column) []mysqlserver.Column {
 
 // statement implements mysqlserver.Statement.
 type statement struct {
-	session  *session
-	fastPath fastpath.Statement
-	text     string
-	kind     statementKind
-	// database was the current one at Prepare. As in MySQL, it resolves the
-	// statement's table names even after a USE.
-	database       string
+	session        *session
+	fastPath       fastpath.Statement
+	bound          sqlengine.PreparedStatement
+	kind           statementKind
 	parameterCount int
 	columns        []mysqlserver.Column
 }
 
 func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.Statement, err error) {
-	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), text: text, kind: classifyStatement([]byte(text)), database: s.engine.GetDatabase()}
+	if err := s.engine.CheckClientText([]byte(text)); err != nil {
+		return nil, err
+	}
+	prepared := &statement{session: s, bound: s.engine.BindStatement(text), kind: classifyStatement([]byte(text))}
+	prepared.fastPath = s.fastPath.Prepare(text)
 	prepared.parameterCount, prepared.columns, err = prepared.fastPath.Describe()
 	if err != nil {
 		var columns []sqlengine.Column
@@ -158,7 +175,14 @@ func (s *statement) GetParameterCount() int { return s.parameterCount }
 func (s *statement) GetColumns() []mysqlserver.Column { return s.columns }
 
 func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	s.session.startTime, s.session.kind = time.Now(), s.kind
+	for index := range parameters {
+		if value := &parameters[index]; value.Kind() == rowcodec.KindString {
+			if err := s.session.engine.CheckClientText(value.Bytes()); err != nil {
+				return mysqlserver.Result{}, err
+			}
+		}
+	}
+	ctx = s.session.startStatement(ctx, s.kind)
 	path := pathCached
 	result, err := s.fastPath.Execute(ctx, parameters, writer)
 	if errors.Is(err, fastpath.ErrUnsupported) {
@@ -170,14 +194,6 @@ func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 }
 
 func (s *statement) runOnEngine(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	engine := s.session.engine
-	if current := engine.GetDatabase(); s.database != "" && current != "" && current != s.database {
-		if err := engine.UseDatabase(ctx, s.database); err != nil {
-			return mysqlserver.Result{}, err
-		}
-		// This fails only if the current database has been dropped since its USE.
-		defer func() { _ = engine.UseDatabase(ctx, current) }()
-	}
 	// The engine may keep a value, as in SET @name = ?, but parameters alias the
 	// connection's input buffer.
 	for index, value := range parameters {
@@ -188,5 +204,5 @@ func (s *statement) runOnEngine(ctx context.Context, parameters []rowcodec.Value
 			parameters[index] = rowcodec.NewBytes([]byte(value.Text()))
 		}
 	}
-	return s.session.runOnEngine(ctx, s.text, parameters, writer)
+	return s.session.runOnEngine(ctx, s.bound, parameters, writer)
 }

@@ -63,16 +63,7 @@ func isBlindInsert(node ast.Statement) bool {
 		return false
 	}
 	values, hasValues := insert.Rows.(*ast.AliasedValues)
-	return hasValues && !containsSubquery(values.Values)
-}
-
-func containsSubquery(node ast.SQLNode) (isFound bool) {
-	_ = ast.Walk(func(child ast.SQLNode) (bool, error) {
-		_, isSubquery := child.(*ast.Subquery)
-		isFound = isFound || isSubquery
-		return !isFound, nil
-	}, node)
-	return isFound
+	return hasValues && !query.ContainsSubquery(values.Values)
 }
 
 // getRetainedReads returns the set against which each query of the session is
@@ -103,6 +94,7 @@ func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statemen
 	if err := x.admitUnderLock(true, false); err != nil {
 		return err
 	}
+	x.hasUsedTable = true
 	statement.Transaction = x.GetReadTransaction(statement.IsLocking)
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:

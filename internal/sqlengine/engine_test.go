@@ -178,6 +178,9 @@ func testLoadData(t *testing.T, _ *fixture, c *client) {
 		{quoted, "ID,Name,Price\n1,a,1\n", "IGNORE n LINES"},
 		{quoted + "IGNORE 1 LINES", "id,name,price\r1,a,1\r", "LINES TERMINATED BY"},
 		{quoted + "IGNORE 1 LINES", "price,name,id\n1,a,2\n", "column list (price, name, id)"},
+		{quoted + "IGNORE 1 LINES", "Price (EUR),Product,I.D.\n1,a,2\n", "column list (price, <Product>, id)"},
+		{quoted, "1,a,\"1\"\r2,b,\"2\"\r", `LINES TERMINATED BY '\r'`},
+		{quoted, "\"1\";a;1\n", `FIELDS TERMINATED BY ";"`},
 		{quoted, "1,caf\xe9,1\n", "CHARACTER SET latin1"},
 		{load, "1,\"a\",1\n", "ENCLOSED BY"},
 	} {

@@ -43,13 +43,15 @@ func convertChangeError(err error) error {
 	return convertError(err)
 }
 
-// convertErrorAfterCommit replaces error 1213, which would make the client repeat
-// a committed transaction. In MySQL, error 1205 undoes only the statement.
+// convertErrorAfterCommit replaces the errors that would make a client repeat a committed
+// transaction. That includes 1205, which Connector/J reports with SQLSTATE 40001.
 func convertErrorAfterCommit(err error) error {
-	if err = convertError(err); sqlerror.HasCode(err, sqlerror.Retryable) {
-		return sqlerror.New(sqlerror.LockWaitTimeout, "the open transaction is committed, but the statement failed: %s", sqlerror.From(err).Message)
+	converted := sqlerror.From(convertError(err))
+	if converted.Code == sqlerror.Retryable || converted.Code == sqlerror.LockWaitTimeout {
+		return sqlerror.New(sqlerror.Unknown,
+			"the open transaction is committed, but the statement failed: %s", converted.Message)
 	}
-	return err
+	return converted
 }
 
 func newStaleSchemaError(table *protocol.Table) error {

@@ -48,6 +48,8 @@ type execution struct {
 	isCatalogUnconfirmed bool
 	// hasCommitted says that the statement began by committing the session's writes.
 	hasCommitted bool
+	// hasUsedTable says that the statement is a transaction, or part of one.
+	hasUsedTable bool
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment
@@ -62,18 +64,25 @@ type execution struct {
 }
 
 // Execute runs one statement. An error may follow rows that sink has received.
-func (s *Session) Execute(ctx context.Context, text string, parameters []rowcodec.Value, sink RowSink) (result Result, err error) {
-	x, finish := s.startExecution(ctx, text, &err)
+func (s *Session) Execute(ctx context.Context, text string, parameters []rowcodec.Value, sink RowSink) (Result, error) {
+	return s.ExecutePrepared(ctx, s.BindStatement(text), parameters, sink)
+}
+
+// ExecutePrepared is Execute for a statement that was bound earlier.
+func (s *Session) ExecutePrepared(
+	ctx context.Context, prepared PreparedStatement, parameters []rowcodec.Value, sink RowSink,
+) (result Result, err error) {
+	x, finish := s.startExecution(ctx, prepared.text, &err)
 	defer finish()
 	x.parameters, x.sink = parameters, sink
-	statement, err := x.parse(text)
+	statement, err := x.parse(prepared.text, prepared.mode)
 	if err != nil {
 		return Result{}, err
 	}
 	if _, showsWarnings := statement.Node.(*syntax.ShowWarnings); !showsWarnings {
 		s.diagnostics.clear()
 	}
-	if err := x.runStatement(statement); err != nil {
+	if err := x.runInDatabase(prepared.database, statement); err != nil {
 		return Result{}, err
 	}
 	rowCount := int64(x.result.AffectedRows)
@@ -81,7 +90,7 @@ func (s *Session) Execute(ctx context.Context, text string, parameters []rowcode
 		rowCount = -1
 	}
 	if x.assignedID != nil && x.generatedID == 0 {
-		s.lastInsertID, x.result.LastInsertID = *x.assignedID, *x.assignedID
+		s.lastInsertID = *x.assignedID
 	}
 	s.recordOutcome(rowCount, x.foundRowCount, x.generatedID)
 	x.result.WarningCount = s.diagnostics.getCount()
@@ -89,7 +98,7 @@ func (s *Session) Execute(ctx context.Context, text string, parameters []rowcode
 }
 
 // Prepare checks a statement and describes it. It keeps no state: the caller
-// passes the same text to Execute.
+// passes the result of BindStatement to ExecutePrepared.
 func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int, columns []Column, err error) {
 	x, finish := s.startExecution(ctx, text, &err)
 	defer finish()
@@ -102,7 +111,7 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 	ctx, cancel := context.WithCancel(ctx)
 	x = &execution{Session: s, ctx: ctx, startTime: time.Now(), snapshot: s.engine.watcher.Get()}
 	x.treeMemory.Memory = &s.engine.memory
-	s.activity.setStatement(text, cancel)
+	s.SetRunningText(&text)
 	return x, func() {
 		if recovered := recover(); recovered != nil {
 			s.engine.logger.Error("statement panicked", "panic", recovered, "stack", string(debug.Stack()))
@@ -120,24 +129,27 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 		}
 		x.releaseMemory()
 		x.treeMemory.ReleaseMemory()
-		s.activity.setStatement("", nil)
+		s.SetRunningText(nil)
+		if x.hasUsedTable && s.transaction == nil {
+			s.next = nil
+		}
 		cancel()
 	}
 }
 
 // parse first reserves memory for the syntax tree of a long statement.
-func (x *execution) parse(text string) (*syntax.Statement, error) {
+func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, error) {
 	const minReservedLength, treeBytesPerTextByte = 64 << 10, 12
 	if len(text) >= minReservedLength {
 		if err := x.treeMemory.NewReservation("the statement's size").AddEntry(treeBytesPerTextByte * len(text)); err != nil {
 			return nil, err
 		}
 	}
-	return syntax.Parse(text, x.settings.mode)
+	return syntax.Parse(text, mode)
 }
 
 func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
-	statement, err := x.parse(text)
+	statement, err := x.parse(text, x.settings.mode)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -153,8 +165,13 @@ func (x *execution) prepare(text string) (parameterCount int, columns []Column, 
 			}
 			return err
 		case *ast.Insert, *ast.Update, *ast.Delete:
+			if x.getCharacteristics().isReadOnly {
+				return errReadOnly
+			}
 			_, err := compiler.CompileWrite(node.(ast.Statement))
 			return err
+		case *ast.Prepare, *ast.Execute, *ast.Deallocate:
+			return sqlerror.New(sqlerror.NotPreparable, "PREPARE, EXECUTE and DEALLOCATE cannot be prepared")
 		}
 		return nil
 	})
@@ -288,7 +305,7 @@ func (x *execution) releaseMemory() {
 // evaluate validates the reads of a subquery in node like those of any query.
 func (x *execution) evaluate(node ast.Expr) (value rowcodec.Value, err error) {
 	statement := x.newStatement()
-	if !containsSubquery(node) {
+	if !query.ContainsSubquery(node) {
 		return statement.Evaluate(node)
 	}
 	wrapper := &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node}}}
@@ -315,9 +332,8 @@ func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (r
 }
 
 func (x *execution) evaluateAndDiscard(nodes []ast.Expr) error {
-	statement := x.newStatement()
 	for _, node := range nodes {
-		if _, err := statement.Evaluate(node); err != nil {
+		if _, err := x.evaluate(node); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
@@ -73,10 +74,14 @@ func (f *fixture) connectToEngine(t *testing.T, engine *Engine, user string) *cl
 	if _, found := engine.GetCredential(user, "127.0.0.1"); !found {
 		t.Fatalf("user %q has no account", user)
 	}
-	c.Session = engine.NewSession(SessionOptions{
+	session, err := engine.NewSession(SessionOptions{
 		ConnectionID: f.connectionID.Add(1), User: user, Host: "127.0.0.1",
 		OpenLocalFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.fileContent)), nil },
 	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Session = session
 	t.Cleanup(c.Close)
 	return c
 }
@@ -111,7 +116,7 @@ func (s *textSink) WriteRow(values []rowcodec.Value) error {
 // run returns the rows, the affected-row count or the error code.
 func (c *client) run(statement string, parameters ...rowcodec.Value) (string, error) {
 	var sink textSink
-	result, err := c.Execute(c.t.Context(), statement, parameters, &sink)
+	result, err := c.Execute(c.StartStatement(c.t.Context(), time.Now()), statement, parameters, &sink)
 	switch {
 	case err != nil:
 		return fmt.Sprint("error ", sqlerror.From(err).Code), err

@@ -12,6 +12,6 @@ func TestErrorAfterImplicitCommitIsNotRetryable(t *testing.T) {
 	f.processes.Controllers[0].Kill()
 	c.mustRun("BEGIN")
 	c.mustRun("UPDATE counters SET total = total + 1 WHERE id = 1")
-	c.expect("CREATE TABLE other (id INT PRIMARY KEY)", "error 1205")
+	c.expect("CREATE TABLE other (id INT PRIMARY KEY)", "error 1105")
 	c.expect("SELECT total FROM counters WHERE id = 1", "1")
 }

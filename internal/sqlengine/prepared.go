@@ -15,49 +15,73 @@ const (
 	maxNamedStatementBytes = 256 << 10
 )
 
+// PreparedStatement is a statement with the session state that decides what its text means.
+// As in MySQL, a later USE or SET sql_mode does not change that.
+type PreparedStatement struct {
+	text, database string
+	mode           syntax.Mode
+}
+
+// BindStatement binds text to the current database and grammar. It does not validate text.
+func (s *Session) BindStatement(text string) PreparedStatement {
+	return PreparedStatement{text, s.database, s.settings.mode}
+}
+
+// HasDefaultGrammar reports whether the text means what it does under the default sql_mode.
+func (p PreparedStatement) HasDefaultGrammar() bool { return p.mode == syntax.Mode{} }
+
+// runInDatabase runs statement with database, which may be "", as the current one.
+func (x *execution) runInDatabase(database string, statement *syntax.Statement) error {
+	if _, isUse := statement.Node.(*ast.Use); !isUse && database != x.database {
+		defer x.setDatabase(x.database)
+		x.setDatabase(database)
+	}
+	return x.runStatement(statement)
+}
+
 func (x *execution) prepareNamed(node *ast.Prepare) error {
 	name, text := strings.ToLower(node.Name), node.Expr
 	if variable, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		text = x.userVariables[strings.ToLower(variable)].String()
 	}
-	delete(x.preparedTexts, name)
-	if len(x.preparedTexts) == maxNamedStatementCount || len(name)+len(text) > maxNamedStatementBytes {
+	delete(x.namedStatements, name)
+	if len(x.namedStatements) == maxNamedStatementCount || len(name)+len(text) > maxNamedStatementBytes {
 		return sqlerror.New(sqlerror.TooManyPreparedStatements, "a session can PREPARE %d statements of %d bytes each", maxNamedStatementCount, maxNamedStatementBytes)
 	}
 	if _, _, err := x.prepare(text); err != nil {
 		return err
 	}
-	if x.preparedTexts == nil {
-		x.preparedTexts = map[string]string{}
+	if x.namedStatements == nil {
+		x.namedStatements = map[string]PreparedStatement{}
 	}
-	x.preparedTexts[name], x.result.Info = text, "Statement prepared"
+	x.namedStatements[name], x.result.Info = x.BindStatement(text), "Statement prepared"
 	return nil
 }
 
 func (x *execution) executeNamed(node *ast.Execute) error {
-	text, found := x.preparedTexts[strings.ToLower(node.Name)]
+	prepared, found := x.namedStatements[strings.ToLower(node.Name)]
 	if !found {
 		return newUnknownStatementError(node.Name)
 	}
-	statement, err := syntax.Parse(text, x.settings.mode)
+	statement, err := x.parse(prepared.text, prepared.mode)
 	if err != nil {
 		return err
 	}
-	if _, isNested := statement.Node.(*ast.Execute); isNested || statement.ParameterCount != len(node.VarList) {
+	if statement.ParameterCount != len(node.VarList) {
 		return sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to EXECUTE")
 	}
 	x.parameters = nil
 	for _, variable := range node.VarList {
 		x.parameters = append(x.parameters, x.userVariables[strings.ToLower(strings.TrimPrefix(variable, "@"))])
 	}
-	return x.runStatement(statement)
+	return x.runInDatabase(prepared.database, statement)
 }
 
 func (x *execution) deallocateNamed(name string) error {
-	if _, found := x.preparedTexts[strings.ToLower(name)]; !found {
+	if _, found := x.namedStatements[strings.ToLower(name)]; !found {
 		return newUnknownStatementError(name)
 	}
-	delete(x.preparedTexts, strings.ToLower(name))
+	delete(x.namedStatements, strings.ToLower(name))
 	return nil
 }
 

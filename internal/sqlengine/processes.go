@@ -3,14 +3,16 @@ package sqlengine
 import (
 	"cmp"
 	"context"
-	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/metadata"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -19,22 +21,53 @@ import (
 const maxShownStatementBytes = 1024
 
 // passwordPattern matches from the start of a password clause to the end.
-var passwordPattern = regexp.MustCompile(`(?is)\bIDENTIFIED\b.*`)
+var passwordPattern = regexp.MustCompile(`(?is)\b(IDENTIFIED|PASSWORD)\b.*`)
 
-// activity is what other sessions may see of a session. Statements on the
-// cached-plan path are too short to be recorded.
+// activity is what other sessions may see of a session.
 type activity struct {
-	mu        sync.Mutex
-	database  string             // Guarded by mu.
-	text      string             // Guarded by mu.
-	startTime time.Time          // Guarded by mu.
-	cancel    context.CancelFunc // Guarded by mu. Nil between statements.
+	// startSecond is the Unix time at which the latest statement started.
+	startSecond atomic.Int64
+	// text is nil between statements.
+	text atomic.Pointer[string]
+
+	// ctx is shared by the statements up to the next KILL QUERY, so that none has to allocate one.
+	ctx context.Context
+
+	mu       sync.Mutex
+	database string             // Guarded by mu.
+	cancel   context.CancelFunc // Guarded by mu. Cancels ctx.
 }
 
-func (a *activity) setStatement(text string, cancel context.CancelFunc) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.text, a.cancel, a.startTime = text, cancel, time.Now()
+func (a *activity) setStartTime(startTime time.Time) {
+	if second := startTime.Unix(); a.startSecond.Load() != second {
+		a.startSecond.Store(second)
+	}
+}
+
+// StartStatement returns the context of a statement, which KILL QUERY cancels. All calls must
+// pass the same connection context.
+func (s *Session) StartStatement(connection context.Context, startTime time.Time) context.Context {
+	a := &s.activity
+	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.ctx, a.cancel = context.WithCancel(connection)
+	}
+	return a.ctx
+}
+
+// GetStatementContext returns the result of the latest StartStatement.
+func (s *Session) GetStatementContext() context.Context { return s.activity.ctx }
+
+// SetRunningText sets the statement that SHOW PROCESSLIST shows. It is nil once that has ended.
+func (s *Session) SetRunningText(text *string) { s.activity.text.Store(text) }
+
+// HasSessions reports whether any client is logged in.
+func (e *Engine) HasSessions() bool {
+	for range e.sessions.Range {
+		return true
+	}
+	return false
 }
 
 // listProcesses returns the connections of this router that the account may see.
@@ -56,30 +89,51 @@ func (s *Session) describeProcess() metadata.Row {
 	defer a.mu.Unlock()
 	row := metadata.Row{
 		"ID": s.options.ConnectionID, "USER": s.options.User, "HOST": s.options.Host,
-		"COMMAND": "Sleep", "TIME": int(time.Since(a.startTime).Seconds()), "STATE": "",
+		"COMMAND": "Sleep", "TIME": int(time.Now().Unix() - a.startSecond.Load()), "STATE": "",
 	}
 	if a.database != "" {
 		row["DB"] = a.database
 	}
-	if a.cancel != nil {
+	if text := a.text.Load(); text != nil {
 		row["COMMAND"], row["STATE"] = "Query", "executing"
-		row["INFO"] = passwordPattern.ReplaceAllLiteralString(a.text[:min(len(a.text), maxShownStatementBytes)], "IDENTIFIED ...")
+		row["INFO"] = passwordPattern.ReplaceAllString((*text)[:min(len(*text), maxShownStatementBytes)], "$1 ...")
 	}
 	return row
 }
 
 func (x *execution) kill(node *ast.Kill) error {
-	id, err := x.evaluate(node.ConnID)
+	value, err := x.evaluate(node.ConnID)
 	if err != nil {
 		return err
 	}
-	entry, found := x.engine.sessions.Load(uint32(id.Uint()))
-	if !found || !id.Kind().IsInteger() || id.Uint() > math.MaxUint32 {
-		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %s", id)
+	id, err := strconv.ParseUint(value.String(), 10, 31)
+	if err != nil {
+		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %.64s", value)
+	}
+	request := &protocol.KillRequest{
+		ConnectionId: uint32(id), ClosesConnection: node.Connection,
+		User: x.account.User, Host: x.account.Host, AccountId: x.account.ID,
+		IsPrivileged: x.getGrants().Check("", "", accounts.PrivilegeSuper) == nil,
+	}
+	if _, isLocal := x.engine.sessions.Load(request.ConnectionId); isLocal || id>>protocol.ConnectionCounterBits == 0 {
+		// A session that kills itself is interrupted.
+		return cmp.Or(x.engine.Kill(request), x.ctx.Err())
+	}
+	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
+	defer cancel()
+	return convertChangeError(x.engine.controller.Kill(ctx, request))
+}
+
+// Kill interrupts the statement of one of this router's sessions, or closes its connection.
+func (e *Engine) Kill(request *protocol.KillRequest) error {
+	entry, found := e.sessions.Load(request.ConnectionId)
+	if !found {
+		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %d", request.ConnectionId)
 	}
 	target := entry.(*Session)
-	if target.account != x.account && x.getGrants().Check("", "", accounts.PrivilegeSuper) != nil {
-		return sqlerror.New(sqlerror.KillDenied, "You are not owner of thread %s", id)
+	caller := accounts.Identity{Name: accounts.Name{User: request.User, Host: request.Host}, ID: request.AccountId}
+	if target.account != caller && !request.IsPrivileged {
+		return sqlerror.New(sqlerror.KillDenied, "You are not owner of thread %d", request.ConnectionId)
 	}
 	target.activity.mu.Lock()
 	cancel := target.activity.cancel
@@ -87,7 +141,7 @@ func (x *execution) kill(node *ast.Kill) error {
 	if cancel != nil {
 		cancel()
 	}
-	if node.Connection && target.options.CloseConnection != nil {
+	if request.ClosesConnection && target.options.CloseConnection != nil {
 		target.options.CloseConnection()
 	}
 	return nil

@@ -1,10 +1,10 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
-	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -24,10 +24,10 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 		return errServerFile
 	}
 	x.applySelectLimit(node)
-	if milliseconds := x.getNumericVariable("max_execution_time"); milliseconds > 0 {
+	if timeout := cmp.Or(x.parsed.Timeout, x.GetQueryTimeout()); timeout > 0 {
 		unlimited := x.ctx
 		var cancel context.CancelFunc
-		x.ctx, cancel = context.WithTimeout(unlimited, time.Duration(milliseconds)*time.Millisecond)
+		x.ctx, cancel = context.WithTimeout(unlimited, timeout)
 		defer func() {
 			if err != nil && x.ctx.Err() != nil {
 				err = x.ctx.Err()
@@ -43,7 +43,9 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 	}
 	return x.runQuery(node, statement, relation, func(statement *query.Statement, result *scalar.Relation) error {
 		if into != nil {
-			return x.selectInto(result, into.Variables)
+			err := x.selectInto(result, into.Variables)
+			x.foundRows = max(int64(x.result.AffectedRows), statement.FoundRowCount)
+			return err
 		}
 		err := x.sendRelation(result)
 		x.foundRowCount = max(x.foundRowCount, statement.FoundRowCount)
@@ -155,6 +157,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 	if x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
+	x.hasUsedTable = true
 	var result query.WriteResult
 	var statement *query.Statement
 	attemptCount := 0
@@ -183,6 +186,9 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		x.RecordGeneratedKeys(statement.GeneratedKeys)
 	}
 	x.result, x.generatedID = Result{AffectedRows: result.AffectedRows, LastInsertID: result.InsertID, Info: result.Info}, result.GeneratedID
+	if x.assignedID != nil && x.generatedID == 0 {
+		x.result.LastInsertID = *x.assignedID
+	}
 	if x.options.FoundRows {
 		x.result.AffectedRows = result.FoundRows
 	}

@@ -56,11 +56,11 @@ func (x *execution) findSchemaChange(statement any) func() error {
 // catalog. The refresh fails early if there is no controller, for which change
 // would wait without a timeout.
 func (x *execution) runSchemaChange(change func() error) (err error) {
-	if x.getCharacteristics().isReadOnly {
-		return errReadOnly
-	}
 	if err := x.commitImplicitly(); err != nil {
 		return err
+	}
+	if x.getCharacteristics().isReadOnly {
+		return errReadOnly
 	}
 	if x.snapshot, err = x.engine.watcher.Refresh(x.ctx); err != nil {
 		return err

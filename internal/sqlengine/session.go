@@ -28,6 +28,8 @@ type SessionOptions struct {
 	OpenLocalFile func(name string) (io.ReadCloser, error)
 	// CloseConnection serves KILL. Any goroutine may call it.
 	CloseConnection func()
+	// SetResultCharacterSet, if not nil, receives each value of @@character_set_results.
+	SetResultCharacterSet func(name string)
 }
 
 // Session is the state of one connection. It is not safe for concurrent use.
@@ -36,11 +38,12 @@ type Session struct {
 	options SessionOptions
 	account accounts.Identity
 	// grants caches the account's privileges at grantsVersion.
-	grants        *accounts.Grants
-	grantsVersion uint64
-	database      string
-	activity      activity
-	backoff       conflictBackoff
+	grants         *accounts.Grants
+	grantsVersion  uint64
+	database       string
+	loginCollation *rowcodec.Collation
+	activity       activity
+	backoff        conflictBackoff
 	sessionState
 }
 
@@ -49,12 +52,12 @@ type sessionState struct {
 	settings settings
 	// systemVariables holds the variables that differ from their defaults.
 	systemVariables, userVariables map[string]rowcodec.Value
-	// preparedTexts holds the statements of PREPARE by name.
-	preparedTexts map[string]string
+	// namedStatements holds the statements of PREPARE by name.
+	namedStatements map[string]PreparedStatement
 
 	transaction *kvclient.Transaction
 	// current belongs to the open transaction. next, if set, overrides the
-	// settings for the next one.
+	// settings for the next one, which may be an autocommit statement that uses a table.
 	current    characteristics
 	next       *characteristics
 	savepoints []savepoint
@@ -72,17 +75,23 @@ type sessionState struct {
 }
 
 // NewSession starts a session. The caller must close it.
-func (e *Engine) NewSession(options SessionOptions) *Session {
-	s := &Session{engine: e, options: options, activity: activity{startTime: time.Now()}}
+func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
+	collation, err := lookupLoginCollation(options.CollationID)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{engine: e, options: options, loginCollation: collation}
+	s.activity.setStartTime(time.Now())
 	s.account, _, _ = e.getAccounts().FindLogin(options.User, options.Host)
 	s.Reset()
 	e.sessions.Store(options.ConnectionID, s)
-	return s
+	return s, nil
 }
 
 // Reset rolls back and restores every setting but the current database.
 func (s *Session) Reset() {
-	s.sessionState = sessionState{settings: newSettings(s.options.CollationID), rowCount: -1}
+	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
+	s.reportCharacterSet()
 }
 
 // Close rolls back and ends the session.
@@ -117,8 +126,12 @@ func (s *Session) setDatabase(name string) {
 
 // AllowsFastPath reports whether statements mean what they do in a new session.
 func (s *Session) AllowsFastPath() bool {
-	return s.settings.allowsFastPath && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
+	return s.settings.allowsFastPath && s.next == nil && !s.getCharacteristics().isReadOnly &&
+		s.getRetainedReads() == nil
 }
+
+// GetQueryTimeout returns @@max_execution_time, which is zero without a limit.
+func (s *Session) GetQueryTimeout() time.Duration { return s.settings.queryTimeout }
 
 // RecordFastStatement notes the success of a statement that bypassed Execute.
 // rowCount is -1 for a query; a lastInsertID of zero leaves that id unchanged.

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
 	// Named time zones must not depend on the router's machine.
 	_ "time/tzdata"
 
@@ -27,6 +29,11 @@ var offsetPattern = regexp.MustCompile(`^([+-])(0?\d|1[0-4]):([0-5]\d)$`)
 type settings struct {
 	isAutocommit bool
 	characteristics
+	// resultCharacterSet is empty for NULL.
+	clientCharacterSet, resultCharacterSet string
+	isSingleByteClient                     bool
+	queryTimeout                           time.Duration
+
 	mode        syntax.Mode
 	keepsZeroID bool
 	location    *time.Location
@@ -39,17 +46,20 @@ type settings struct {
 	allowsFastPath bool
 }
 
-// newSettings takes the connection's collation from its handshake if that is UTF-8.
-func newSettings(collationID uint16) settings {
-	result := settings{isAutocommit: true, characteristics: characteristics{isolation: "SERIALIZABLE"}, location: time.UTC, allowsFastPath: true}
-	for _, collation := range rowcodec.ListCollations() {
-		if collation.Name == rowcodec.DefaultCollationName && result.collation == nil ||
-			collation.ID == collationID && strings.HasPrefix(collation.CharacterSet, "utf8") {
-			result.collation = collation
-		}
+// newSettings returns the settings of a client that logged in with collation.
+func newSettings(collation *rowcodec.Collation) settings {
+	result := settings{
+		isAutocommit: true, characteristics: characteristics{isolation: "SERIALIZABLE"}, location: time.UTC,
+		allowsFastPath: true, collation: collation, resultCharacterSet: collation.CharacterSet,
 	}
+	result.setClientCharacterSet(collation.CharacterSet)
 	return result
 }
+
+var getDefaultSettings = sync.OnceValue(func() *settings {
+	collation, _ := lookupLoginCollation(0)
+	return new(newSettings(collation))
+})
 
 // getVariable returns the variables that are held only here.
 func (s *settings) getVariable(name string) (any, bool) {
@@ -64,6 +74,13 @@ func (s *settings) getVariable(name string) (any, bool) {
 		return s.collation.Name, true
 	case "character_set_connection":
 		return s.collation.CharacterSet, true
+	case "character_set_client":
+		return s.clientCharacterSet, true
+	case "character_set_results":
+		if s.resultCharacterSet == "" {
+			return nil, true
+		}
+		return s.resultCharacterSet, true
 	}
 	return nil, false
 }
@@ -84,26 +101,13 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 	case "time_zone":
 		s.location, err = parseTimeZone(value.String())
 	case "collation_connection":
-		if s.collation, err = rowcodec.LookupCollation(value.String()); err == nil {
-			_, err = lookupConnectionCharacterSet(s.collation.CharacterSet)
-		}
-	case "character_set_connection":
-		s.collation, err = lookupConnectionCharacterSet(value.String())
-	case "character_set_client", "character_set_results":
-		if !value.IsNull() {
-			_, err = lookupConnectionCharacterSet(value.String())
-		}
+		s.collation, err = rowcodec.LookupCollation(value.String())
+	case "character_set_client", "character_set_connection", "character_set_results":
+		err = s.setCharacterSet(name, value)
+	case "max_execution_time":
+		s.queryTimeout = time.Duration(value.Uint()) * time.Millisecond
 	}
 	return value, err
-}
-
-// lookupConnectionCharacterSet accepts the character sets that need no transcoding.
-func lookupConnectionCharacterSet(name string) (*rowcodec.Collation, error) {
-	collation, err := rowcodec.LookupCharacterSet(name)
-	if err == nil && collation.CharacterSet == "latin1" {
-		err = syntax.NewUnsupportedError("the connection character set latin1; use utf8mb4")
-	}
-	return collation, err
 }
 
 func (s *settings) setSQLMode(text string) (rowcodec.Value, error) {

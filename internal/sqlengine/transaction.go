@@ -74,12 +74,21 @@ func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 
 // Begin commits the open transaction, if any, and starts another.
 func (s *Session) Begin(ctx context.Context) error {
-	err := s.Commit(ctx)
+	err := s.commitAndKeepAccessMode(ctx)
 	if err == nil {
 		s.tableLock = nil
 		s.startTransaction()
 	}
 	return err
+}
+
+// commitAndKeepAccessMode serves BEGIN and SET autocommit = 1. In MySQL they pass READ ONLY or
+// READ WRITE from the open transaction on to the next one.
+func (s *Session) commitAndKeepAccessMode(ctx context.Context) error {
+	if s.transaction != nil && s.current.isReadOnly != s.settings.isReadOnly {
+		s.next = &characteristics{isReadOnly: s.current.isReadOnly, isolation: s.settings.isolation}
+	}
+	return s.Commit(ctx)
 }
 
 // Commit commits the open transaction, if any. The transaction ends in every case.
@@ -105,6 +114,7 @@ func (s *Session) Commit(ctx context.Context) error {
 func (x *execution) commitImplicitly() error {
 	hasWrites := x.transaction != nil && x.transaction.GetSavepoint() > 0
 	err := x.Commit(x.ctx)
+	x.next = nil
 	x.hasCommitted = x.hasCommitted || hasWrites && err == nil
 	return err
 }
@@ -139,20 +149,44 @@ func (x *execution) endTransaction(statement *syntax.EndTransaction) error {
 	return nil
 }
 
-func (x *execution) setTransaction(statement *syntax.SetTransaction) error {
-	changed := &x.settings.characteristics
-	if !statement.IsSession {
-		if x.transaction != nil {
-			return sqlerror.New(sqlerror.TransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
-		}
-		changed = new(x.getCharacteristics())
-		x.next = changed
+func (s *Session) checkNoTransaction() error {
+	if s.transaction == nil {
+		return nil
 	}
-	changed.isolation = cmp.Or(statement.Isolation, changed.isolation)
-	if statement.ReadOnly || statement.ReadWrite {
-		changed.isReadOnly = statement.ReadOnly
+	return sqlerror.New(sqlerror.TransactionInProgress,
+		"Transaction characteristics can't be changed while a transaction is in progress")
+}
+
+func (x *execution) setTransaction(statement *syntax.SetTransaction) error {
+	if statement.IsSession {
+		x.settings.applyStatement(statement)
+	} else if err := x.checkNoTransaction(); err != nil {
+		return err
+	} else {
+		x.next = new(x.getCharacteristics())
+	}
+	if x.next != nil {
+		x.next.applyStatement(statement)
 	}
 	return nil
+}
+
+func (c *characteristics) applyStatement(statement *syntax.SetTransaction) {
+	c.isolation = cmp.Or(statement.Isolation, c.isolation)
+	if statement.ReadOnly || statement.ReadWrite {
+		c.isReadOnly = statement.ReadOnly
+	}
+}
+
+// withVariable returns a copy of c, which may be nil, with the system variable name as in source.
+func (c *characteristics) withVariable(name string, source characteristics) *characteristics {
+	switch {
+	case c != nil && (name == "transaction_isolation" || name == "tx_isolation"):
+		return &characteristics{isReadOnly: c.isReadOnly, isolation: source.isolation}
+	case c != nil && (name == "transaction_read_only" || name == "tx_read_only"):
+		return &characteristics{isReadOnly: source.isReadOnly, isolation: c.isolation}
+	}
+	return c
 }
 
 func (s *Session) findSavepoint(name string) (int, error) {

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -43,8 +44,7 @@ var fixedVariables = strings.Fields(`auto_increment_increment auto_increment_off
 
 // getDefaultVariable returns a variable's value in a new session.
 func getDefaultVariable(name string) (native any, err error) {
-	defaults := newSettings(0)
-	native, found := defaults.getVariable(name)
+	native, found := getDefaultSettings().getVariable(name)
 	if !found {
 		native, found = variableDefaults[name]
 	}
@@ -151,7 +151,7 @@ func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
 	return nil
 }
 
-// setVariables evaluates all values first. It changes the system variables only
+// setVariables evaluates all values first. It changes the variables only
 // if every assignment is valid.
 func (x *execution) setVariables(statement *syntax.Set) (err error) {
 	assignments := expandSetNames(statement)
@@ -161,14 +161,19 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 			return err
 		}
 	}
-	changed, overrides := x.settings, map[string]rowcodec.Value{}
+	changed, next, overrides := x.settings, x.next, map[string]rowcodec.Value{}
 	maps.Copy(overrides, x.systemVariables)
 	for index, assignment := range assignments {
 		switch name := assignment.Name.Name.Lowered(); assignment.Scope {
 		case ast.SetScope_User:
-			err = x.setUserVariable(name, values[index])
 		case ast.SetScope_None, ast.SetScope_Session:
 			err = x.setSystemVariable(&changed, overrides, name, values[index])
+			next = next.withVariable(name, changed.characteristics)
+		case syntax.NextTransactionScope:
+			scratch := changed
+			err = x.setSystemVariable(&scratch, maps.Clone(overrides), name, values[index])
+			err = cmp.Or(err, x.checkNoTransaction())
+			next = cmp.Or(next, &changed.characteristics).withVariable(name, scratch.characteristics)
 		default:
 			err = syntax.NewUnsupportedError("SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
 		}
@@ -176,8 +181,21 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 			return err
 		}
 	}
+	for index, assignment := range assignments {
+		if assignment.Scope != ast.SetScope_User {
+			continue
+		}
+		if err := x.setUserVariable(assignment.Name.Name.String(), values[index]); err != nil {
+			return err
+		}
+	}
+	x.next = next
+	return x.installSettings(changed, overrides)
+}
+
+func (x *execution) installSettings(changed settings, overrides map[string]rowcodec.Value) error {
 	if changed.isAutocommit && !x.settings.isAutocommit {
-		if err := x.Commit(x.ctx); err != nil {
+		if err := x.commitAndKeepAccessMode(x.ctx); err != nil {
 			return err
 		}
 	}
@@ -186,6 +204,7 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 	changed.allowsFastPath = !disablesCache && !limitsSelects && !changed.checksInserts && !changed.keepsZeroID &&
 		changed.mode == syntax.Mode{} && changed.location == time.UTC
 	x.settings, x.systemVariables = changed, overrides
+	x.reportCharacterSet()
 	return nil
 }
 

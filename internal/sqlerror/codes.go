@@ -80,11 +80,13 @@ const (
 	SelectColumnCount         Code = 1222
 	PrivilegeRequired         Code = 1227
 	WrongVariableValue        Code = 1231
+	WrongOptionPlacement      Code = 1234
 	NotSupported              Code = 1235
 	ReadOnlyVariable          Code = 1238
 	OperandColumnCount        Code = 1241
 	SubqueryRowCount          Code = 1242
 	UnknownStatement          Code = 1243
+	IllegalReference          Code = 1247
 	CollationMismatch         Code = 1253
 	TooFewFields              Code = 1261
 	TooManyFields             Code = 1262
@@ -99,6 +101,7 @@ const (
 	DuplicateEnumValue        Code = 1291
 	IncorrectTemporalValue    Code = 1292
 	InvalidOnUpdate           Code = 1294
+	NotPreparable             Code = 1295
 	UnknownTimeZone           Code = 1298
 	InvalidCharacterString    Code = 1300
 	ResultTooLong             Code = 1301
@@ -192,7 +195,7 @@ func (c Code) GetSQLState() string {
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
 		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
 		CollationMismatch, WrongFieldTerminators, NoMatchingAccount, IllegalGrant, NoSuchTableGrant,
-		GrantToUnknownAccount:
+		GrantToUnknownAccount, WrongOptionPlacement:
 		return "42000"
 	case TableExists:
 		return "42S01"
@@ -200,7 +203,7 @@ func (c Code) GetSQLState() string {
 		return "42S02"
 	case DuplicateColumn:
 		return "42S21"
-	case UnknownColumn:
+	case UnknownColumn, IllegalReference:
 		return "42S22"
 	case Interrupted:
 		return "70100"

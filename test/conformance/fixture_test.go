@@ -24,8 +24,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Int("first-seed", 1, "seed of the first sequence")
-	seedCount = flag.Int("seeds", 3, "number of sequences in each test")
+	firstSeed    = flag.Int("first-seed", 1, "seed of the first sequence")
+	seedCount    = flag.Int("seeds", 3, "number of sequences in each test")
+	contextCount = flag.Int("context", 20, "number of statements to print before a difference")
 )
 
 // fixture is a MySQL server and a cluster with two routers.
@@ -38,7 +39,7 @@ type fixture struct {
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	reference := testmysql.StartMySQL(t, "--mysql-native-password=ON", "--activate-all-roles-on-login=ON",
-		"--authentication-policy=mysql_native_password", "--max-connections=1000")
+		"--authentication-policy=mysql_native_password", "--max-connections=1000", "--max-prepared-stmt-count=1000000")
 	f := &fixture{referenceAddress: strings.TrimPrefix(reference, "root@")}
 	for index, router := range clustertest.Start(t, cluster.Options{RouterCount: 2, ControllerCount: 1}).Routers {
 		f.routerAddresses[index] = "tcp(" + router.Address + ")"
@@ -122,7 +123,7 @@ func (c *connection) run(statement string) string {
 	return c.formatResult(c.session.ExecContext(c.t.Context(), statement))
 }
 
-// runPrepared prepares statement at its first successful use, and keeps it until closePrepared.
+// runPrepared prepares statement at its first successful use, and keeps it.
 func (c *connection) runPrepared(statement string) string {
 	if c.prepared[statement] == nil {
 		prepared, err := c.session.PrepareContext(c.t.Context(), statement)
@@ -135,13 +136,6 @@ func (c *connection) runPrepared(statement string) string {
 		return c.formatRows(c.prepared[statement].QueryContext(c.t.Context()))
 	}
 	return c.formatResult(c.prepared[statement].ExecContext(c.t.Context()))
-}
-
-func (c *connection) closePrepared() {
-	for _, prepared := range c.prepared {
-		require.NoError(c.t, prepared.Close())
-	}
-	clear(c.prepared)
 }
 
 func (c *connection) formatError(err error) string {
@@ -185,4 +179,55 @@ func (c *connection) formatRows(rows *sql.Rows, err error) string {
 		return c.formatError(err)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// comparison sends the same statements to MySQL, and to hotsplit with and without cached plans.
+type comparison struct {
+	t *testing.T
+	// connections[0] is the reference. Each has databases of its own, named "~" in statements.
+	connections [3]*connection
+	prefixes    [3]string
+	script      []string
+}
+
+func (f *fixture) startComparison(t *testing.T, name string, setup string) *comparison {
+	c := &comparison{t: t, prefixes: [3]string{"reference_" + name, "cached_" + name, "engine_" + name}}
+	for index, address := range []string{f.referenceAddress, f.routerAddresses[0], f.routerAddresses[1]} {
+		statements := strings.Split(strings.ReplaceAll(setup, "~", c.prefixes[index]), ";")
+		c.connections[index] = connectAsRoot(t, address, statements...)
+	}
+	c.connections[2].mustRun("SET hotsplit_plan_cache = OFF")
+	return c
+}
+
+// run returns the outcomes of statement, that of MySQL first.
+func (c *comparison) run(statement string, isPrepared bool) (outcomes [3]string) {
+	run, note := (*connection).run, ""
+	if isPrepared {
+		run, note = (*connection).runPrepared, " -- prepared"
+	}
+	c.script = append(c.script, statement+";"+note)
+	for index, prefix := range c.prefixes {
+		outcome := run(c.connections[index], strings.ReplaceAll(statement, "~", prefix))
+		outcomes[index] = strings.ReplaceAll(outcome, prefix, "~")
+	}
+	return outcomes
+}
+
+// describeDifference returns "" if the outcomes are equal.
+func (c *comparison) describeDifference(outcomes [3]string) string {
+	for index, actual := range outcomes {
+		if actual != outcomes[0] {
+			return fmt.Sprintf("%s: actual %q (%v), expected %q (%v)",
+				c.prefixes[index], actual, c.connections[index].lastError, outcomes[0], c.connections[0].lastError)
+		}
+	}
+	return ""
+}
+
+// requireEqual ends a sequence at the first difference, after which the states may differ too.
+func (c *comparison) requireEqual(outcomes [3]string) {
+	if difference := c.describeDifference(outcomes); difference != "" {
+		c.t.Fatalf("\n%s\n%s", strings.Join(c.script[max(0, len(c.script)-*contextCount):], "\n"), difference)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 
@@ -50,6 +51,7 @@ type Reader struct {
 	recordBytes  int
 	newlineCount int
 	lineNumber   int
+	advice       string
 	err          error
 }
 
@@ -124,7 +126,11 @@ func (r *Reader) readField() (field Field, isLast bool) {
 			hasNullEscape = r.readEscape()
 		} else if isOpen && r.accept(r.format.Enclosure) {
 			// A doubled quote, or one that no terminator follows, is text.
-			if isOpen = r.accept(r.format.Enclosure) || !r.isAtFieldEnd(); isOpen {
+			isDoubled := r.accept(r.format.Enclosure)
+			if isOpen = isDoubled || !r.isAtFieldEnd(); isOpen {
+				if !isDoubled {
+					r.guessTerminator()
+				}
 				r.text = append(r.text, r.format.Enclosure...)
 			}
 		} else if isLast = !isOpen && r.acceptLineTerminator(); isLast || !isOpen && r.accept(r.format.FieldTerminator) {
@@ -152,9 +158,21 @@ func (r *Reader) readEscape() bool {
 	return character == 'N'
 }
 
+// guessTerminator examines what follows a quote that does not close its field. A line end there
+// is an error. A separator may be text, and only explains a later error.
+func (r *Reader) guessTerminator() {
+	switch next := r.peek(1)[0]; next {
+	case '\r', '\n':
+		r.advice = ""
+		r.fail("a quoted field is followed by another line end; the file may need LINES TERMINATED BY %q", next)
+	case ',', ';', '\t', '|':
+		r.advice = fmt.Sprintf("; the file may need FIELDS TERMINATED BY %q", string(next))
+	}
+}
+
 func (r *Reader) fail(format string, arguments ...any) {
 	if r.err == nil {
-		r.err = sqlerror.New(sqlerror.DataTruncated, format, arguments...)
+		r.err = sqlerror.New(sqlerror.DataTruncated, "%s%s", fmt.Sprintf(format, arguments...), r.advice)
 	}
 }
 

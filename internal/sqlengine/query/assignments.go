@@ -29,7 +29,7 @@ func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*tabl
 	s.clause = "field list"
 	var targets []*target
 	for _, node := range nodes {
-		column := s.ResolveColumn(node.Name)
+		column := s.resolveAssignedColumn(node.Name)
 		tableIndex := slices.IndexFunc(candidates, func(candidate *table) bool { return candidate.source == column.Source })
 		if tableIndex < 0 || candidates[tableIndex].schema == nil {
 			s.Fail(newNotUpdatableError(node.Name.Qualifier.Name.String()))
@@ -49,6 +49,13 @@ func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*tabl
 		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
 	}
 	return targets
+}
+
+// resolveAssignedColumn ignores the tables that an INSERT ... SELECT only reads.
+func (s *scope) resolveAssignedColumn(name *ast.ColName) *scalar.Expression {
+	withoutSource := *s
+	withoutSource.insertSource = nil
+	return withoutSource.ResolveColumn(name)
 }
 
 func newNotUpdatableError(name string) error {
@@ -121,7 +128,7 @@ func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int
 	for index, column := range t.schema.Columns {
 		value := newRow[index]
 		switch {
-		case hasOnUpdate(column) && !slices.ContainsFunc(t.assignments, func(a assignment) bool { return a.columnIndex == index }):
+		case hasOnUpdate(column) && !t.assigns(index):
 			newRow[index], err = t.ConvertForStorage(column, t.GetNow(column.Scale), rowNumber)
 		case column.Definition.AutoIncrement && value != oldRow[index]:
 			err = t.AutoIncrement.ObserveAutoIncrement(t.Context, t.schema, index, newRow)

@@ -196,8 +196,8 @@ func (s *scope) mergeCommonColumns(left, right []scalar.Field, names ast.Columns
 	for _, field := range left {
 		isListed := slices.ContainsFunc(names, func(name ast.ColIdent) bool { return name.EqualString(field.Name) })
 		index := findField(right, field.Name)
-		if isListed && findField(fields, field.Name) >= 0 {
-			s.Fail(sqlerror.New(sqlerror.AmbiguousColumn, "Column '%s' in from clause is ambiguous", field.Name))
+		if findField(fields, field.Name) >= 0 {
+			s.failAmbiguousColumn(field.Name)
 		}
 		if index < 0 || len(names) > 0 && !isListed {
 			leftOnly = append(leftOnly, field)
@@ -205,7 +205,9 @@ func (s *scope) mergeCommonColumns(left, right []scalar.Field, names ast.Columns
 		}
 		fields = append(fields, field)
 		conditions = append(conditions, s.getCompiler().NewComparison(expression.Equal, field.Expression, right[index].Expression))
-		right = slices.Delete(right, index, index+1)
+		if right = slices.Delete(right, index, index+1); findField(right, field.Name) >= 0 {
+			s.failAmbiguousColumn(field.Name)
+		}
 	}
 	return slices.Concat(fields, leftOnly, right), conditions
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -41,6 +42,9 @@ func (g *grouping) isNeeded() bool {
 
 // CompileAggregate registers an aggregate and returns a reference to its result.
 func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
+	if owner := s.findAggregatingBlock(node); owner != s {
+		return s.importFrom(owner, owner.CompileAggregate(node))
+	}
 	if s.grouping == nil || s.insideAggregate {
 		return s.Fail(sqlerror.New(sqlerror.InvalidGroupFunction, "Invalid use of group function"))
 	}
@@ -50,13 +54,38 @@ func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
 	isOuter := len(aggregate.Sources) > 0 && !slices.ContainsFunc(s.from.tables, func(own *table) bool {
 		return slices.Contains(aggregate.Sources, own.source)
 	})
-	if isOuter {
-		return s.Fail(sqlerror.New(sqlerror.NotSupported, "hotsplit does not support an aggregate of only outer columns: %.60s", ast.String(node)))
+	if isOuter && ContainsSubquery(node) {
+		return s.Fail(syntax.NewUnsupportedError("a subquery in an aggregate of only outer columns"))
 	}
 	g := s.grouping
 	g.aggregates = append(g.aggregates, aggregate)
 	g.results.Row = append(g.results.Row, rowcodec.Value{})
 	return scalar.NewColumn(g.results, len(g.aggregates)-1, aggregate.Type)
+}
+
+// findAggregatingBlock returns the block whose rows an aggregate runs over: of the blocks up to
+// the innermost that has one of its columns, the outermost whose current clause allows aggregates.
+func (s *scope) findAggregatingBlock(aggregate ast.Expr) *scope {
+	if s.parent == nil || ContainsSubquery(aggregate) {
+		return s
+	}
+	var names []*ast.ColName
+	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		if name, ok := node.(*ast.ColName); ok {
+			names = append(names, name)
+		}
+		return true, nil
+	}, aggregate)
+	outermostAllowed := s
+	for owner := s; owner != nil; owner = owner.parent {
+		if owner.grouping != nil && !owner.insideAggregate && owner.clause != groupClause {
+			outermostAllowed = owner
+		}
+		if slices.ContainsFunc(names, func(name *ast.ColName) bool { return len(owner.findColumns(name)) > 0 }) {
+			return outermostAllowed
+		}
+	}
+	return s
 }
 
 // run calls emit for each group, in the order of the keys.

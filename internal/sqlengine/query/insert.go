@@ -1,8 +1,8 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -115,7 +115,13 @@ func newValueCountError(rowNumber int) error {
 }
 
 func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, query ast.SelectStatement) func() error {
-	relation := s.compileSibling(query, s.commonTables)
+	block := s.newScope()
+	block.commonTables = s.commonTables
+	relation := block.compileQuery(query)
+	source := &insertSource{block: block, carried: scalar.NewSource("", 0)}
+	if block.output != nil && !block.grouping.isNeeded() {
+		s.insertSource = source
+	}
 	if len(relation.Fields) != len(columnIndexes) {
 		s.Fail(newValueCountError(1))
 	}
@@ -125,7 +131,7 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 			for position, index := range columnIndexes {
 				values[index], isSet[index] = row[position], true
 			}
-			return builder.addRow(values, isSet)
+			return cmp.Or(source.saveRow(row[len(columnIndexes):], builder.reservation), builder.addRow(values, isSet))
 		})
 	}
 }
@@ -134,13 +140,22 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) (kvclient.Result, error) {
 	var assignments []byte
 	if onDuplicate != nil {
-		if assignments = onDuplicate.compileForStores(); assignments == nil {
-			return onDuplicate.applyRows(b)
+		if assignments = onDuplicate.compileForStores(); assignments == nil || b.hasKeyWithoutID() ||
+			onDuplicate.assigns(b.autoIncrementIndex) {
+			return onDuplicate.applyRows(b, assignments)
 		}
 	}
 	mutations, err := b.takeMutations(kind, assignments)
 	if err != nil {
 		return kvclient.Result{}, err
+	}
+	mayIgnoreID := kind == kvclient.InsertIgnore && len(b.generatedRows) > 0 && b.hasKeyWithoutID()
+	if mayIgnoreID && b.rowCount > 1 && !b.isBatched {
+		counts, err := b.Transaction.Mutate(b.Context, mutations...)
+		if err == nil && int(counts.AffectedRows) < b.rowCount {
+			err = b.findFirstInsertedID()
+		}
+		return counts, err
 	}
 	if len(b.storedTables) > 0 && len(mutations) > 0 {
 		return b.Transaction.Mutate(b.Context, mutations...)
@@ -151,8 +166,7 @@ func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) 
 func (b *rowBuilder) finishResult(kind protocol.MutationKind, counts kvclient.Result) WriteResult {
 	result := b.result
 	result.Result, result.Info = counts, SummarizeInsert(b.Session.AddWarnings, kind, b.schema.Table, b.rowCount, counts)
-	// A statement that inserted no row reports no generated id.
-	if counts.AffectedRows == 0 || kind == kvclient.Upsert && counts.AffectedRows == 2*uint64(b.rowCount) && result.GeneratedID != 0 {
+	if result.InsertID = cmp.Or(result.GeneratedID, result.InsertID); counts.AffectedRows == 0 {
 		result.GeneratedID, result.InsertID = 0, 0
 	}
 	return result
@@ -167,99 +181,4 @@ func SummarizeInsert(addWarnings func(int, *sqlerror.Error), kind protocol.Mutat
 		addWarnings(warningCount, sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", table.Name))
 	}
 	return fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", rowCount, duplicateCount, warningCount)
-}
-
-// upsert is a compiled ON DUPLICATE KEY UPDATE clause.
-type upsert struct {
-	*target
-	inserted *table
-}
-
-func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema, values *ast.AliasedValues) *upsert {
-	existing := s.newStoredTable(node.Table.Name.String(), schema)
-	s.from = newSingleTableClause(existing)
-	s.inserted = s.newStoredTable("", schema)
-	if values != nil && !values.As.IsEmpty() {
-		if len(values.Columns) > 0 {
-			s.Fail(syntax.NewUnsupportedError("column aliases for the inserted row; write %s.column", values.As.String()))
-		}
-		s.inserted.source.Alias = values.As.String()
-		s.from.tables = append(s.from.tables, s.inserted)
-	}
-	targets := s.compileAssignments(ast.AssignmentExprs(node.OnDup), []*table{existing})
-	if s.Err() != nil {
-		return nil
-	}
-	if slices.ContainsFunc(targets[0].assignments, func(current assignment) bool {
-		return slices.Contains(current.value.Sources, existing.source)
-	}) {
-		// An error message, or the count of affected rows, would reveal the value.
-		if _, err := s.Tables.ResolveTable(node.Table, accounts.PrivilegeSelect); err != nil {
-			s.Fail(err)
-		}
-	}
-	return &upsert{target: targets[0], inserted: s.inserted}
-}
-
-// compileForStores returns nil if the stores cannot evaluate the assignments.
-func (u *upsert) compileForStores() []byte {
-	if len(u.storedTables) > 0 {
-		return nil
-	}
-	return u.compileStoreAssignments(u.inserted.source)
-}
-
-// applyRows evaluates the upsert row by row in the statement's transaction.
-func (u *upsert) applyRows(builder *rowBuilder) (total kvclient.Result, err error) {
-	rows := builder.rows
-	mutations, err := builder.takeMutations(kvclient.InsertIgnore, nil)
-	if err != nil {
-		return total, err
-	}
-	assertionCount := len(mutations) - len(rows)
-	if err := u.applyChanges(mutations[:assertionCount]); err != nil {
-		return total, err
-	}
-	for index, row := range rows {
-		counts, err := u.Transaction.Mutate(u.Context, mutations[assertionCount+index])
-		if err == nil && counts.AffectedRows == 0 {
-			counts, err = u.updateDuplicate(row, index+1)
-		}
-		if err != nil {
-			return total, err
-		}
-		total.Add(counts)
-	}
-	return total, nil
-}
-
-func (u *upsert) updateDuplicate(row []rowcodec.Value, rowNumber int) (kvclient.Result, error) {
-	var existing []rowcodec.Value
-	for _, index := range slices.Concat([]*rowcodec.Index{u.schema.Primary}, u.schema.Indexes) {
-		var key alternative
-		for _, columnIndex := range index.Columns {
-			if point := (rowcodec.Bound{Value: row[columnIndex], Inclusive: true}); !point.Value.IsNull() {
-				key = append(key, constraint{columnIndex, point, point})
-			}
-		}
-		if existing != nil || len(key) < len(index.Columns) || !index.Unique && index != u.schema.Primary {
-			continue
-		}
-		err := u.readStoredRows(u.buildPath(index, []alternative{key}), func() error {
-			existing = slices.Clone(u.source.Row)
-			return nil
-		})
-		if err != nil {
-			return kvclient.Result{}, err
-		}
-	}
-	if existing == nil {
-		return kvclient.Result{}, sqlerror.New(sqlerror.Retryable, "the duplicate row in table '%s' changed concurrently; not applied, retry", u.schema.Table.Name)
-	}
-	u.inserted.source.Row = row
-	mutations, err := u.appendUpdate(nil, existing, rowNumber)
-	if err != nil || len(mutations) == 0 {
-		return kvclient.Result{FoundRows: 1}, err
-	}
-	return kvclient.Result{AffectedRows: 2, FoundRows: 2}, u.applyChanges(mutations)
 }

@@ -127,6 +127,7 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 	if err != nil {
 		return WriteResult{}, err
 	}
+	l.isBatched = batchRowCount > 0
 	var fields []loaddata.Field
 	for recordCount := 1; ; recordCount++ {
 		if fields, err = reader.ReadRecord(fields[:0]); errors.Is(err, io.EOF) {
@@ -196,7 +197,7 @@ func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {
 	switch {
 	case isIgnored && len(fields) > len(l.names) && containsText(fields, "\r"):
 		return l.newFieldCountError(fields)
-	case isIgnored && !l.hasColumnList && len(fields) == len(l.names) && l.isHeader(fields):
+	case isIgnored && !l.hasColumnList:
 		return l.checkHeaderOrder(fields)
 	case isIgnored || len(l.names) > 1 && !slices.ContainsFunc(fields, hasText):
 		return nil
@@ -223,24 +224,6 @@ func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {
 		l.isSet[current.columnIndex] = true
 	}
 	return l.addRow(row, l.isSet)
-}
-
-func (l *Load) isHeader(fields []loaddata.Field) bool {
-	return !slices.ContainsFunc(fields[:len(l.names)], func(field loaddata.Field) bool {
-		return l.schema.FindColumn(strings.TrimSpace(field.Text)) < 0
-	}) && len(l.names) > 1
-}
-
-// checkHeaderOrder refuses a file that would be loaded into the wrong columns.
-func (l *Load) checkHeaderOrder(fields []loaddata.Field) error {
-	names := make([]string, len(fields))
-	for position, field := range fields {
-		names[position] = strings.TrimSpace(field.Text)
-	}
-	if slices.EqualFunc(names, l.names, strings.EqualFold) {
-		return nil
-	}
-	return sqlerror.New(sqlerror.IncorrectValue, "the header has the columns in another order than the table; add the column list (%s)", strings.Join(names, ", "))
 }
 
 // convertField reads an empty field as NULL unless its column is a string.

@@ -38,13 +38,16 @@ func compareRows(keys []sortKey, left, right []rowcodec.Value) int {
 type output struct {
 	*Statement
 	runInput func(emit func() error) error
-	// projections holds the fieldCount selected columns, then extra sort keys.
+	// projections holds the fieldCount selected columns, then extra sort keys, then
+	// carriedCount columns that are emitted after the selected ones; see insertSource.
 	projections   []*scalar.Expression
 	fieldCount    int
+	carriedCount  int
 	order         []sortKey
 	offset, limit int
 	isDistinct    bool
-	countsAllRows bool
+	// isOutermost makes run set FoundRowCount, for which countsAllRows ignores the limit.
+	isOutermost, countsAllRows bool
 	// orderedTable, if set, may produce the rows in order.
 	orderedTable *table
 }
@@ -52,15 +55,14 @@ type output struct {
 // compileOutput compiles ORDER BY and LIMIT over the scope's select list.
 func (s *scope) compileOutput(orderBy ast.OrderBy, limit *ast.Limit) *output {
 	result := &output{Statement: s.Statement, fieldCount: len(s.selectList), limit: noLimit}
+	result.isOutermost = s.isOutermost
+	result.countsAllRows = s.isOutermost && s.firstSelect != nil && s.firstSelect.QueryOpts.SQLCalcFoundRows
 	for _, field := range s.selectList {
 		result.projections = append(result.projections, field.Expression)
 	}
 	s.clause, s.aliasRule = "order clause", aliasesLast
 	for _, item := range orderBy {
-		position := s.findSelectPosition(item.Expr)
-		if name, ok := item.Expr.(*ast.ColName); ok && name.Qualifier.IsEmpty() {
-			position = findField(s.selectList, name.Name.String())
-		}
+		position := s.findSortItem(item.Expr)
 		if position < 0 {
 			position = len(result.projections)
 			result.projections = append(result.projections, s.compile(item.Expr))
@@ -103,7 +105,7 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 	rowCount := 0
 	emitWithinLimit := func(row []rowcodec.Value) error {
 		if rowCount++; rowCount > o.offset && rowCount <= o.offset+o.limit {
-			if err := emit(row[:o.fieldCount]); err != nil {
+			if err := o.emitRow(row, emit); err != nil {
 				return err
 			}
 		}
@@ -127,13 +129,20 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 	if err == nil {
 		err = buffer.emitRows(emitWithinLimit)
 	}
-	if o.countsAllRows {
+	if o.isOutermost {
 		o.FoundRowCount = int64(rowCount)
 	}
 	if errors.Is(err, errLimitReached) {
 		return nil
 	}
 	return err
+}
+
+func (o *output) emitRow(row []rowcodec.Value, emit func([]rowcodec.Value) error) error {
+	if o.carriedCount > 0 {
+		return emit(slices.Concat(row[:o.fieldCount], row[len(row)-o.carriedCount:]))
+	}
+	return emit(row[:o.fieldCount])
 }
 
 func (o *output) projectRows(emit func([]rowcodec.Value) error) error {

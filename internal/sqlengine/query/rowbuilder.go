@@ -22,11 +22,13 @@ type rowBuilder struct {
 	defaults           []*scalar.Expression
 	autoIncrementIndex int
 	rows               [][]rowcodec.Value
-	// generatedRows are those of rows that got an AUTO_INCREMENT value.
+	// generatedRows are those of the latest takeMutations that got an AUTO_INCREMENT value.
 	generatedRows [][]rowcodec.Value
 	rowCount      int
 	reservation   *scalar.Reservation
 	result        WriteResult
+	// isBatched says that each writeRows must commit by itself in autocommit mode.
+	isBatched bool
 }
 
 func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
@@ -109,33 +111,35 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 // takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows. The
 // result ends with one mutation for each row, after any assertions.
 func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
+	b.generatedRows = nil
 	if err := b.assignAutoIncrement(); err != nil {
 		return nil, err
 	}
-	if !slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
-		b.generatedRows = nil
+	var assertedRows [][]rowcodec.Value
+	if slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
+		assertedRows = b.generatedRows
 	}
 	b.GeneratedKeys = nil
-	for _, row := range b.generatedRows {
+	for _, row := range assertedRows {
 		b.GeneratedKeys = append(b.GeneratedKeys, GeneratedKey{b.schema, b.schema.AppendKey(nil, row)})
 	}
 	// Another session may store a generated value before this commits. That row must
 	// not be taken for the duplicate to replace, update or keep.
 	if kind == kvclient.Insert {
-		b.generatedRows = nil
+		assertedRows = nil
 	}
-	mutations := make([]kvclient.Mutation, len(b.generatedRows)+len(b.rows))
-	for index, row := range slices.Concat(b.generatedRows, b.rows) {
+	mutations := make([]kvclient.Mutation, len(assertedRows)+len(b.rows))
+	for index, row := range slices.Concat(assertedRows, b.rows) {
 		encoded, err := b.schema.AppendRow(nil, row)
 		if err != nil {
 			return nil, err
 		}
 		mutations[index] = kvclient.Mutation{Kind: kind, Schema: b.schema, Key: b.schema.AppendKey(nil, row), Row: encoded, Assignments: assignments}
-		if index < len(b.generatedRows) {
+		if index < len(assertedRows) {
 			mutations[index].Kind, mutations[index].Assignments = protocol.MutationKind_MUTATION_ASSERT_ABSENT, nil
 		}
 	}
-	b.rows, b.generatedRows = nil, nil
+	b.rows = nil
 	return mutations, nil
 }
 
@@ -163,14 +167,13 @@ func (b *rowBuilder) assignAutoIncrement() error {
 		}
 		rows = rows[runLength:]
 	}
-	if b.result.GeneratedID != 0 {
-		b.result.InsertID = b.result.GeneratedID
+	if len(b.rows) > 0 {
+		b.recordLastRow(b.rows[len(b.rows)-1])
 	}
 	return nil
 }
 
 func (b *rowBuilder) observeValues(rows [][]rowcodec.Value) error {
-	b.result.InsertID = rows[len(rows)-1][b.autoIncrementIndex].Uint()
 	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, rows...)
 }
 

@@ -15,6 +15,8 @@ type aliasRule uint8
 
 const (
 	aliasesHidden aliasRule = iota
+	// aliasesInSubqueries lets a subquery in the select list refer to the items before it.
+	aliasesInSubqueries
 	aliasesLast
 	aliasesFirst
 )
@@ -38,6 +40,12 @@ type scope struct {
 	insideAggregate bool
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
+	// insertSource is the query whose tables ON DUPLICATE KEY UPDATE may refer to, or nil.
+	insertSource *insertSource
+	// output is set once a block that is a plain SELECT is compiled.
+	output *output
+	// isOutermost says that the rows of this block are those of FOUND_ROWS().
+	isOutermost bool
 }
 
 func (s *Statement) newScope() *scope {
@@ -72,14 +80,19 @@ func (s *scope) compileWhere(where *ast.Where) {
 // ResolveColumn searches this block, then the enclosing ones.
 func (s *scope) ResolveColumn(name *ast.ColName) *scalar.Expression {
 	for owner := s; owner != nil; owner = owner.parent {
-		if found := owner.findName(name); found != nil {
-			for inner := s; inner != owner; inner = inner.parent {
-				inner.outerSources = scalar.MergeSources(inner.outerSources, found.Sources)
-			}
-			return found
+		if found := owner.findName(name, owner != s); found != nil {
+			return s.importFrom(owner, found)
 		}
 	}
 	return s.failUnknownColumn(name)
+}
+
+// importFrom records that this block, and those between it and owner, depend on an expression of owner.
+func (s *scope) importFrom(owner *scope, imported *scalar.Expression) *scalar.Expression {
+	for inner := s; inner != owner; inner = inner.parent {
+		inner.outerSources = scalar.MergeSources(inner.outerSources, imported.Sources)
+	}
+	return imported
 }
 
 func (s *scope) failUnknownColumn(name *ast.ColName) *scalar.Expression {
@@ -90,23 +103,40 @@ func (s *scope) failUnknownColumn(name *ast.ColName) *scalar.Expression {
 	return s.Fail(sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", text, s.clause))
 }
 
-func (s *scope) findName(name *ast.ColName) *scalar.Expression {
-	var alias *scalar.Expression
-	if s.aliasRule != aliasesHidden && !s.insideAggregate && name.Qualifier.IsEmpty() {
-		if index := findField(s.selectList, name.Name.String()); index >= 0 {
-			alias = s.selectList[index].Expression
-		}
+// findName returns nil if this block has no such column or select item.
+func (s *scope) findName(name *ast.ColName, isFromSubquery bool) *scalar.Expression {
+	rule, columns := s.aliasRule, s.findColumns(name)
+	if s.insideAggregate && rule != aliasesFirst || rule == aliasesInSubqueries && !isFromSubquery {
+		rule = aliasesHidden
 	}
-	columns := s.findColumns(name)
-	isGroupKey := len(columns) == 1 && s.grouping != nil && slices.Contains(s.grouping.keys, columns[0])
+	if s.insertSource != nil {
+		columns = append(columns, s.insertSource.carryColumns(name)...)
+	}
 	switch {
-	case len(columns) == 0, alias != nil && (len(columns) > 1 || s.aliasRule == aliasesFirst && !isGroupKey):
-		return alias
+	case rule == aliasesFirst && !s.insideAggregate && !isFromSubquery:
+		return s.findHavingName(name, columns)
 	case len(columns) > 1:
-		return s.Fail(sqlerror.New(sqlerror.AmbiguousColumn, "Column '%s' in %s is ambiguous", name.Name.String(), s.clause))
+		return s.failAmbiguousColumn(name.Name.String())
+	case len(columns) == 1:
+		s.retainColumn(columns[0])
+		return columns[0]
+	case rule == aliasesHidden:
+		return nil
 	}
-	s.retainColumn(columns[0])
-	return columns[0]
+	index := s.findSelectItem(name)
+	if index < 0 {
+		return nil
+	}
+	item := s.selectList[index].Expression
+	if (isFromSubquery && rule != aliasesFirst || s.insideAggregate) && s.isComputedFromGroups(item) {
+		return s.Fail(sqlerror.New(sqlerror.IllegalReference,
+			"Reference '%s' not supported (reference to group function)", name.Name.String()))
+	}
+	return item
+}
+
+func (s *scope) failAmbiguousColumn(name string) *scalar.Expression {
+	return s.Fail(sqlerror.New(sqlerror.AmbiguousColumn, "Column '%s' in %s is ambiguous", name, s.clause))
 }
 
 func (s *scope) findColumns(name *ast.ColName) []*scalar.Expression {
@@ -158,4 +188,14 @@ func (s *scope) compileSibling(node ast.SelectStatement, commonTables *commonTab
 
 func findField(fields []scalar.Field, name string) int {
 	return slices.IndexFunc(fields, func(field scalar.Field) bool { return strings.EqualFold(field.Name, name) })
+}
+
+// ContainsSubquery reports whether node has a subquery at any depth.
+func ContainsSubquery(node ast.SQLNode) (isFound bool) {
+	_ = ast.Walk(func(child ast.SQLNode) (bool, error) {
+		_, isSubquery := child.(*ast.Subquery)
+		isFound = isFound || isSubquery
+		return !isFound, nil
+	}, node)
+	return isFound
 }

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"slices"
-	"strconv"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -16,6 +14,8 @@ import (
 
 // maxResultColumnCount is MySQL's limit on the columns of a table.
 const maxResultColumnCount = 4096
+
+const groupClause = "group statement"
 
 func (s *scope) compileQuery(node ast.SelectStatement) *scalar.Relation {
 	if s.Err() == nil {
@@ -48,7 +48,10 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		having = s.compileCondition(node.Having.Expr, "having clause")
 	}
 	result := s.compileOutput(node.OrderBy, node.Limit)
-	result.isDistinct, result.countsAllRows = node.QueryOpts.Distinct, node.QueryOpts.SQLCalcFoundRows
+	s.output, result.isDistinct = result, node.QueryOpts.Distinct
+	if node.QueryOpts.SQLCalcFoundRows && node != s.firstSelect {
+		s.Fail(sqlerror.New(sqlerror.WrongOptionPlacement, "Incorrect usage/placement of 'SQL_CALC_FOUND_ROWS'"))
+	}
 
 	s.from.group.plan(false)
 	runRows := s.from.group.run
@@ -78,7 +81,7 @@ func (s *scope) recordLock(lock *ast.Lock) {
 }
 
 func (s *scope) compileSelectList(items ast.SelectExprs) {
-	s.clause = "field list"
+	s.clause, s.aliasRule = "field list", aliasesInSubqueries
 	for _, item := range items {
 		switch item := item.(type) {
 		case *ast.StarExpr:
@@ -113,7 +116,7 @@ func (s *scope) expandStar(star *ast.StarExpr) {
 
 func getItemName(item *ast.AliasedExpr) string {
 	const maxNameLength = 255
-	column, isColumn := item.Expr.(*ast.ColName)
+	column, isColumn := scalar.StripParentheses(item.Expr).(*ast.ColName)
 	name := item.InputExpression
 	switch {
 	case !item.As.IsEmpty():
@@ -128,31 +131,18 @@ func getItemName(item *ast.AliasedExpr) string {
 	return name[:min(len(name), maxNameLength)]
 }
 
-// findSelectPosition returns the index in the select list of an ORDER BY or
-// GROUP BY item that is a position, or -1.
-func (s *scope) findSelectPosition(node ast.Expr) int {
-	literal, ok := node.(*ast.SQLVal)
-	if !ok || literal.Type != ast.IntVal || literal.Val[0] == '-' {
-		return -1
-	}
-	position, err := strconv.Atoi(string(literal.Val))
-	if err != nil || position < 1 || position > len(s.selectList) {
-		s.failUnknownColumn(ast.NewColName(string(literal.Val)))
-		return -1
-	}
-	return position - 1
-}
-
 func (s *scope) compileGroupBy(nodes ast.GroupBy) {
-	s.clause, s.aliasRule = "group statement", aliasesLast
+	s.clause, s.aliasRule = groupClause, aliasesLast
 	for _, node := range nodes {
 		var key *scalar.Expression
-		if index := s.findSelectPosition(node); index >= 0 {
+		// Here a table's column takes precedence over a select item.
+		name, isName := scalar.StripParentheses(node).(*ast.ColName)
+		if index := s.findSortItem(node); index >= 0 && (!isName || len(s.findColumns(name)) != 1) {
 			key = s.selectList[index].Expression
 		} else {
 			key = s.compile(node)
 		}
-		if slices.Contains(key.Sources, s.grouping.results) || slices.Contains(key.Sources, s.windows.results) {
+		if s.isComputedFromGroups(key) {
 			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", ast.String(node)))
 		}
 		s.grouping.keys = append(s.grouping.keys, key)
@@ -177,4 +167,16 @@ func (s *scope) compileRowCount(node ast.Expr, defaultCount int) int {
 		return 0
 	}
 	return int(min(value.Uint(), noLimit))
+}
+
+// getFirstSelect returns the leftmost query block of node, or nil.
+func getFirstSelect(node ast.SelectStatement) *ast.Select {
+	switch node := node.(type) {
+	case *ast.SetOp:
+		return getFirstSelect(node.Left)
+	case *ast.ParenSelect:
+		return getFirstSelect(node.Select)
+	}
+	first, _ := node.(*ast.Select)
+	return first
 }

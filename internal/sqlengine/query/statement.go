@@ -75,13 +75,15 @@ type Statement struct {
 
 	// IsLocking is set by compilation for FOR UPDATE or FOR SHARE.
 	IsLocking bool
-	// FoundRowCount is the result of SQL_CALC_FOUND_ROWS.
+	// FoundRowCount includes the rows before an OFFSET, and with SQL_CALC_FOUND_ROWS those after the LIMIT.
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
 	GeneratedKeys []GeneratedKey
 
 	storedTables        []*table
 	commonTableUseCount int
+	// firstSelect is the only block that may have SQL_CALC_FOUND_ROWS.
+	firstSelect *ast.Select
 }
 
 // WriteResult describes a finished INSERT, UPDATE or DELETE.
@@ -99,7 +101,9 @@ type Write func() (WriteResult, error)
 
 // CompileSelect compiles a query.
 func (s *Statement) CompileSelect(node ast.SelectStatement) (*scalar.Relation, error) {
-	relation := s.newScope().compileQuery(node)
+	block := s.newScope()
+	block.isOutermost, s.firstSelect = true, getFirstSelect(node)
+	relation := block.compileQuery(node)
 	return relation, s.Err()
 }
 

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"math"
+	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -44,6 +45,10 @@ type SetTransaction struct {
 	// Isolation is spelled as in @@transaction_isolation, or empty.
 	Isolation string
 }
+
+// NextTransactionScope is the scope of SET @@transaction_isolation and SET @@transaction_read_only,
+// which without SESSION mean the same as SET TRANSACTION.
+const NextTransactionScope ast.SetScope = "next transaction"
 
 // Set is a SET statement.
 type Set struct {
@@ -138,9 +143,15 @@ func parseSet(p *parser) any {
 		return parseSetTransaction(p, isSession)
 	}
 	statement := &Set{}
+	var nextTransactionNames []string
 	for p.peek().kind != tokenEnd {
 		if p.accept("NAMES") && p.readText() != "" && p.accept("COLLATE") {
 			statement.NamesCollation = p.readName()
+		}
+		for _, name := range []string{"transaction_isolation", "transaction_read_only"} {
+			if p.acceptAny("@ @ "+name+" =", "@ @ "+name+" : =") {
+				nextTransactionNames = append(nextTransactionNames, name)
+			}
 		}
 		p.index++
 	}
@@ -150,6 +161,12 @@ func parseSet(p *parser) any {
 		return parsed
 	}
 	statement.Assignments = set.Exprs
+	for _, assignment := range set.Exprs {
+		name := assignment.Name.Name.Lowered()
+		if assignment.Scope == ast.SetScope_Session && slices.Contains(nextTransactionNames, name) {
+			assignment.Scope = NextTransactionScope
+		}
+	}
 	return statement
 }
 

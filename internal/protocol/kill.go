@@ -1,0 +1,14 @@
+package protocol
+
+// Methods with which controllers relay KILL between routers. Each response is wrapped in a ControllerReply.
+const (
+	MethodKill      Method = 90 // KillRequest, KillResult.
+	MethodPollKills Method = 91 // PollKillsRequest, PollKillsResponse.
+)
+
+// A connection id is its router's prefix, from 1 to MaxConnectionPrefix, followed by a
+// counter of ConnectionCounterBits. It stays below 2^31, because some drivers read it as signed.
+const (
+	ConnectionCounterBits = 17
+	MaxConnectionPrefix   = 1<<(31-ConnectionCounterBits) - 1
+)
