@@ -6,9 +6,10 @@
 #
 # SERVER_CPUS, GENERATOR_CPUS  CPU lists (default: 0-7 and 8-15)
 # SERVER                       binary of the cluster (default: bin/hotsplit)
+# DATA_DIRECTORY               directory of the cluster, which is then kept (default: a temporary one)
 # SQL_PORT                     start of 200 free ports (default: 9000)
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
-# EVICT_PAGES=1                keep evicting the stores' tables from the page cache during the load
+# EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
 # CPU_TIMES=1                  print each role's user and system seconds during the load
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
@@ -23,7 +24,8 @@ done
 [ $# -eq 0 ] || shift
 
 directory=$(mktemp -d)
-manifest=$directory/data/cluster.json
+data=${DATA_DIRECTORY:-$directory/data}
+manifest=$data/cluster.json
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 list_nodes() { jq -r ".nodes[] | select(.role | test(\"$1\")) | $2" "$manifest"; }
@@ -32,7 +34,7 @@ wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.05;
 
 enable_splits() {
 	wait_for_load
-	"$hotsplit" settings --dir "$directory/data" --auto-split >/dev/null
+	"$hotsplit" settings --dir "$data" --auto-split >/dev/null
 }
 
 move_partitions() {
@@ -48,12 +50,18 @@ move_partitions() {
 }
 
 evict_pages() {
-	wait_for_load
-	until grep -q '^worst' "$directory/bench.log"; do
-		# A compaction may have removed the file.
-		find "$directory/data" -name '*.sst' -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true
-		sleep 1
+	until grep -qs '^checking' "$directory/bench.log"; do
+		# A compaction may have removed a file.
+		taskset -c "${GENERATOR_CPUS:-8-15}" vmtouch -q -e -I '*.sst' "$data" 2>/dev/null || true
+		sleep 0.5
 	done
+}
+
+# Prints the device's reads and their bytes, and the stores' bytes read and written, each times $1.
+read_disk_counters() {
+	awk -v sign="$1" '{ printf "%.0f %.0f ", sign * $1, sign * $3 * 512 }' "/sys/dev/block/$(stat -c %Hd:%Ld "$data")/stat"
+	list_nodes store '"/proc/\(.pid)/io"' | xargs awk -v sign="$1" '{ total[$1] += sign * $2 }
+		END { printf "%.0f %.0f\n", total["read_bytes:"], total["write_bytes:"] }'
 }
 
 # Writes the time since the step, and the busiest store's load over the mean.
@@ -61,7 +69,7 @@ sample_balance() {
 	wait_for_load
 	local start=$EPOCHREALTIME
 	while sleep 0.2 && ! grep -q '^checking' "$directory/bench.log"; do
-		"$hotsplit" status --dir "$directory/data" --json | jq -r --argjson start "$start" --argjson step "$STEP_SECOND" '
+		"$hotsplit" status --dir "$data" --json | jq -r --argjson start "$start" --argjson step "$STEP_SECOND" '
 			[.stores[] | .writes_per_second + .reads_per_second] | "\(now - $start - $step) \(max * length / ([add, 1] | max))"'
 	done >"$directory/balance"
 }
@@ -72,11 +80,12 @@ read_cpu_ticks() {
 	done
 }
 
-sample_cpu_ticks() {
+# Calls the function $1 with -1 when the load starts, and with 1 when it ends.
+sample_counters() {
 	wait_for_load
-	read_cpu_ticks -1
-	until grep -q '^checking' "$directory/bench.log"; do sleep 0.02; done
-	read_cpu_ticks 1
+	"$1" -1
+	until grep -q '^checking' "$directory/bench.log"; do sleep 0.05; done
+	"$1" 1
 }
 
 save_profiles() {
@@ -87,7 +96,7 @@ save_profiles() {
 	done
 }
 
-taskset -c "${SERVER_CPUS:-0-7}" "${SERVER:-$hotsplit}" cluster start --dir "$directory/data" \
+taskset -c "${SERVER_CPUS:-0-7}" "${SERVER:-$hotsplit}" cluster start --dir "$data" \
 	--sql-port "$sql_port" --base-port $((sql_port + 50)) "${cluster_flags[@]}" >"$directory/cluster.log" &
 cluster_pid=$!
 until grep -q '^connect' "$directory/cluster.log"; do
@@ -96,23 +105,28 @@ until grep -q '^connect' "$directory/cluster.log"; do
 done
 # The preload must not split the hot seller before its sale.
 if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
-	"$hotsplit" settings --dir "$directory/data" --auto-split=false >/dev/null
+	"$hotsplit" settings --dir "$data" --auto-split=false >/dev/null
 	enable_splits &
 fi
 [ -z "${STEP_SECOND:-}" ] || sample_balance &
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
-[ -z "${CPU_TIMES:-}" ] || sample_cpu_ticks >"$directory/ticks" &
-sampler_pid=$!
+[ -z "${CPU_TIMES:-}" ] || sample_counters read_cpu_ticks >"$directory/ticks" &
+sampler_pids=($!)
+[ -z "${EVICT_PAGES:-}" ] || sample_counters read_disk_counters >"$directory/disk" &
+sampler_pids+=($!)
 
 # A collection stalls the generator for up to 40 ms, which would count as latency.
-GOGC=off GOMEMLIMIT=8GiB taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$directory/data" "$@" | tee "$directory/bench.log"
+GOGC=off GOMEMLIMIT=8GiB taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$data" "$@" | tee "$directory/bench.log"
 
 [ -z "${STEP_SECOND:-}" ] || awk '$1 > 0 && $2 > highest { highest = $2 }
 	$2 > 1.25 { balanced = "" } $2 <= 1.25 && balanced == "" { balanced = $1 }
 	END { printf "balance      peak %.2f times the mean; within 1.25 %s\n", highest, balanced == "" ? "never" : sprintf("after %.1f s", balanced) }' "$directory/balance"
-wait "$sampler_pid"
+wait "${sampler_pids[@]}"
+[ -z "${EVICT_PAGES:-}" ] || awk '{ for (field = 1; field <= NF; field++) total[field] += $field }
+	END { printf "disk         %d reads of %d MiB on the device; the stores read %d MiB and wrote %d MiB\n",
+		total[1], total[2] / 2^20, total[3] / 2^20, total[4] / 2^20 }' "$directory/disk"
 [ -z "${CPU_TIMES:-}" ] || awk '{ user[$1] += $2; kernel[$1] += $3 }
 	END { for (role in user) print "cpu seconds ", role, "user", user[role] / 100, "system", kernel[role] / 100 }' "$directory/ticks" | sort
 disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -name '*.sst' -printf '%H %s\n' |
