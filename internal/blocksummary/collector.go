@@ -11,17 +11,22 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-// maxSeriesCount keeps the indexes small enough to stay cached. A block with more series,
-// which holds many tiny sellers, gets an empty summary.
-const maxSeriesCount = 12
+// The limits keep a summary under about 130 bytes, so that the indexes stay cached.
+const (
+	maxSeriesCount       = 12
+	maxVectorFilterBytes = 128
+	bitsPerVector        = 10
+)
 
 // Collector is a pebble.BlockPropertyCollector that summarizes the data blocks of one table file.
 type Collector struct {
 	getLayout func(groupID uint32) *protocol.KeyLayout
 	format    keyFormat // Of the first key of the block.
 	series    [maxSeriesCount]series
-	// seriesCount is zero before the first key, and above maxSeriesCount if the block gets no summary.
-	seriesCount int
+	// seriesCount is zero before the first key, and above maxSeriesCount if the series are not listed.
+	seriesCount  int
+	lastVector   []byte
+	vectorHashes []uint64 // Empty if the layout is unknown.
 }
 
 type series struct {
@@ -43,6 +48,10 @@ func (*Collector) Name() string { return propertyName }
 func (c *Collector) AddPointKey(key pebble.InternalKey, _ []byte) error {
 	if c.seriesCount == 0 {
 		c.startBlock(key.UserKey)
+	}
+	vector := truncateBytes(key.UserKey, c.format.vectorLength)
+	if !bytes.Equal(vector, c.lastVector) {
+		c.lastVector, c.vectorHashes = append(c.lastVector[:0], vector...), append(c.vectorHashes, c.format.hashVector(vector))
 	}
 	if c.seriesCount > maxSeriesCount {
 		return nil
@@ -71,7 +80,7 @@ func (c *Collector) startBlock(key []byte) {
 	if columnCount := int(layout.GetColumnCount()); columnCount > 0 {
 		c.format = keyFormat{hashvector.GetPrefixLength(layout, columnCount-1), hashvector.GetVectorLength(layout)}
 	} else {
-		c.seriesCount = maxSeriesCount + 1
+		c.format, c.seriesCount = keyFormat{}, maxSeriesCount+1
 	}
 }
 
@@ -86,17 +95,37 @@ func (s *series) addColumns(columns []byte) {
 
 // FinishDataBlock implements pebble.BlockPropertyCollector.
 func (c *Collector) FinishDataBlock(summary []byte) ([]byte, error) {
-	seriesCount := c.seriesCount
-	if c.seriesCount = 0; seriesCount == 0 || seriesCount > maxSeriesCount {
-		return summary, nil
+	switch {
+	case len(c.vectorHashes) == 0:
+	case c.seriesCount > maxSeriesCount:
+		summary = c.appendVectorFilter(summary)
+	default:
+		summary = c.appendSeries(summary)
 	}
+	c.seriesCount, c.lastVector, c.vectorHashes = 0, c.lastVector[:0], c.vectorHashes[:0]
+	return summary, nil
+}
+
+func (c *Collector) appendVectorFilter(summary []byte) []byte {
+	var buffer [maxVectorFilterBytes]byte
+	bits := buffer[:min(len(c.vectorHashes)*bitsPerVector/8+1, len(buffer))]
+	for _, hash := range c.vectorHashes {
+		for probeIndex := range vectorProbeCount {
+			byteIndex, mask := locateBit(hash, probeIndex, len(bits))
+			bits[byteIndex] |= mask
+		}
+	}
+	return append(append(summary, vectorFilterMarker, byte(c.format.vectorLength)), bits...)
+}
+
+func (c *Collector) appendSeries(summary []byte) []byte {
 	summary = append(summary, byte(c.format.prefixLength), byte(c.format.vectorLength))
-	for _, s := range c.series[:seriesCount] {
+	for _, s := range c.series[:c.seriesCount] {
 		shared, bound := s.maxColumns[:s.sharedLength], truncateBytes(s.maxColumns[s.sharedLength:], maxBoundBytes)
-		summary = append(summary, computeFingerprint(s.prefix, s.indexID, shared), byte(len(shared)), byte(len(bound)))
+		summary = append(summary, hashSeries(s.prefix, s.indexID), hashShared(shared), byte(len(shared)), byte(len(bound)))
 		summary = append(summary, bound...)
 	}
-	return summary, nil
+	return summary
 }
 
 // AddPrevDataBlockToIndexBlock implements pebble.BlockPropertyCollector.

@@ -3,18 +3,21 @@
 //
 // A series is the keys of one table or index that share all hashes but the last: for
 // example, one seller's orders. A block's summary holds the largest key of each of its
-// series, and is stored in the table's index. It takes about 16 bytes for a block, where a
+// series, and is stored in the table's index. It takes about 20 bytes for a block, where a
 // Bloom filter takes 10 bits for each key. See journal/table-layout.md.
+//
+// A block with many series has only a few rows of each, under a few of its hash vectors. Its
+// summary is a Bloom filter of those vectors instead.
 //
 // A summary records how it divided the keys, so a wrong layout makes it useless but never
 // wrong. The encoding is part of the on-disk format; a change needs a new propertyName.
 //
 //	summary: prefix length | vector length | series ...
-//	series:  fingerprint | shared length | bound length | bound
+//	      or vectorFilterMarker | vector length | bits
+//	series:  series hash | shared hash | shared length | bound length | bound
 //
-// The key columns of a series start with the same "shared length" bytes, which the
-// fingerprint covers. The bound is the maximum of the maxBoundBytes that follow them.
-// An empty summary excludes nothing.
+// The key columns of a series start with the same "shared length" bytes. The bound is the
+// maximum of the maxBoundBytes that follow them. An empty summary excludes nothing.
 package blocksummary
 
 import (
@@ -26,12 +29,15 @@ import (
 )
 
 const (
-	propertyName = "hotsplit.series"
+	propertyName = "hotsplit.summary"
 
 	summaryHeaderBytes = 2
-	seriesHeaderBytes  = 3
+	seriesHeaderBytes  = 4
 	maxSharedBytes     = 255
 	maxBoundBytes      = 8
+
+	vectorFilterMarker = 0xff
+	vectorProbeCount   = 5
 )
 
 // keyFormat locates the last hash of a key, at [prefixLength, vectorLength).
@@ -46,37 +52,76 @@ func (f keyFormat) splitKey(key []byte) (prefix, indexID, columns []byte) {
 
 func truncateBytes(value []byte, maxLength int) []byte { return value[:min(len(value), maxLength)] }
 
-func computeFingerprint(prefix, indexID, shared []byte) byte {
-	return byte(xxh3.HashSeed(shared, xxh3.HashSeed(indexID, xxh3.Hash(prefix))))
+func hashSeries(prefix, indexID []byte) byte { return byte(xxh3.HashSeed(indexID, xxh3.Hash(prefix))) }
+
+func hashShared(shared []byte) byte { return byte(xxh3.Hash(shared)) }
+
+func (f keyFormat) hashVector(key []byte) uint64 {
+	return xxh3.Hash(truncateBytes(key, f.vectorLength))
 }
 
-// mayContainKey returns false only if the block of summary does not have key.
-func mayContainKey(summary, key []byte) bool {
-	if len(summary) < summaryHeaderBytes {
+// locateBit returns a bit of a vector's hash in a filter of byteCount bytes.
+func locateBit(hash uint64, probeIndex, byteCount int) (byteIndex int, mask byte) {
+	bit := uint64(uint32(hash)+uint32(probeIndex)*uint32(hash>>32)) * uint64(8*byteCount) >> 32
+	return int(bit / 8), 1 << (bit % 8)
+}
+
+// mayContainKey returns false only if the block of summary does not have key or, if isPrefix
+// is set, any key that starts with it.
+func mayContainKey(summary, key []byte, isPrefix bool) bool {
+	if len(summary) <= summaryHeaderBytes {
 		return true
 	}
-	prefix, indexID, columns := keyFormat{int(summary[0]), int(summary[1])}.splitKey(key)
-	for rest := summary[summaryHeaderBytes:]; len(rest) > 0; {
-		if len(rest) < seriesHeaderBytes || len(rest) < seriesHeaderBytes+int(rest[2]) {
+	format, body := keyFormat{int(summary[0]), int(summary[1])}, summary[summaryHeaderBytes:]
+	switch {
+	case isPrefix && len(key) < format.vectorLength+rowcodec.IndexIDLength:
+		return true
+	case summary[0] == vectorFilterMarker:
+		return mayContainVector(body, format.hashVector(key))
+	}
+	prefix, indexID, columns := format.splitKey(key)
+	return mayContainColumns(body, hashSeries(prefix, indexID), columns, isPrefix)
+}
+
+func mayContainVector(bits []byte, hash uint64) bool {
+	for probeIndex := range vectorProbeCount {
+		if byteIndex, mask := locateBit(hash, probeIndex, len(bits)); bits[byteIndex]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func mayContainColumns(encoded []byte, seriesHash byte, columns []byte, isPrefix bool) bool {
+	for len(encoded) > 0 {
+		if len(encoded) < seriesHeaderBytes || len(encoded) < seriesHeaderBytes+int(encoded[3]) {
 			return true
 		}
-		fingerprint, sharedLength, bound := rest[0], int(rest[1]), rest[seriesHeaderBytes:][:rest[2]]
-		if len(columns) >= sharedLength &&
-			bytes.Compare(truncateBytes(columns[sharedLength:], maxBoundBytes), bound) <= 0 &&
-			computeFingerprint(prefix, indexID, columns[:sharedLength]) == fingerprint {
+		sharedLength, bound := int(encoded[2]), encoded[seriesHeaderBytes:][:encoded[3]]
+		switch {
+		case encoded[0] != seriesHash:
+		case len(columns) < sharedLength:
+			if isPrefix {
+				return true
+			}
+		case bytes.Compare(truncateBytes(columns[sharedLength:], maxBoundBytes), bound) <= 0 &&
+			encoded[1] == hashShared(columns[:sharedLength]):
 			return true
 		}
-		rest = rest[seriesHeaderBytes+len(bound):]
+		encoded = encoded[seriesHeaderBytes+len(bound):]
 	}
 	return false
 }
 
-// Filter is a pebble.BlockPropertyFilter that skips the blocks which have none of Keys.
+// Filter is a pebble.BlockPropertyFilter that skips the blocks which have none of Keys, and no
+// key that starts with Prefix.
 //
 // An iterator with a Filter is right only about those keys. It needs an upper bound just
 // after the key that it seeks, or it would read the next block that is not skipped.
 type Filter struct {
-	Keys [][]byte // Must not change while an iterator uses the Filter.
+	// The fields must not change while an iterator uses the Filter.
+	Keys   [][]byte
+	Prefix []byte // Nil matches no key.
 }
 
 // Name implements pebble.BlockPropertyFilter.
@@ -85,11 +130,11 @@ func (*Filter) Name() string { return propertyName }
 // Intersects implements pebble.BlockPropertyFilter.
 func (f *Filter) Intersects(summary []byte) (bool, error) {
 	for _, key := range f.Keys {
-		if mayContainKey(summary, key) {
+		if mayContainKey(summary, key, false) {
 			return true, nil
 		}
 	}
-	return false, nil
+	return f.Prefix != nil && mayContainKey(summary, f.Prefix, true), nil
 }
 
 // SyntheticSuffixIntersects implements pebble.BlockPropertyFilter.
