@@ -113,14 +113,14 @@ func mayContainColumns(encoded []byte, seriesHash byte, columns []byte, isPrefix
 	return false
 }
 
-// Filter is a pebble.BlockPropertyFilter that skips the blocks which have none of Keys, and no
-// key that starts with Prefix.
+// Filter is a pebble.BlockPropertyFilter that skips the blocks which have neither Key nor a key that
+// starts with Prefix.
 //
-// An iterator with a Filter is right only about those keys. It needs an upper bound just
-// after the key that it seeks, or it would read the next block that is not skipped.
+// An iterator with a Filter is right only about those keys. It needs an upper bound just after them, or it
+// would read the next block that is not skipped. The fields may change together with that bound: a seek then
+// starts afresh, and no table or index block was skipped, since their summaries are empty.
 type Filter struct {
-	// The fields must not change while an iterator uses the Filter.
-	Keys   [][]byte
+	Key    []byte
 	Prefix []byte // Nil matches no key.
 }
 
@@ -129,12 +129,7 @@ func (*Filter) Name() string { return propertyName }
 
 // Intersects implements pebble.BlockPropertyFilter.
 func (f *Filter) Intersects(summary []byte) (bool, error) {
-	for _, key := range f.Keys {
-		if mayContainKey(summary, key, false) {
-			return true, nil
-		}
-	}
-	return f.Prefix != nil && mayContainKey(summary, f.Prefix, true), nil
+	return mayContainKey(summary, f.Key, false) || f.Prefix != nil && mayContainKey(summary, f.Prefix, true), nil
 }
 
 // SyntheticSuffixIntersects implements pebble.BlockPropertyFilter.

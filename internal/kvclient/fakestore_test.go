@@ -94,7 +94,7 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	}}
 	for index := range f.replicas {
 		db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}}))
-		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(statemachine.NewSeeker(db), func() {}), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
+		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(statemachine.NewSeeker(db)), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
 	}
 	f.replicas[0].states[1].UseRowCache(statemachine.NewRowCache(1 << 20))
 	server.Handle(protocol.MethodWrite, f.handleWrite)

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,9 +17,9 @@ type StateMachine interface {
 	// It may be called at any time, and must not block.
 	Prefetch(writes [][]byte)
 	// Apply applies consecutive entries and ends their proposals, even if the group has been
-	// removed. It must not retain the slice. Calls for one group never overlap; see ApplyWorker
-	// for those of different groups.
-	Apply(worker *ApplyWorker, entries []Entry)
+	// removed. It must not retain the slice. Calls for one group never overlap, but those for
+	// different groups do, and may precede Node.Start; see Node.RunShared.
+	Apply(entries []Entry)
 	// GetHint returns the value of LeaderHint for the entries applied so far. Any
 	// goroutine may call it, and it must not block.
 	GetHint() uint64
@@ -63,7 +64,7 @@ func (g *Group) queueApply(m *raftpb.Message) {
 	for _, entry := range m.Entries {
 		task.byteCount += len(entry.Data)
 	}
-	g.node.appliers.addTask(g, task)
+	g.addApplyTask(task)
 	if g.inflight = g.inflight[count:]; len(g.inflight) == 0 {
 		g.inflight = nil
 	}
@@ -119,7 +120,7 @@ func (g *Group) evictEntries() {
 }
 
 func (t applyTask) decode(partitionID uint64, entries []Entry) []Entry {
-	inflight := t.inflight
+	inflight, entries := t.inflight, slices.Grow(entries, len(t.message.Entries))
 	for _, raw := range t.message.Entries {
 		entries = append(entries, Entry{Index: raw.GetIndex(), Term: raw.GetTerm(), Hint: t.hint})
 		entry := &entries[len(entries)-1]

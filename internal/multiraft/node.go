@@ -25,6 +25,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 	"github.com/hotsplit/hotsplit/internal/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/workerpool"
 )
 
 // Host is the store that owns a Node.
@@ -54,8 +55,8 @@ type Config struct {
 	Host     Host
 	Now      func() time.Time
 	Logger   *slog.Logger
-	// CPUCount is how many groups may apply entries from memory at once. Zero means one.
-	CPUCount int
+	// Workers decides how many groups apply entries at once. Nil stands for one CPU.
+	Workers *workerpool.Scheduler
 	// EntryCacheBytes bounds the log entries that all groups keep in memory.
 	EntryCacheBytes int64
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
@@ -135,7 +136,7 @@ func NewNode(config Config) *Node {
 		logReader:    logReader{wakeup: make(chan struct{}, 1)},
 		lastTick:     time.Now(),
 	}
-	n.appliers = newApplyScheduler(n)
+	n.appliers = newApplyScheduler(config.Workers)
 	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
 	return n
 }

@@ -55,12 +55,11 @@ type evaluation struct {
 	readKeys      [][]byte // Collected only if isPreparing.
 }
 
-// NewApplier returns an Applier for the database of seeker. It calls beforeSeek
-// whenever an evaluation may wait for the disk.
-func NewApplier(seeker *Seeker, beforeSeek func()) *Applier {
+// NewApplier returns an Applier for the database of seeker.
+func NewApplier(seeker *Seeker) *Applier {
 	return &Applier{
 		metadata: metadataWriter{batch: seeker.db.NewBatch()},
-		writeSet: writeSet{seeker: seeker, beforeSeek: beforeSeek},
+		writeSet: writeSet{reader: keyReader{seeker: seeker}},
 	}
 }
 
@@ -78,7 +77,7 @@ func (a *Applier) Commit() error {
 		return err
 	}
 	err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-	a.metadata.batch = a.writeSet.seeker.db.NewBatch()
+	a.metadata.batch = a.writeSet.reader.seeker.db.NewBatch()
 	for _, write := range a.uncommittedWrites {
 		write.markCommitted()
 	}

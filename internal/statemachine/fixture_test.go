@@ -58,7 +58,7 @@ func newFixture(t testing.TB, memTableBytes uint64, indexes ...*protocol.Index) 
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	start, end := hashvector.GetGroupSpan(16)
 	f := &fixture{
-		TB: t, db: db, applier: NewApplier(NewSeeker(db), func() {}), state: newState(2), orders: newSchema(t, 20, indexes...), items: newSchema(t, 21), timestamp: startTime,
+		TB: t, db: db, applier: NewApplier(NewSeeker(db)), state: newState(2), orders: newSchema(t, 20, indexes...), items: newSchema(t, 21), timestamp: startTime,
 		partition: &protocol.Descriptor{PartitionId: 2, Generation: 1, Start: start, End: end, Layout: hashvector.NewLayout(2)},
 	}
 	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: f.orders.Table}})

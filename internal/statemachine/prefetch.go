@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/workerpool"
@@ -16,8 +17,9 @@ const (
 	// maxWorkersPerPrefetch leaves workers for the other partitions.
 	maxWorkersPerPrefetch = 8
 	maxQueuedPrefetches   = 1024
-	// keysPerChunk share one iterator.
+	// A worker claims keysPerChunk keys at a time, and reads them one after another.
 	keysPerChunk = 8
+	seekCost     = 5 * time.Microsecond
 )
 
 // Prefetcher loads the row cache with the rows that writes will read, and with the absence of
@@ -31,8 +33,8 @@ type Prefetcher struct {
 }
 
 // NewPrefetcher returns a Prefetcher, which must be closed before the database of seeker.
-func NewPrefetcher(seeker *Seeker) *Prefetcher {
-	return &Prefetcher{seeker, workerpool.New(prefetchWorkerCount, maxQueuedPrefetches)}
+func NewPrefetcher(seeker *Seeker, scheduler *workerpool.Scheduler) *Prefetcher {
+	return &Prefetcher{seeker, scheduler.NewPool(prefetchWorkerCount, maxQueuedPrefetches)}
 }
 
 // Close waits for the prefetches that have started.
@@ -85,8 +87,9 @@ func (p *Prefetcher) newJob(layout *protocol.KeyLayout, misses []CacheMiss) *pre
 }
 
 func (p *Prefetcher) addWorkers(job *prefetchJob, count int) {
-	for range min(count, maxWorkersPerPrefetch) {
-		p.workers.Submit(job.loadChunks)
+	count = min(count, maxWorkersPerPrefetch)
+	for range count {
+		p.workers.Submit(seekCost*time.Duration(len(job.misses)/count), job.loadChunks)
 	}
 }
 
@@ -102,21 +105,22 @@ func (j *prefetchJob) countChunks() int { return (len(j.misses) + keysPerChunk -
 
 // loadChunks returns once all chunks are claimed.
 func (j *prefetchJob) loadChunks() {
-	var keys [][]byte
+	// After an error the evaluation seeks again, and reports it.
+	reader := &keyReader{seeker: j.seeker}
+	defer func() { _ = reader.close() }()
 	for {
 		first := int(j.claimedCount.Add(keysPerChunk)) - keysPerChunk
 		if first >= len(j.misses) {
 			return
 		}
-		// If the workers are behind, the write has been applied by now.
-		chunk := slices.DeleteFunc(j.misses[first:min(first+keysPerChunk, len(j.misses))], CacheMiss.isStale)
-		keys = slices.Grow(keys[:0], len(chunk))
-		for _, miss := range chunk {
-			keys = append(keys, miss.key)
-		}
-		if len(keys) > 0 {
-			// After an error the evaluation seeks again, and reports it.
-			_ = j.seeker.seekKeys(keys, func(index int, value []byte) { chunk[index].fill(j.layout, value) })
+		for _, miss := range j.misses[first:min(first+keysPerChunk, len(j.misses))] {
+			// If the workers are behind, the write's run has loaded the key by now.
+			if !miss.isFillable() {
+				continue
+			}
+			if value, err := reader.getValue(miss.key); err == nil {
+				miss.fill(j.layout, value)
+			}
 		}
 		j.unfinishedChunks.Done()
 	}

@@ -143,10 +143,18 @@ func (c *cachedRows) get(key []byte, visit func(value []byte)) (miss CacheMiss, 
 	return miss, true
 }
 
-// isStale reports whether fill can no longer cache the row.
-func (m CacheMiss) isStale() bool {
-	_, version := m.cache.locateHash(m.hash)
-	return m.version%versionStep != 0 || version.Load() != m.version
+// isFillable reports whether fill would cache the row now.
+func (m CacheMiss) isFillable() bool {
+	shard, isFillable := m.lockShard()
+	shard.mu.Unlock()
+	return isFillable
+}
+
+func (m CacheMiss) lockShard() (shard *rowCacheShard, isFillable bool) {
+	shard, version := m.cache.locateHash(m.hash)
+	shard.mu.Lock()
+	slot, _ := shard.find(m.hash, m.epoch, m.key)
+	return shard, slot == nil && m.version%versionStep == 0 && version.Load() == m.version
 }
 
 // fill caches value, which is nil without a row, from an iterator that was opened after the miss.
@@ -157,10 +165,9 @@ func (m CacheMiss) fill(layout *protocol.KeyLayout, value []byte) {
 	if bit := getTableBit(layout, m.key); value != nil && m.cache.readTables.Load()&bit != bit {
 		m.cache.readTables.Or(bit)
 	}
-	shard, _ := m.cache.locateHash(m.hash)
-	shard.mu.Lock()
+	shard, isFillable := m.lockShard()
 	defer shard.mu.Unlock()
-	if slot, _ := shard.find(m.hash, m.epoch, m.key); slot == nil && !m.isStale() {
+	if isFillable {
 		shard.insert(m.hash, m.epoch, m.key, value, m.cache.ringBytes)
 	}
 }

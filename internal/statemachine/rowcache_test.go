@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/workerpool"
 )
 
 // splitFixture is a fixture whose partition can be split in two and merged again.
@@ -81,7 +82,7 @@ func (f *fixture) listCacheMisses(requests ...*protocol.WriteRequest) (misses []
 }
 
 func (f *fixture) newPrefetcher() *Prefetcher {
-	prefetcher := NewPrefetcher(NewSeeker(f.db))
+	prefetcher := NewPrefetcher(NewSeeker(f.db), workerpool.NewScheduler(4))
 	f.Cleanup(prefetcher.Close)
 	return prefetcher
 }

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -29,37 +28,43 @@ func (s *Seeker) NewIterator(request *protocol.ReadRequest) (*pebble.Iterator, e
 	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 {
 		return s.db.NewIter(nil)
 	}
-	return s.newKeyIterator([][]byte{request.Key})
+	return s.newFilteredIterator(&blocksummary.Filter{Key: request.Key})
 }
 
-// newKeyIterator returns an iterator that may seek only keys, and is bounded to the first.
-func (s *Seeker) newKeyIterator(keys [][]byte) (*pebble.Iterator, error) {
-	// Pebble appends a filter of its own.
-	filters := append(make([]pebble.BlockPropertyFilter, 0, 2), &blocksummary.Filter{Keys: keys})
+// newFilteredIterator returns an iterator that is bounded for a seek of filter.Key.
+func (s *Seeker) newFilteredIterator(filter *blocksummary.Filter) (*pebble.Iterator, error) {
 	return s.db.NewIter(&pebble.IterOptions{
-		UpperBound: appendSuccessor(nil, keys[0]), PointKeyFilters: filters, UseL6Filters: s.UsesLastLevelFilters.Load(),
+		UpperBound: appendSuccessor(nil, filter.Key), UseL6Filters: s.UsesLastLevelFilters.Load(),
+		// Pebble appends a filter of its own.
+		PointKeyFilters: append(make([]pebble.BlockPropertyFilter, 0, 2), filter),
 	})
 }
 
-// seekKeys calls visit with the value of each key, or nil. visit must not retain it.
-func (s *Seeker) seekKeys(keys [][]byte, visit func(index int, value []byte)) error {
-	iterator, err := s.newKeyIterator(keys)
-	if err != nil {
-		return err
+// keyReader looks up keys with one iterator, in the state of the database at its first lookup since close.
+type keyReader struct {
+	seeker     *Seeker
+	iterator   *pebble.Iterator
+	filter     blocksummary.Filter
+	upperBound []byte
+}
+
+// getValue returns the value at key, or nil. It is valid until the next call.
+func (r *keyReader) getValue(key []byte) (value []byte, err error) {
+	if r.filter.Key = key; r.iterator != nil {
+		r.upperBound = appendSuccessor(r.upperBound[:0], key)
+		r.iterator.SetBounds(nil, r.upperBound)
+	} else if r.iterator, err = r.seeker.newFilteredIterator(&r.filter); err != nil {
+		return nil, err
 	}
-	var upperBound []byte
-	for index, key := range keys {
-		if index > 0 {
-			upperBound = appendSuccessor(upperBound[:0], key)
-			iterator.SetBounds(nil, upperBound)
-		}
-		value, err := seekValue(iterator, key)
-		if err != nil {
-			return errors.Join(err, iterator.Close())
-		}
-		visit(index, value)
+	return seekValue(r.iterator, key)
+}
+
+func (r *keyReader) close() (err error) {
+	if r.iterator != nil {
+		err = r.iterator.Close()
 	}
-	return iterator.Close()
+	r.iterator, r.filter.Key = nil, nil
+	return err
 }
 
 // appendSuccessor appends the smallest key above key.

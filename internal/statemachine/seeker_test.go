@@ -31,6 +31,17 @@ func openSummarizedDatabase(t *testing.T, blockBytes int, getColumnCount func() 
 	return db
 }
 
+func readValues(t *testing.T, seeker *Seeker, keys [][]byte) (values [][]byte) {
+	reader := &keyReader{seeker: seeker}
+	for _, key := range keys {
+		value, err := reader.getValue(key)
+		require.NoError(t, err)
+		values = append(values, bytes.Clone(value))
+	}
+	require.NoError(t, reader.close())
+	return values
+}
+
 func TestSeekerAgreesWithMap(t *testing.T) {
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -58,15 +69,15 @@ func TestSeekerAgreesWithMap(t *testing.T) {
 			} else if step%2 == 0 {
 				require.NoError(t, db.Flush())
 			}
-			for range 100 {
+			for range 30 {
 				var keys [][]byte
-				for range 1 + random.IntN(keysPerChunk) {
+				for range 1 + random.IntN(40) {
 					keys = append(keys, drawKey(step))
 				}
-				slices.SortFunc(keys, bytes.Compare)
-				require.NoError(t, seeker.seekKeys(keys, func(index int, value []byte) {
+				slices.SortFunc(keys[len(keys)/4:], bytes.Compare)
+				for index, value := range readValues(t, seeker, keys) {
 					require.Equal(t, expected[string(keys[index])], value, "seed %d, key %x", seed, keys[index])
-				}))
+				}
 			}
 		}
 	}
@@ -88,15 +99,14 @@ func TestAscendingKeysReadNoDataBlock(t *testing.T) {
 			for _, row := range f.newOrder(id%sellerCount, id).Mutations {
 				keys = append(keys, row.Key)
 			}
-			require.NoError(t, NewSeeker(db).seekKeys(keys, func(_ int, value []byte) {
+			for _, value := range readValues(t, NewSeeker(db), keys) {
 				require.Equal(t, id < orderCount, value != nil)
-			}))
+			}
 		}
 		return db.Metrics().BlockCache.Misses - missCount
 	}
 	countReadBlocks(orderCount) // Loads the indexes.
-	// A fingerprint matches another series once in 256 times.
-	require.Less(t, countReadBlocks(orderCount+1000), int64(10))
+	require.Zero(t, countReadBlocks(orderCount+1000))
 	require.Greater(t, countReadBlocks(0), int64(200))
 }
 

@@ -18,9 +18,7 @@ const maxRetainedWrites = 8192
 // memtable entry for each run instead of one for each request.
 type writeSet struct {
 	mutation.Buffer[int64] // Each write is annotated with its change in stored bytes.
-	seeker                 *Seeker
-	// beforeSeek is called before each access to the database, which may wait for the disk.
-	beforeSeek func()
+	reader                 keyReader
 
 	values []byte // Copies of the values that the current request has read.
 
@@ -40,9 +38,8 @@ func (w *writeSet) get(state *State, key []byte) (value []byte, err error) {
 	if _, isHit := state.rows.get(key, func(cached []byte) { value = w.copyValue(cached) }); isHit {
 		return value, nil
 	}
-	w.beforeSeek()
-	err = w.seeker.seekKeys([][]byte{key}, func(_ int, stored []byte) { value = w.copyValue(stored) })
-	return value, err
+	value, err = w.reader.getValue(key)
+	return w.copyValue(value), err
 }
 
 // copyValue returns a copy of value, which is nil only if value is.
@@ -79,9 +76,8 @@ func getValue(iterator *pebble.Iterator) ([]byte, error) {
 // newIterator returns an iterator that sees the pending writes. A request must
 // call it before its first write, because Truncate cannot undo what it copies.
 func (w *writeSet) newIterator() (*pebble.Iterator, error) {
-	w.beforeSeek()
 	if w.indexedBatch == nil {
-		w.indexedBatch = w.seeker.db.NewIndexedBatch()
+		w.indexedBatch = w.reader.seeker.db.NewIndexedBatch()
 	}
 	for ; w.indexedCount < len(w.Writes); w.indexedCount++ {
 		if err := addWrite(w.indexedBatch, &w.Writes[w.indexedCount]); err != nil {
@@ -117,6 +113,7 @@ func (w *writeSet) flush(batch *pebble.Batch) (err error) {
 	}
 	clear(w.sorted)
 	w.sorted = w.sorted[:0]
+	err = errors.Join(err, w.reader.close())
 	if w.indexedBatch != nil {
 		err = errors.Join(err, w.indexedBatch.Close())
 	}

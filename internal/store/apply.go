@@ -16,17 +16,18 @@ var (
 )
 
 // Apply implements multiraft.StateMachine.
-func (r *replica) Apply(worker *multiraft.ApplyWorker, entries []multiraft.Entry) {
+func (r *replica) Apply(entries []multiraft.Entry) {
 	for len(entries) > 0 && !r.stopped.Load() {
 		count := 0
 		if entries[0].Control == nil {
 			run := r.store.writeRuns.Get().(*writeRun)
-			count = run.apply(r, worker, entries)
+			count = run.apply(r, entries)
 			r.store.writeRuns.Put(run)
-		} else {
-			worker.RunExclusively(func() {
-				count = r.applyUnlessStopped(&entries[0], func() (int, error) { return 1, r.applyControl(&entries[0]) })
-			})
+		} else if r.store.node.RunOnApplier(func() error {
+			count = r.applyUnlessStopped(&entries[0], func() (int, error) { return 1, r.applyControl(&entries[0]) })
+			return nil
+		}) != nil {
+			r.stop()
 		}
 		entries = entries[count:]
 	}

@@ -80,23 +80,24 @@ func TestLargeEntryIsCommittedInPartsAndResumed(t *testing.T) {
 	r := c.stores[0].replicas.get(1)
 	c.waitUntil("all entries are applied", func() bool { return !r.group.HasUnappliedEntries(r.appliedIndex.Load()) })
 	entry := &multiraft.Entry{Index: r.appliedIndex.Load() + 1, Term: r.group.GetStatus().Term}
-	// evaluateEntry leaves the last part uncommitted, like a crash.
-	evaluateEntry := func(filler byte) {
+	// evaluateEntry stops without a commit, like a crash, after writeCount writes. Their values are made of that count.
+	evaluateEntry := func(writeCount byte) {
 		var requests []*protocol.WriteRequest
-		for number := range 9 {
-			pair := statemachine.RawPair{Key: makeKey(number), Value: bytes.Repeat([]byte{filler}, 1<<20)}
+		for number := range int(writeCount) {
+			pair := statemachine.RawPair{Key: makeKey(number), Value: bytes.Repeat([]byte{writeCount}, 1<<20)}
 			requests = append(requests, statemachine.NewRawWrite([]statemachine.RawPair{pair}))
 		}
+		requests = append(requests, &protocol.WriteRequest{RequiredTerm: entry.Term + 1})
 		s := c.stores[0]
-		run := &writeRun{applier: statemachine.NewApplier(s.seeker, func() {}), replica: s.replicas.get(1)}
-		require.NoError(t, s.node.RunOnApplier(func() error { return run.evaluateEntry(entry, requests[:filler]) }))
+		run := &writeRun{applier: statemachine.NewApplier(s.seeker), replica: s.replicas.get(1)}
+		require.NoError(t, s.node.RunOnApplier(func() error { return run.evaluateEntry(entry, requests) }))
 	}
-	evaluateEntry(5)
+	evaluateEntry(4)
 	c.stop(0)
 	c.start(0)
 	_, err := c.stores[0].replicas.get(1).openView()
 	require.ErrorContains(t, err, "has yet to finish an entry")
-	evaluateEntry(9)
+	evaluateEntry(8)
 
 	var fillers []byte
 	s := c.stores[0]
@@ -104,5 +105,5 @@ func TestLargeEntryIsCommittedInPartsAndResumed(t *testing.T) {
 		fillers = append(fillers, value[0])
 		return true
 	}))
-	require.Equal(t, []byte{5, 5, 5, 5, 9, 9, 9, 9}, fillers)
+	require.Equal(t, []byte{4, 4, 4, 4, 8, 8, 8, 8}, fillers)
 }

@@ -25,7 +25,7 @@ const (
 	maxMemTableBytes = 64 << 20
 	// cachePercent of the memory budget goes to the block cache, from which Pebble
 	// also takes the memtables.
-	cachePercent      = 42
+	cachePercent      = 36
 	rowCachePercent   = 8
 	entryCachePercent = 4
 	// A cold point read decompresses one whole block, while copies, compactions and the indexes
@@ -53,7 +53,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		// Pebble retries a failed flush at once, which would spin on a full disk.
-		FS:                          vfs.OnDiskFull(pacedFS{countedFS{s.config.FS, &s.metrics.engine}, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
+		FS:                          vfs.OnDiskFull(pacedFS{observedFS{s.config.FS, s}, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.getBlockCacheBytes(),

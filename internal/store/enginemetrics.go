@@ -1,13 +1,11 @@
 package store
 
 import (
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -24,37 +22,6 @@ func (c *engineCounters) beginStall(pebble.WriteStallBeginInfo) {
 }
 
 func (c *engineCounters) endStall() { c.stallNanoseconds.Add(int64(time.Since(c.stallStart))) }
-
-// countedFS counts the reads of the files that Pebble opens.
-type countedFS struct {
-	vfs.FS
-	counters *engineCounters
-}
-
-func (f countedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, options...)
-	// Compactions and long scans open a file again for sequential reads.
-	if err != nil || !slices.Contains(options, vfs.RandomReadsOption) {
-		return file, err
-	}
-	return countedFile{file, f.counters}, nil
-}
-
-func (f countedFS) Unwrap() vfs.FS { return f.FS }
-
-type countedFile struct {
-	vfs.File
-	counters *engineCounters
-}
-
-func (f countedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	start := time.Now()
-	byteCount, err := f.File.ReadAt(buffer, offset)
-	f.counters.readCount.Add(1)
-	f.counters.readBytes.Add(int64(byteCount))
-	f.counters.readNanoseconds.Add(int64(time.Since(start)))
-	return byteCount, err
-}
 
 // metricSink receives the metrics of one scrape.
 type metricSink struct {
@@ -95,7 +62,7 @@ func (s *Store) collectEngineMetrics(output chan<- prometheus.Metric) {
 	queue := s.node.GetApplyStatistics()
 	sink.addGauge("apply_queue_bytes", "Committed entries that are queued or being applied.", float64(queue.QueuedBytes))
 	sink.addGauge("apply_queue_partitions", "Partitions that wait for an apply worker.", float64(queue.WaitingGroupCount))
-	sink.addGauge("apply_workers", "Partitions that are applying entries.", float64(queue.WorkerCount))
+	sink.addGauge("apply_workers", "Partitions that are applying entries.", float64(queue.RunningGroupCount))
 }
 
 func (s metricSink) addPebbleMetrics(m *pebble.Metrics) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,8 +16,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
 
-// pointReaderCount bounds the point reads that wait for the disk at once, each on a thread.
-const pointReaderCount = 64
+const (
+	// pointReaderCount bounds the point reads that wait for the disk at once, each on a thread.
+	pointReaderCount = 64
+	pointReadCost    = 20 * time.Microsecond
+)
 
 // errReplicaBusy reports that planning a read must wait for the replica's run of entries.
 var errReplicaBusy = errors.New("the replica is applying entries")
@@ -125,7 +129,7 @@ func (q *read) dispatch(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 
 func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
 	// The pool accepts it, because it is closed only after the store's tasks have ended.
-	q.store.pointReaders.Submit(func() { q.complete(plan, iterator, nil, nil) })
+	q.store.pointReaders.Submit(pointReadCost, func() { q.complete(plan, iterator, nil, nil) })
 }
 
 // waitForApply queues the read unless the replica has reached its index or stopped.

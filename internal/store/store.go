@@ -55,6 +55,7 @@ type Store struct {
 	prefetcher    *statemachine.Prefetcher
 	applier       *statemachine.Applier // For control entries.
 	writeRuns     sync.Pool             // Of *writeRun.
+	workers       *workerpool.Scheduler
 	pointReaders  *workerpool.Pool
 	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges.
@@ -102,6 +103,7 @@ func Open(config Config) (*Store, error) {
 		failed:            make(chan error, 1),
 		witnesses:         newWitnessQueue(),
 		start:             time.Now(),
+		workers:           workerpool.NewScheduler(config.CPUCount),
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -117,17 +119,17 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.seeker = statemachine.NewSeeker(s.db)
-	s.prefetcher = statemachine.NewPrefetcher(s.seeker)
-	s.applier = statemachine.NewApplier(s.seeker, func() {})
-	s.writeRuns.New = func() any { return s.newWriteRun() }
-	s.pointReaders = workerpool.New(pointReaderCount, math.MaxInt) // Admission bounds the queue.
+	s.prefetcher = statemachine.NewPrefetcher(s.seeker, s.workers)
+	s.applier = statemachine.NewApplier(s.seeker)
+	s.writeRuns.New = func() any { return &writeRun{applier: statemachine.NewApplier(s.seeker)} }
+	s.pointReaders = s.workers.NewPool(pointReaderCount, math.MaxInt) // Admission bounds the queue.
 	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
 		GetWorkload: s.newWorkloadReader(),
-		CPUCount:    config.CPUCount, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
+		Workers:     s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)

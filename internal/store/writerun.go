@@ -11,22 +11,15 @@ import (
 type writeRun struct {
 	applier   *statemachine.Applier
 	replica   *replica
-	worker    *multiraft.ApplyWorker
 	requests  runRequests
 	responses []*protocol.WriteResponse // For the writes that have proposals.
 }
 
-func (s *Store) newWriteRun() *writeRun {
-	run := &writeRun{}
-	run.applier = statemachine.NewApplier(s.seeker, func() { run.worker.Detach() })
-	return run
-}
-
 // apply applies the first entries, answers their proposals, and returns their count.
-func (run *writeRun) apply(r *replica, worker *multiraft.ApplyWorker, entries []multiraft.Entry) (count int) {
-	run.replica, run.worker = r, worker
+func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
+	run.replica = r
 	count, err := run.prepare(entries)
-	worker.RunShared(func() {
+	r.store.node.RunShared(func() {
 		count = r.applyUnlessStopped(&entries[0], func() (int, error) {
 			if err != nil {
 				return 0, err
@@ -43,7 +36,7 @@ func (run *writeRun) apply(r *replica, worker *multiraft.ApplyWorker, entries []
 	}
 	run.requests.reset()
 	clear(run.responses)
-	run.replica, run.worker, run.responses = nil, nil, run.responses[:0]
+	run.replica, run.responses = nil, run.responses[:0]
 	return count
 }
 
@@ -70,7 +63,6 @@ func (run *writeRun) prepare(entries []multiraft.Entry) (count int, err error) {
 	}
 	if len(misses) > 0 {
 		r.store.metrics.applyMissCount.Add(uint64(len(misses)))
-		run.worker.Detach()
 		r.store.prefetcher.Load(r.getPartition().Layout, misses)
 	}
 	return count, nil

@@ -1,81 +1,181 @@
-// Package workerpool runs short tasks on a bounded number of reused goroutines.
+// Package workerpool runs tasks that mostly compute but may wait for the disk.
 //
-// A new goroutine would grow its stack for each task, which costs as much as a cached read
-// from Pebble. The worker that became idle last runs the next task, because its stack is
-// still grown and in the processor's cache.
+// A pool runs as few tasks at once as keep the CPUs and the disk busy: one under a light load, up
+// to one for each CPU under a backlog, and one more for each disk read in progress. More would
+// wake threads for nothing, and make the goroutines that serve connections wait behind them.
+//
+// Workers are reused, because a new goroutine would grow its stack for each task, which costs as
+// much as a cached read from Pebble. See journal/parallel-apply.md.
 package workerpool
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
-// Pool is safe for concurrent use.
+const (
+	// backlogPerWorker is the CPU time that is worth waking another thread for.
+	backlogPerWorker = 300 * time.Microsecond
+	// If no queued task has started for stallTimeout, the running ones cost more than estimated.
+	stallTimeout = 5 * time.Millisecond
+)
+
+// Scheduler sizes the pools that share some CPUs and a disk. It is safe for concurrent use.
+type Scheduler struct {
+	cpuCount      int
+	diskReadCount atomic.Int64
+	lastPool      atomic.Pointer[Pool]
+}
+
+// NewScheduler returns a Scheduler without pools.
+func NewScheduler(cpuCount int) *Scheduler { return &Scheduler{cpuCount: cpuCount} }
+
+// BeginDiskRead lets each pool run one more task until EndDiskRead. Any goroutine may call it.
+func (s *Scheduler) BeginDiskRead() {
+	s.diskReadCount.Add(1)
+	for p := s.lastPool.Load(); p != nil; p = p.previous {
+		p.mu.Lock()
+		p.startTasks()
+		p.mu.Unlock()
+	}
+}
+
+// EndDiskRead reverses BeginDiskRead.
+func (s *Scheduler) EndDiskRead() { s.diskReadCount.Add(-1) }
+
+// Pool starts its tasks in order. It is safe for concurrent use.
 type Pool struct {
+	scheduler                      *Scheduler
+	previous                       *Pool
 	maxWorkerCount, maxQueueLength int
 	workers                        sync.WaitGroup
 
-	mu          sync.Mutex // Guards the fields below.
-	workerCount int
-	idleWorkers []chan func()
-	queue       []func() // Empty unless all workers are busy.
-	isClosed    bool
+	mu sync.Mutex // Guards the fields below.
+	// Invariant: queue is empty unless a task is running, whose end starts the next one.
+	queue        []task
+	runningCount int
+	backlog      time.Duration // The cost of the running and queued tasks.
+	idleWorkers  []chan task
+	isClosed     bool
+
+	stallTimer  *time.Timer
+	isTimerSet  bool
+	hasProgress bool // A task has started since the timer was set.
+	isStalled   bool // Until the queue is empty.
 }
 
-// New returns a Pool without goroutines. It starts them as tasks need them.
-func New(maxWorkerCount, maxQueueLength int) *Pool {
-	return &Pool{maxWorkerCount: maxWorkerCount, maxQueueLength: maxQueueLength}
+type task struct {
+	run  func()
+	cost time.Duration
 }
 
-// Submit runs task on a worker, unless the queue is full or the Pool is closed. It does not block.
-func (p *Pool) Submit(task func()) (isAccepted bool) {
+// NewPool returns a Pool without goroutines. Calls of NewPool must not overlap.
+func (s *Scheduler) NewPool(maxWorkerCount, maxQueueLength int) *Pool {
+	p := &Pool{scheduler: s, previous: s.lastPool.Load(), maxWorkerCount: maxWorkerCount, maxQueueLength: maxQueueLength}
+	p.stallTimer = time.AfterFunc(time.Hour, p.checkProgress)
+	s.lastPool.Store(p)
+	return p
+}
+
+// Submit queues run, unless the queue is full or the Pool is closed. cost is a rough
+// estimate of its CPU time. It does not block.
+func (p *Pool) Submit(cost time.Duration, run func()) (isAccepted bool) {
 	p.mu.Lock()
-	switch last := len(p.idleWorkers) - 1; {
-	case p.isClosed:
-	case last >= 0:
-		tasks := p.idleWorkers[last]
+	defer p.mu.Unlock()
+	if p.isClosed || len(p.queue) >= p.maxQueueLength {
+		return false
+	}
+	p.queue, p.backlog = append(p.queue, task{run, cost}), p.backlog+cost
+	p.startTasks()
+	p.watchQueue()
+	return true
+}
+
+func (p *Pool) canStartTask() bool {
+	cpuCount := p.scheduler.cpuCount
+	limit := min(1+int(p.backlog/backlogPerWorker), cpuCount)
+	if p.isStalled {
+		limit = cpuCount + 1
+	}
+	return len(p.queue) > 0 && p.runningCount < min(limit+int(p.scheduler.diskReadCount.Load()), p.maxWorkerCount)
+}
+
+func (p *Pool) takeTask() (first task) {
+	first, p.queue[0] = p.queue[0], task{}
+	if len(p.queue) > 1 {
+		p.queue = p.queue[1:]
+	} else {
+		p.queue, p.isStalled = p.queue[:0], false
+	}
+	p.runningCount, p.hasProgress = p.runningCount+1, true
+	return first
+}
+
+func (p *Pool) startTasks() {
+	for p.canStartTask() {
+		next, last := p.takeTask(), len(p.idleWorkers)-1
+		if last < 0 {
+			p.workers.Go(func() { p.runWorker(next) })
+			continue
+		}
+		// The worker that became idle last still has a grown stack.
+		p.idleWorkers[last] <- next
 		p.idleWorkers = p.idleWorkers[:last]
-		p.mu.Unlock()
-		tasks <- task
-		return true
-	case p.workerCount < p.maxWorkerCount:
-		p.workerCount++
-		p.workers.Go(func() { p.runWorker(task) })
-		isAccepted = true
-	case len(p.queue) < p.maxQueueLength:
-		p.queue, isAccepted = append(p.queue, task), true
-	}
-	p.mu.Unlock()
-	return isAccepted
-}
-
-func (p *Pool) runWorker(task func()) {
-	for tasks := make(chan func(), 1); task != nil; task = p.waitForTask(tasks) {
-		task()
 	}
 }
 
-// waitForTask returns nil once the Pool is closed and its queue is empty.
-func (p *Pool) waitForTask(tasks chan func()) (task func()) {
+func (p *Pool) watchQueue() {
+	if len(p.queue) > 0 && !p.isTimerSet {
+		p.isTimerSet, p.hasProgress = true, false
+		p.stallTimer.Reset(stallTimeout)
+	}
+}
+
+func (p *Pool) checkProgress() {
 	p.mu.Lock()
-	if len(p.queue) == 0 && !p.isClosed {
+	defer p.mu.Unlock()
+	p.isTimerSet, p.isStalled = false, len(p.queue) > 0 && (p.isStalled || !p.hasProgress)
+	p.startTasks()
+	p.watchQueue()
+}
+
+func (p *Pool) runWorker(current task) {
+	for tasks := make(chan task, 1); current.run != nil; current = p.finishTask(current.cost, tasks) {
+		current.run()
+	}
+}
+
+// finishTask returns the worker's next task, or the zero value once it must end.
+func (p *Pool) finishTask(cost time.Duration, tasks chan task) (next task) {
+	p.mu.Lock()
+	p.runningCount, p.backlog = p.runningCount-1, p.backlog-cost
+	if p.canStartTask() {
+		next = p.takeTask()
+	} else if !p.isClosed {
 		p.idleWorkers = append(p.idleWorkers, tasks)
 		p.mu.Unlock()
 		return <-tasks
 	}
+	p.mu.Unlock()
+	return next
+}
+
+// CountTasks returns the numbers of running and of queued tasks.
+func (p *Pool) CountTasks() (runningCount, queuedCount int) {
+	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.queue) > 0 {
-		task, p.queue[0], p.queue = p.queue[0], nil, p.queue[1:]
-	}
-	return task
+	return p.runningCount, len(p.queue)
 }
 
 // Close refuses further tasks and waits for the accepted ones.
 func (p *Pool) Close() {
 	p.mu.Lock()
-	if !p.isClosed {
-		for _, tasks := range p.idleWorkers {
-			close(tasks)
-		}
+	for _, tasks := range p.idleWorkers {
+		close(tasks)
 	}
-	p.isClosed = true
+	p.isClosed, p.idleWorkers = true, nil
 	p.mu.Unlock()
 	p.workers.Wait()
+	p.stallTimer.Stop()
 }

@@ -4,30 +4,48 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestPoolBoundsWorkersAndQueueAndFinishesAcceptedTasks(t *testing.T) {
+func TestWorkersFollowBacklogDiskReadsAndStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, release := New(2, 3), make(chan struct{})
+		const cpuCount, maxWorkerCount, maxQueueLength = 2, 5, 6
+		scheduler, release := NewScheduler(cpuCount), make(chan struct{})
+		pool := scheduler.NewPool(maxWorkerCount, maxQueueLength)
 		var startedCount atomic.Int64
-		task := func() {
+		run := func() {
 			startedCount.Add(1)
 			<-release
 		}
-		require.True(t, pool.Submit(func() {}))
-		synctest.Wait() // The worker is idle, and is reused.
-		for range 5 {
-			require.True(t, pool.Submit(task))
+		expectStarted := func(expected int) {
+			t.Helper()
+			synctest.Wait()
+			require.EqualValues(t, expected, startedCount.Load())
 		}
-		require.False(t, pool.Submit(task))
-		synctest.Wait()
-		require.EqualValues(t, 2, startedCount.Load())
+		require.True(t, pool.Submit(time.Second, func() {}))
+		synctest.Wait() // The worker is idle, and is reused.
+		for range 4 {
+			require.True(t, pool.Submit(time.Microsecond, run))
+		}
+		expectStarted(1)
+		for range 4 {
+			require.True(t, pool.Submit(time.Second, run))
+		}
+		require.False(t, pool.Submit(0, run))
+		expectStarted(cpuCount)
+		time.Sleep(10 * stallTimeout)
+		expectStarted(cpuCount + 1)
+		scheduler.BeginDiskRead()
+		expectStarted(cpuCount + 2)
+		scheduler.BeginDiskRead()
+		scheduler.BeginDiskRead()
+		expectStarted(maxWorkerCount)
 
 		close(release)
 		pool.Close()
-		require.EqualValues(t, 5, startedCount.Load())
-		require.False(t, pool.Submit(task))
+		expectStarted(8)
+		require.False(t, pool.Submit(0, run))
 	})
 }

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// observedFS reports the reads of Pebble's table files to the store's worker pools and metrics.
+type observedFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (f observedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return &observedFile{file, f.store, slices.Contains(options, vfs.RandomReadsOption)}, nil
+}
+
+func (f observedFS) Unwrap() vfs.FS { return f.FS }
+
+type observedFile struct {
+	vfs.File
+	store *Store
+	// isRandom is false for compactions and long scans, which open a file again for sequential reads.
+	isRandom bool
+}
+
+func (f *observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	start := time.Since(f.store.start)
+	f.store.workers.BeginDiskRead()
+	byteCount, err := f.File.ReadAt(buffer, offset)
+	f.store.workers.EndDiskRead()
+	if counters := &f.store.metrics.engine; f.isRandom {
+		counters.readCount.Add(1)
+		counters.readBytes.Add(int64(byteCount))
+		counters.readNanoseconds.Add(int64(time.Since(f.store.start) - start))
+	}
+	return byteCount, err
+}
