@@ -96,10 +96,9 @@ type Group struct {
 	// term is the Raft term. It is published before any vote or acknowledgement in
 	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
 	term  atomic.Uint64
-	lease atomic.Pointer[lease]
+	lease leaseState
 	// lastLeaderCheck is when CheckLeader last locked, in nanoseconds since the node started.
 	lastLeaderCheck atomic.Int64
-	transferTerm    atomic.Uint64 // The last term in which this leader began a transfer.
 	laggingStoreIDs atomic.Pointer[[]uint64]
 
 	// The remaining fields are guarded by node.mu.
@@ -143,7 +142,6 @@ type Group struct {
 	electionDeadline time.Time
 	electionCount    int
 	hasYielded       bool // The current pre-vote is abandoned; see resolveConcurrentPreVote.
-	leaseGrantTime   time.Time
 	lastPing         time.Time
 
 	active, dirty, removed bool
@@ -210,11 +208,12 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	n.groups[g.id] = g
 	n.groupsMu.Unlock()
 
+	g.lease.grant(n.ticks.startTime) // The previous process may have granted one.
 	if previous := config.Predecessor; previous != nil && previous.replicaID == g.replicaID && !previous.recovery.waiting {
-		g.recovery, g.leaseGrantTime = previous.recovery, previous.leaseGrantTime
+		g.recovery, g.lease.grantTime = previous.recovery, previous.lease.grantTime
 		g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, g.hardState.Term)
 	} else if config.Recover {
-		g.leaseGrantTime = g.startTime
+		g.lease.grant(g.startTime)
 		g.startRecovery()
 	} else if config.Campaign {
 		g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})

@@ -220,7 +220,7 @@ func (g *Group) TransferLeadership(replicaID uint64) {
 }
 
 func (g *Group) startTransfer(replicaID uint64) {
-	g.transferTerm.Store(g.hardState.Term)
+	g.lease.startTransfer(g.hardState.Term)
 	g.raw.TransferLeader(replicaID)
 	g.sendEmptyAppends = true
 	g.wake()

@@ -27,13 +27,10 @@ type Read struct {
 	Owner ReadOwner
 
 	// Guarded by readConfirmer.mu.
-	group       *Group
-	status      *Status
-	start       time.Time
-	asked       uint32 // Bit sets over status.members.
-	confirmed   uint32
-	outstanding int
-	isDone      bool
+	group  *Group
+	status *Status
+	start  time.Time
+	confirmation
 }
 
 // ReadOwner waits for the outcome of a Read. Exactly one method is called.
@@ -80,34 +77,20 @@ func (g *Group) ConfirmLeadership(read *Read) bool {
 	if !status.Leading {
 		return false
 	}
-	read.group, read.status = g, status
+	read.group, read.status, read.confirmation = g, status, confirmation{members: status.members}
 	c, now := &g.node.reads, time.Now()
-	if g.hasLease(status, now) || read.hasQuorum(0) {
+	if g.lease.hasLease(status, now) || read.hasAskedQuorum() {
 		read.Owner.Confirm(status.ReadIndex)
 		return true
 	}
 	read.start = now
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !read.hasQuorum(read.asked) {
+	for !read.hasAskedQuorum() {
 		c.ask(read, read.chooseMember(now), now)
 	}
 	c.hedgeSlowPeers(now)
 	return true
-}
-
-// hasQuorum reports whether the local replica and the members in set are a quorum.
-func (r *Read) hasQuorum(set uint32) bool {
-	index := -1
-	return hasQuorum(r.status.members, func(m *member) bool {
-		index++
-		return m.peer == nil || set&(1<<index) != 0
-	})
-}
-
-func (r *Read) canAsk(index int) bool {
-	m := r.status.members[index]
-	return m.peer != nil && m.Role != protocol.ReplicaRole_ROLE_LEARNER && r.asked&(1<<index) == 0
 }
 
 // chooseMember prefers a responsive voter whose next request already has reads,
@@ -133,8 +116,7 @@ func (r *Read) chooseMember(now time.Time) int {
 }
 
 func (c *readConfirmer) ask(read *Read, memberIndex int, now time.Time) {
-	read.asked |= 1 << memberIndex
-	read.outstanding++
+	read.recordRequest(memberIndex)
 	p := read.status.members[memberIndex].peer
 	p.confirms.next = append(p.confirms.next, readTicket{read: read, memberIndex: memberIndex})
 	if p.confirms.inflight == nil {
@@ -146,7 +128,7 @@ func (c *readConfirmer) ask(read *Read, memberIndex int, now time.Time) {
 
 func (c *readConfirmer) askAll(read *Read, now time.Time) {
 	for index := range read.status.members {
-		if !read.isDone && read.canAsk(index) {
+		if read.canAsk(index) {
 			c.ask(read, index, now)
 		}
 	}
@@ -169,9 +151,9 @@ func (c *readConfirmer) send(p *peer, now time.Time) {
 			response.Confirmed = nil
 		}
 		for _, ticket := range c.receive(p, response.Confirmed) {
-			if read := ticket.read; read.hasQuorum(read.confirmed) {
+			if read := ticket.read; read.outcome == outcomeConfirmed {
 				if c.requestsLeases {
-					read.group.lease.Store(&lease{read.status, read.start.Add(usableLeaseDuration)})
+					read.group.lease.acquire(read.status, read.start)
 				}
 				read.Owner.Confirm(read.status.ReadIndex)
 			} else {
@@ -191,22 +173,19 @@ func (c *readConfirmer) receive(p *peer, confirmed []bool) []readTicket {
 	ended := tickets[:0]
 	for index, ticket := range tickets {
 		read := ticket.read
-		read.outstanding--
-		if read.isDone {
+		if read.isDone() {
 			continue
 		}
-		if index < len(confirmed) && confirmed[index] {
-			read.confirmed |= 1 << ticket.memberIndex
-		} else {
+		hasAgreed := index < len(confirmed) && confirmed[index]
+		if read.recordAnswer(ticket.memberIndex, hasAgreed) {
+			ended = append(ended, ticket)
+		}
+		if !hasAgreed {
 			queue.avoidUntil = now.Add(heartbeatInterval)
 			c.askAll(read, now)
 		}
-		if read.outstanding == 0 || read.hasQuorum(read.confirmed) {
-			read.isDone = true
-			ended = append(ended, ticket)
-		}
 	}
-	queue.next = slices.DeleteFunc(queue.next, func(ticket readTicket) bool { return ticket.read.isDone })
+	queue.next = slices.DeleteFunc(queue.next, func(ticket readTicket) bool { return ticket.read.isDone() })
 	queue.inflight = []readTicket{}
 	// More than one read at a time means that waiting will collect further ones.
 	if delay := c.pacer.scale(maxConfirmInterval) - now.Sub(queue.sentAt); delay > 0 && len(tickets)+len(queue.next) > 1 {
