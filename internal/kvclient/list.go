@@ -38,6 +38,7 @@ type list struct {
 	needsScan                 bool
 	scan                      *keyScan // Of the current round, if needsScan.
 	scanCount, shortScanCount int
+	isRarelyMatched           bool
 	spare                     []scannedRow // Keys that the scan found below the watched ones, in order.
 	frontier                  []byte       // The scan is complete down to this suffix; nil for its whole range.
 	watched                   []listEntry
@@ -87,6 +88,9 @@ func (l *list) finishScan(table *rowTable) error {
 		return scan.err
 	case len(scan.keys) >= l.limit || scan.frontier == nil:
 		l.startWatching(table, scan.keys, scan.frontier)
+	case isRarelyMatched(l.selection, scan.matchCount, scan.examinedCount):
+		l.isRarelyMatched = true
+		return errNeedsPages
 	case scan.shortScanCount >= maxShortScans:
 		return errNeedsPages
 	default:

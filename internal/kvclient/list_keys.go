@@ -16,6 +16,8 @@ type keyScan struct {
 	keys     []scannedRow // Without values. The lists share it, and do not modify it.
 	frontier []byte       // The keys are complete down to this suffix; nil for the whole range.
 	err      error
+	// The sums over all pieces.
+	matchCount, examinedCount uint64
 }
 
 // planScans gives each list that needs keys a scan in g.scans.
@@ -50,8 +52,10 @@ func (s *keyScan) addKeys(answer *protocol.ListKeys) {
 	if bytes.Compare(answer.LastSuffix, s.frontier) > 0 {
 		s.frontier = answer.LastSuffix
 	}
+	s.examinedCount += uint64(answer.ExaminedCount)
 	s.keys = slices.Grow(s.keys, max(0, 2*min(s.rowCount, maxRoundRows)-len(s.keys)))
 	s.err = cmp.Or(s.err, protocol.VisitPackedRows(answer.Rows, func(row protocol.PackedRow) {
+		s.matchCount++
 		if found := newScannedRow(s.selection, Descending, row); !s.isPastFrontier(found) {
 			s.keys = append(s.keys, found)
 		}

@@ -198,7 +198,7 @@ func (g *listGroup) newRequest(piece *listPiece) *protocol.ReadRequest {
 	step.LogId, step.Position = piece.cursor.GetLogId(), piece.cursor.GetPosition()
 	step.HoldId, step.IsHolding = cmp.Or(g.holdID, piece.holdID), g.holdID != 0
 	for _, scan := range g.scans {
-		rowLimit := estimatePieceRows(scan.rowCount, piece.share, scan.shortScanCount)
+		rowLimit := estimatePieceRows(scan.selection, scan.rowCount, piece.share, scan.shortScanCount)
 		step.Scans = append(step.Scans, newListRange(scan.selection, rowLimit))
 	}
 	for _, l := range g.lists {

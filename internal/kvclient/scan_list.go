@@ -115,7 +115,7 @@ func (s *listSource) waitForList(l *list, start func()) error {
 // group of its own that watches them.
 func (s *listSource) readPages(l *list) (*listGroup, error) {
 	pages := &ReadSet{client: s.client}
-	source := &suffixOrderSource{scanContext: s.scanContext}
+	source := &suffixOrderSource{scanContext: s.scanContext, isRarelyMatched: l.isRarelyMatched}
 	source.ctx, source.transaction, source.list = pages.Attach(s.ctx), nil, nil
 	source.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
 	rowCount, byteCount, isLast := l.limit, 0, false

@@ -16,9 +16,7 @@ const (
 	firstRoundRows = 512
 	maxRoundRows   = 4096
 	maxRoundBytes  = 4 << 20
-	// After this many short rounds the stores evaluate the filter on all rows in one pass,
-	// since putting keys in order costs several times as much as reading them.
-	maxKeyFirstRounds = 2
+	rareMatchKeys  = 200
 )
 
 // suffixOrderSource merges the partitions of a scan in index order.
@@ -31,6 +29,9 @@ type suffixOrderSource struct {
 	scanContext
 	fetchCount      int
 	shortRoundCount int // Rounds that delivered fewer rows than they aimed for.
+	// isRarelyMatched makes the stores evaluate the filter on all rows in one pass,
+	// since putting keys in order costs several times as much as reading them.
+	isRarelyMatched bool
 }
 
 // round collects the first rows of all partitions.
@@ -44,6 +45,7 @@ type round struct {
 	byteCount     int          // Guarded by mu.
 	frontier      []byte       // Nil while all rows are kept. Guarded by mu.
 	examinedCount uint64       // Guarded by mu.
+	matchCount    uint64       // Guarded by mu.
 }
 
 // fetchRows returns a number of rows that does not depend on the boundaries, because a transaction validates them all.
@@ -74,12 +76,12 @@ func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 	}
 	// The keys of one hash vector are already in order.
 	prefix := s.selection.Start
-	filtersFirst := len(s.selection.Filter) > 0 && s.shortRoundCount >= maxKeyFirstRounds && len(prefix) < int(s.selection.VectorLength)
+	filtersFirst := s.isRarelyMatched && len(prefix) < int(s.selection.VectorLength)
 	scans := make([]*protocol.ScanRequest, len(pieces))
 	for index, piece := range pieces {
 		rowLimit := r.rowLimit
 		if !filtersFirst {
-			rowLimit = estimatePieceRows(rowLimit, getSpanShare(prefix, piece.Start, piece.End), s.shortRoundCount)
+			rowLimit = estimatePieceRows(s.selection, rowLimit, getSpanShare(prefix, piece.Start, piece.End), s.shortRoundCount)
 		}
 		scans[index] = &protocol.ScanRequest{
 			Selection: s.selection.WithSpan(piece.Start, piece.End), Order: s.order, RowLimit: uint32(rowLimit), FiltersFirst: filtersFirst,
@@ -97,6 +99,7 @@ func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 	}
 	if r.trimRows(); len(r.rows) < r.rowLimit {
 		s.shortRoundCount++
+		s.isRarelyMatched = s.isRarelyMatched || isRarelyMatched(s.selection, r.matchCount, r.examinedCount)
 	}
 	s.recordPages(&pageReads{}, uint64(len(r.rows)), r.rows)
 	if err := s.recordOrderedRows(r.rows, r.frontier, r.examinedCount); err != nil || r.frontier == nil {
@@ -106,13 +109,20 @@ func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 	return bytes.Compare(s.selection.Lower, s.selection.Upper) >= 0, nil
 }
 
-// estimatePieceRows returns how many rows to ask of a piece with a share of the hash vectors, to find
-// the first rowCount rows of all. Hashing makes its part Poisson distributed, but busy pieces apply their
-// inserts in batches, so the estimate is three standard deviations above twice the mean. Skew or a
-// filter makes it grow with each round that was short.
-func estimatePieceRows(rowCount int, share float64, shortRoundCount int) int {
-	mean := 2 * share * float64(rowCount)
-	return min(min(rowCount, int(mean+3*math.Sqrt(mean))+3)<<min(2*shortRoundCount, 12), maxRoundRows)
+// isRarelyMatched reports whether the filter of selection has accepted fewer than one key in rareMatchKeys.
+func isRarelyMatched(selection *protocol.Selection, matchCount, examinedCount uint64) bool {
+	return len(selection.Filter) > 0 && matchCount*rareMatchKeys < examinedCount
+}
+
+// estimatePieceRows returns how many rows to ask of a piece with a share of the hash vectors, to find the
+// first rowCount rows of all. Hashing makes its part Poisson distributed; the estimate is three standard
+// deviations above the mean, and grows with each round that was short.
+func estimatePieceRows(selection *protocol.Selection, rowCount int, share float64, shortRoundCount int) int {
+	mean := share * float64(rowCount)
+	if len(selection.Filter) == 0 {
+		mean *= 2 // Such keys are cheap, and a piece that has just applied a batch has more of the newest.
+	}
+	return min(rowCount, (int(mean+3*math.Sqrt(mean))+2)<<min(2*shortRoundCount, 12))
 }
 
 // getSpanShare returns the part of the hash vectors under prefix that [start, end) has.
@@ -193,7 +203,7 @@ func (r *round) addPage(rows []scannedRow, response *protocol.ReadResponse) {
 			r.byteCount += len(row.Value)
 		}
 	}
-	r.examinedCount += response.ExaminedCount
+	r.examinedCount, r.matchCount = r.examinedCount+response.ExaminedCount, r.matchCount+response.RowCount
 	if len(r.rows) > max(4*r.rowLimit, 1024) || r.byteCount > 2*maxRoundBytes {
 		r.trimRows()
 	}

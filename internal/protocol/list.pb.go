@@ -206,7 +206,8 @@ type ListKeys struct {
 	// If set, a scan is complete only down to this suffix inclusive.
 	LastSuffix []byte `protobuf:"bytes,2,opt,name=last_suffix,json=lastSuffix,proto3" json:"last_suffix,omitempty"`
 	// The scan needs more than one page, or its filter has failed.
-	IsRefused     bool `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused     bool   `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	ExaminedCount uint32 `protobuf:"varint,4,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *ListKeys) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *ListKeys) GetExaminedCount() uint32 {
+	if x != nil {
+		return x.ExaminedCount
+	}
+	return 0
 }
 
 type ListResult struct {
@@ -361,13 +369,14 @@ const file_list_proto_rawDesc = "" +
 	"\x0fknown_key_count\x18\x06 \x01(\rR\rknownKeyCount\x12\x17\n" +
 	"\ahold_id\x18\a \x01(\x06R\x06holdId\x12\x1d\n" +
 	"\n" +
-	"is_holding\x18\b \x01(\bR\tisHolding\"^\n" +
+	"is_holding\x18\b \x01(\bR\tisHolding\"\x85\x01\n" +
 	"\bListKeys\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vlast_suffix\x18\x02 \x01(\fR\n" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x03 \x01(\bR\tisRefused\"\xbf\x01\n" +
+	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xbf\x01\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +

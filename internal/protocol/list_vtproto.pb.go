@@ -102,6 +102,7 @@ func (m *ListKeys) CloneVT() *ListKeys {
 	}
 	r := new(ListKeys)
 	r.IsRefused = m.IsRefused
+	r.ExaminedCount = m.ExaminedCount
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -279,6 +280,9 @@ func (this *ListKeys) EqualVT(that *ListKeys) bool {
 		return false
 	}
 	if this.IsRefused != that.IsRefused {
+		return false
+	}
+	if this.ExaminedCount != that.ExaminedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -537,6 +541,11 @@ func (m *ListKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExaminedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExaminedCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsRefused {
 		i--
 		if m.IsRefused {
@@ -729,6 +738,9 @@ func (m *ListKeys) SizeVT() (n int) {
 	}
 	if m.IsRefused {
 		n += 2
+	}
+	if m.ExaminedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExaminedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1285,6 +1297,25 @@ func (m *ListKeys) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExaminedCount", wireType)
+			}
+			m.ExaminedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExaminedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2016,6 +2047,25 @@ func (m *ListKeys) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExaminedCount", wireType)
+			}
+			m.ExaminedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExaminedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

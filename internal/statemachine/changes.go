@@ -3,6 +3,7 @@ package statemachine
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,10 @@ type changeLog struct {
 	// values. The others hold only short ones, such as those of index entries.
 	valueSegmentCount atomic.Int32
 
-	// Segments are only appended to, so a read may keep them without a lock.
+	end atomic.Uint64 // The position of the next entry. Written under mu.
+
+	// mu guards the rest. Segments are only appended to, so a read may keep their entries.
+	mu                sync.Mutex
 	previous, current []byte
 	start             uint64 // The position of previous.
 	segmentTime       int64  // When current began.
@@ -55,9 +59,18 @@ type changeLog struct {
 // recordChange must be called for each key that a request sets, or deletes with a nil value.
 func (s *State) recordChange(key, value []byte, timestamp int64) {
 	if s.changes.id.Load() != 0 {
-		s.keys.recordChange(s.changes, change{key: key, value: value, isDeleted: value == nil})
+		s.changes.mu.Lock()
+		defer s.changes.mu.Unlock()
+		s.keys.recordChange(change{key: key, value: value, isDeleted: value == nil})
 		s.changes.addChange(key, value, timestamp)
 	}
+}
+
+// restartChangeLog must be called when the partition's span changes. Reads in progress then lose their cursors.
+func (s *State) restartChangeLog() {
+	s.changes.id.Store(0)
+	s.changes.end.Add(1)
+	s.keys, s.changes = &cachedKeys{}, &changeLog{}
 }
 
 // visitPreparedWrites calls visit for each write of a prepared transaction.
@@ -86,6 +99,7 @@ func (l *changeLog) addChange(key, value []byte, timestamp int64) {
 	default:
 		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
 	}
+	l.end.Store(l.start + uint64(len(l.previous)+len(l.current)))
 }
 
 // requestValues makes the log hold the values of the next writes.
@@ -95,11 +109,17 @@ func (l *changeLog) getCursor() *protocol.ChangeCursor {
 	if l.id.Load() == 0 {
 		l.id.CompareAndSwap(0, rand.Uint64()|1)
 	}
-	return &protocol.ChangeCursor{LogId: l.id.Load(), Position: l.start + uint64(len(l.previous)+len(l.current))}
+	return &protocol.ChangeCursor{LogId: l.id.Load(), Position: l.end.Load()}
 }
 
 // visitChanges calls visit for each write after a cursor, in order. It returns false if they are unknown.
 func (l *changeLog) visitChanges(logID, position uint64, visit func(change)) (isKnown bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.visitChangesLocked(logID, position, visit)
+}
+
+func (l *changeLog) visitChangesLocked(logID, position uint64, visit func(change)) (isKnown bool) {
 	if logID == 0 || logID != l.id.Load() || position < l.start {
 		return false
 	}

@@ -14,13 +14,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
-const (
-	// keyCacheDivisor gives the keyCache its share of a RowCache's memory. A key is about
-	// a fifth of a narrow row.
-	keyCacheDivisor = 6
-	// maxPendingFills bounds the memory of a partition that nobody reads or writes any more.
-	maxPendingFills = 4
-)
+// keyCacheDivisor gives the keyCache its share of a RowCache's memory. A key is about a fifth of a narrow row.
+const keyCacheDivisor = 6
 
 // keyCache holds the keys that ordered scans have read lately, merged over their hash vectors,
 // for all partitions of a store. On disk a seller's keys are in order only within each of 256
@@ -37,27 +32,15 @@ type keyCache struct {
 // cachedKeys is one State's part of a keyCache. The runs of a replaced one wait for eviction.
 //
 // Invariant: a cached run holds exactly the stored keys of its range. Apply passes every write
-// to it, and a fill gets the writes since its scan from the changeLog. Otherwise a scan would
+// to it, and a new one gets the writes since its scan from the changeLog. Otherwise a scan would
 // miss a row. Runs change only in Apply, so PlanRead needs no lock to read one.
 type cachedKeys struct {
-	// prefixLengths has the bit of each length of a hash prefix in runs.
-	prefixLengths atomic.Uint64
-	hasFills      atomic.Bool
-	cache         atomic.Pointer[keyCache] // Nil until the first fill.
+	cache atomic.Pointer[keyCache] // Nil until the first run.
+	runs  map[string][]*keyRun     // By getKeyIndexID; sorted and disjoint. Guarded by keyCache.mu.
 
-	// Guarded by keyCache.mu.
-	vectorLength int
-	runs         map[string][]*keyRun // By getKeyIndexID; sorted and disjoint.
-	fills        []keyFill
-}
-
-// keyFill is the keys that a scan has read from the state at cursor.
-type keyFill struct {
-	cache  *keyCache
-	owner  *cachedKeys
-	id     string
-	cursor *protocol.ChangeCursor
-	run    *keyRun
+	// Guarded by changeLog.mu.
+	prefixLengths uint64 // Has the bit of each length of a hash prefix in runs.
+	vectorLength  int
 }
 
 // getKeyIndexID returns a hash prefix followed by the id of the scanned table or index, if selection
@@ -115,40 +98,28 @@ func (k *cachedKeys) findRun(id string, order protocol.ScanOrder, selection *pro
 	return run
 }
 
-// submit queues run, which may be nil. A scan has no access to the State, so the next read or write installs it.
-func (f keyFill) submit(run *keyRun) {
-	f.cache.mu.Lock()
-	defer f.cache.mu.Unlock()
-	if f.run = run; run != nil && len(f.owner.fills) < maxPendingFills {
-		f.owner.fills = append(f.owner.fills, f)
-		f.owner.cache.Store(f.cache)
-		f.owner.hasFills.Store(true)
-	}
-}
-
-// installFills needs shared access to the State whose log is changes.
-func (k *cachedKeys) installFills(changes *changeLog) {
-	if !k.hasFills.Load() {
+// addRun caches run, which may be nil. A scan has read it from the state of snapshot.
+func (k *cachedKeys) addRun(snapshot *snapshotRows, id string, run *keyRun) {
+	if run == nil {
 		return
 	}
-	c := k.cache.Load()
+	changes, c := snapshot.changes, &snapshot.rows.cache.keys
+	changes.mu.Lock()
+	defer changes.mu.Unlock()
+	prefix, isValid := []byte(id[:len(id)-rowcodec.IndexIDLength]), true
+	isKnown := changes.visitChangesLocked(snapshot.cursor.LogId, snapshot.cursor.Position, func(changed change) {
+		if len(changed.key) >= run.vectorLength && bytes.HasPrefix(changed.key, prefix) {
+			isValid = isValid && run.applyChange(changed)
+		}
+	})
+	if !isKnown || !isValid {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, fill := range k.fills {
-		prefix, isValid := []byte(fill.id[:len(fill.id)-rowcodec.IndexIDLength]), true
-		isKnown := changes.visitChanges(fill.cursor.LogId, fill.cursor.Position, func(changed change) {
-			if len(changed.key) >= fill.run.vectorLength && bytes.HasPrefix(changed.key, prefix) {
-				isValid = isValid && fill.run.applyChange(changed)
-			}
-		})
-		if isKnown && isValid {
-			k.vectorLength = fill.run.vectorLength
-			k.prefixLengths.Or(1 << len(prefix))
-			k.fillGaps(fill.id, fill.run)
-		}
-	}
-	k.fills = nil
-	k.hasFills.Store(false)
+	k.cache.Store(c)
+	k.vectorLength, k.prefixLengths = run.vectorLength, k.prefixLengths|1<<len(prefix)
+	k.fillGaps(id, run)
 	c.evictRuns()
 }
 
@@ -169,19 +140,15 @@ func (k *cachedKeys) fillGaps(id string, added *keyRun) {
 	}
 }
 
-// recordChange must be called for each write, before it is added to changes.
-func (k *cachedKeys) recordChange(changes *changeLog, changed change) {
-	k.installFills(changes)
-	prefixLengths := k.prefixLengths.Load()
-	if prefixLengths == 0 {
+// recordChange must be called for each write, together with its addition to the changeLog.
+func (k *cachedKeys) recordChange(changed change) {
+	prefixLengths := k.prefixLengths
+	if prefixLengths == 0 || len(changed.key) < k.vectorLength+rowcodec.IndexIDLength {
 		return
 	}
 	c := k.cache.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(changed.key) < k.vectorLength+rowcodec.IndexIDLength {
-		return
-	}
 	for suffix := changed.key[k.vectorLength:]; prefixLengths != 0; prefixLengths &= prefixLengths - 1 {
 		id := append(make([]byte, 0, maxKeyIndexIDBytes), changed.key[:bits.TrailingZeros64(prefixLengths)]...)
 		runs := k.runs[string(append(id, suffix[:rowcodec.IndexIDLength]...))]

@@ -68,8 +68,41 @@ func (r *keyRun) storeEntry(key, value []byte) runEntry {
 	return runEntry{uint32(start), uint32(start + len(key)), uint32(len(r.data))}
 }
 
-func (r *keyRun) getEntry(entry runEntry) (key, value []byte) {
-	return r.data[entry.start:entry.keyEnd:entry.keyEnd], r.data[entry.keyEnd:entry.end:entry.end]
+func (e runEntry) decode(data []byte) (key, value []byte) {
+	return data[e.start:e.keyEnd:e.keyEnd], data[e.keyEnd:e.end:e.end]
+}
+
+// keySlice is some keys of a keyRun, in the order of a scan.
+type keySlice struct {
+	data         []byte
+	entries      []runEntry
+	isDescending bool
+}
+
+func (s *keySlice) getFirst() (key, value []byte) {
+	if s.isDescending {
+		return s.entries[len(s.entries)-1].decode(s.data)
+	}
+	return s.entries[0].decode(s.data)
+}
+
+func (s *keySlice) dropFirst() {
+	if s.isDescending {
+		s.entries = s.entries[:len(s.entries)-1]
+	} else {
+		s.entries = s.entries[1:]
+	}
+}
+
+// takeKeys returns the keys of a selection that starts in r, and narrows it to what follows them.
+func (r *keyRun) takeKeys(order protocol.ScanOrder, selection *protocol.Selection) keySlice {
+	keys := keySlice{r.data, r.getEntries(selection.Lower, selection.Upper), order == protocol.ScanOrder_ORDER_DESCENDING}
+	if keys.isDescending {
+		selection.Upper = r.lower
+	} else {
+		selection.Lower = r.upper
+	}
+	return keys
 }
 
 func (r *keyRun) getSuffix(entry runEntry) []byte {
@@ -125,7 +158,7 @@ func (r *keyRun) copyRange(lower, upper []byte) *keyRun {
 		data: make([]byte, 0, dataBytes), entries: make([]runEntry, len(entries)),
 	}
 	for index, entry := range entries {
-		part.entries[index] = part.storeEntry(r.getEntry(entry))
+		part.entries[index] = part.storeEntry(entry.decode(r.data))
 	}
 	return part
 }

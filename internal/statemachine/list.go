@@ -249,6 +249,7 @@ func (p *listPlan) finish() *protocol.ReadResponse {
 		found := p.response.List.Scans[index]
 		if found.IsRefused = scan == nil; scan != nil {
 			found.Rows, found.LastSuffix = append(scan.response.Rows, found.Rows...), scan.response.LastSuffix
+			found.ExaminedCount = uint32(scan.response.ExaminedCount)
 		}
 	}
 	return p.response

@@ -7,50 +7,45 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
 const (
-	// A filtered page examines this many keys for each requested row, so that a filter that
-	// rarely matches cannot make it unbounded. The router then asks for more.
-	filteredKeysPerRow = 16
-	// A scan of the tables collects readAheadFactor times the requested keys for the cache,
-	// up to maxReadAheadKeys: its cost is mostly the seeks, and the next page then needs none.
+	// A filtered page may examine filteredKeysPerRow keys for each requested row, and keysPerMatch more
+	// after each match. So it ends early if the filter rarely matches, and the router sets FiltersFirst.
+	filteredKeysPerRow = 32
+	keysPerMatch       = 256
+	// maxInlineRows limits the rows that a page reads while it is planned, which delays point reads.
+	maxInlineRows = 256
+	// A scan of the tables collects readAheadFactor times the keys that are requested or have been
+	// examined, up to maxReadAheadKeys: its cost is mostly the seeks, and the next page then needs none.
 	readAheadFactor  = 4
 	maxReadAheadKeys = 1024
 	// stepsPerSeek is about what a seek costs.
 	stepsPerSeek = 10
 )
 
-// orderedScan builds one page in suffix order, in up to three stages: the keys and rows that
-// are cached; the rows of the cached keys that are not; and the keys that are not cached.
+// orderedScan builds one page in suffix order: from the keys that are cached, and then from the tables.
 type orderedScan struct {
 	pageBuilder
-	selection *protocol.Selection // What remains for the last stage; nil if the page ends before it.
+	selection *protocol.Selection // What follows the cached keys.
 	keyBudget int                 // The keys that may still be examined.
+	lastKey   []byte              // The last one that was.
+	isEnded   bool
 
-	rows     *cachedRows
-	deferred []deferredRow // From the first row that is not cached on.
-	// The rows in deferred that are known to match, and their size.
-	deferredCount, deferredBytes int
-	lastCachedKey                []byte
-	fill                         keyFill
-}
-
-// deferredRow is a row that matches the filter, or one that the row cache missed.
-type deferredRow struct {
-	protocol.PackedRow
-	miss CacheMiss
+	keys    *cachedKeys // Nil if the cache cannot hold the selection.
+	indexID string
+	cached  []keySlice // Not yet examined.
+	rows    snapshotRows
 }
 
 // newOrderedScan takes ownership of selection, which replaces scan.Selection.
 func newOrderedScan(schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest) *orderedScan {
 	o := &orderedScan{pageBuilder: newPageBuilder(schema, selection, scan), selection: selection}
 	o.response.ResumeKey = selection.End
-	if o.keyBudget = o.getRowLimit(); len(o.filter) > 0 && !scan.FiltersFirst {
-		o.keyBudget = min(filteredKeysPerRow*o.keyBudget, maxCandidateCount)
+	if o.keyBudget = o.getRowLimit(); o.skipsKeys() {
+		o.keyBudget = min(max(filteredKeysPerRow*o.keyBudget, keysPerMatch), maxCandidateCount)
 	}
 	return o
 }
@@ -59,94 +54,95 @@ func (o *orderedScan) getRowLimit() int {
 	return int(min(cmp.Or(o.scan.RowLimit, maxCandidateCount), maxCandidateCount))
 }
 
-func (o *orderedScan) isDone() bool { return o.selection == nil && len(o.deferred) == 0 }
+// skipsKeys reports whether the page may examine more keys than it returns.
+func (o *orderedScan) skipsKeys() bool { return len(o.filter) > 0 && !o.scan.FiltersFirst }
 
-// endAt ends the page after key.
-func (o *orderedScan) endAt(key []byte) {
-	o.response.LastSuffix, o.selection = key[hashvector.GetVectorLength(o.schema.Table.Layout):], nil
+func (o *orderedScan) hasUncachedRange() bool {
+	return bytes.Compare(o.selection.Lower, o.selection.Upper) < 0
 }
 
-// readCaches runs the first stage, on the state that the request is planned against.
-func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) error {
-	id := getKeyIndexID(partition, o.selection)
-	if o.scan.FiltersFirst || state.rows.cache == nil || id == "" {
-		return nil
-	}
-	o.rows = &state.rows
-	state.keys.installFills(state.changes)
-	for o.selection != nil {
-		run := state.keys.findRun(id, o.scan.Order, o.selection)
-		if run == nil {
-			o.fill = keyFill{cache: &state.rows.cache.keys, owner: state.keys, id: id, cursor: state.changes.getCursor()}
-			return nil
-		}
-		if err := o.readRun(run); err != nil {
-			return err
-		}
-	}
-	return nil
+func (o *orderedScan) isDone() bool { return o.isEnded || len(o.cached) == 0 && !o.hasUncachedRange() }
+
+// endPage ends the page after lastKey.
+func (o *orderedScan) endPage() {
+	o.response.LastSuffix, o.isEnded = o.lastKey[o.selection.VectorLength:], true
 }
 
-func (o *orderedScan) readRun(run *keyRun) error {
-	selection, isDescending := o.selection, o.scan.Order == protocol.ScanOrder_ORDER_DESCENDING
-	entries := run.getEntries(selection.Lower, selection.Upper)
-	for index := range entries {
-		if isDescending {
-			index = len(entries) - 1 - index
-		}
-		key, value := run.getEntry(entries[index])
-		if err := o.addCachedKey(key, value, len(entries)); err != nil {
-			return err
-		}
-		o.lastCachedKey = key
-		if o.countKey() || int(o.response.RowCount)+o.deferredCount == o.getRowLimit() || o.deferredBytes >= maxPageBytes {
-			o.endAt(key)
-			return nil
-		}
-	}
-	if isDescending {
-		selection.Upper = run.lower
-	} else {
-		selection.Lower = run.upper
-	}
-	if bytes.Compare(selection.Lower, selection.Upper) >= 0 {
-		o.selection = nil
-	}
-	return nil
-}
-
-// countKey counts an examined key and reports whether it is the page's last.
-func (o *orderedScan) countKey() (isLast bool) {
+// countKey follows the examination of key.
+func (o *orderedScan) countKey(key []byte) {
+	o.lastKey = key
 	o.keyBudget--
 	o.response.ExaminedCount++
-	return o.keyBudget == 0 || o.isFull()
+	isSpent := o.keyBudget <= 0
+	if isSpent && o.skipsKeys() {
+		isSpent = -o.keyBudget >= min(keysPerMatch*int(o.response.RowCount), maxPageVisitedKeys)
+	}
+	if isSpent || o.isFull() {
+		o.endPage()
+	}
 }
 
-// addCachedKey adds one of keyCount keys to the page, or defers it.
-func (o *orderedScan) addCachedKey(key, value []byte, keyCount int) (err error) {
-	row := o.locateRow(key, value)
-	if !o.needsValues() {
-		o.reserveRows(row, keyCount)
-		o.addMatchingRow(row)
+// readCaches takes the cached keys from the state that the request is planned against,
+// and adds their rows for as long as that is quick.
+func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) error {
+	if o.indexID = getKeyIndexID(partition, o.selection); o.scan.FiltersFirst || state.rows.cache == nil || o.indexID == "" {
 		return nil
 	}
-	miss, isHit := o.rows.get(row.Key, func(cached []byte) {
-		var isMatch bool
-		if isMatch, err = o.matchRow(cached); !isMatch {
-			return
-		}
-		if row.Value = cached; len(o.deferred) == 0 {
-			o.reserveRows(row, keyCount)
-			o.addMatchingRow(row)
-			return
-		}
-		o.deferredCount, o.deferredBytes = o.deferredCount+1, o.deferredBytes+len(cached)
-		o.deferRow(row, CacheMiss{})
-	})
-	if !isHit {
-		o.deferRow(row, miss)
+	o.keys, o.rows = state.keys, state.newSnapshotRows()
+	maxKeyCount := o.keyBudget
+	if o.skipsKeys() {
+		maxKeyCount += min(keysPerMatch*o.getRowLimit(), maxPageVisitedKeys)
 	}
-	return err
+	for maxKeyCount > 0 && !o.isEnded && o.hasUncachedRange() {
+		run := o.keys.findRun(o.indexID, o.scan.Order, o.selection)
+		if run == nil {
+			break
+		}
+		keys := run.takeKeys(o.scan.Order, o.selection)
+		if maxKeyCount -= len(keys.entries); len(o.cached) == 0 {
+			if err := o.addCachedKeys(&keys, nil); err != nil {
+				return err
+			}
+		}
+		if len(keys.entries) > 0 && !o.isEnded {
+			keys.entries = slices.Clone(keys.entries) // Apply moves those of the run.
+			o.cached = append(o.cached, keys)
+		}
+	}
+	return nil
+}
+
+// addCachedKeys consumes keys. Without o.lookup, it stops at a row that is not cached, or after maxInlineRows.
+func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
+	var row protocol.PackedRow
+	addValue := func(value []byte) {
+		row.Value = value
+		o.reserveRows(row, len(keys.entries))
+		err = o.addRow(row)
+	}
+	for needsValues := o.needsValues(); len(keys.entries) > 0 && !o.isEnded; keys.dropFirst() {
+		key, indexValue := keys.getFirst()
+		if row = o.locateRow(key, indexValue); !needsValues {
+			addValue(nil)
+		} else if o.lookup == nil && o.response.ExaminedCount == maxInlineRows {
+			return nil
+		} else if miss, isHit := o.rows.get(row.Key, addValue); !isHit {
+			if o.lookup == nil {
+				return nil
+			}
+			if row.Value, err = o.seekRow(row.Key); err == nil {
+				miss.fill(o.schema.Table.Layout, row.Value)
+				addValue(row.Value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if o.countKey(key); onKey != nil {
+			onKey()
+		}
+	}
+	return nil
 }
 
 // reserveRows sizes an empty page for at most keyCount rows like first.
@@ -161,76 +157,66 @@ func (o *orderedScan) reserveRows(first protocol.PackedRow, keyCount int) {
 	o.response.Rows = make([]byte, 0, min(size*min(keyCount, o.getRowLimit()), maxPageBytes))
 }
 
-func (o *orderedScan) deferRow(row protocol.PackedRow, miss CacheMiss) {
-	if row.Value = bytes.Clone(row.Value); o.isIndex {
-		row.Key = bytes.Clone(row.Key)
-		miss.key = row.Key
-	}
-	o.deferred = append(o.deferred, deferredRow{row, miss})
-}
-
-// readStorage runs the other stages. It calls onKey, which may be nil, for each key that it visits.
+// readStorage completes the page. It calls onKey, which may be nil, for each key that it visits.
 func (o *orderedScan) readStorage(iterator *pebble.Iterator, onKey func()) (err error) {
-	o.lookup = iterator
-	for _, row := range o.deferred {
-		if row.Value != nil {
-			o.addMatchingRow(row.PackedRow)
-		} else if row.Value, err = o.seekRow(row.Key); err == nil {
-			row.miss.fill(o.schema.Table.Layout, row.Value)
-			if err = o.addRow(row.PackedRow); onKey != nil {
-				onKey()
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if o.isFull() {
-			o.endAt(row.GetScannedKey())
-			break
+	for o.lookup = iterator; !o.isDone() && err == nil; {
+		if len(o.cached) > 0 {
+			err, o.cached = o.addCachedKeys(&o.cached[0], onKey), o.cached[1:]
+		} else {
+			err = o.scanKeys(onKey)
 		}
 	}
-	if o.selection == nil {
-		return nil
-	}
-	return o.scanKeys(onKey)
+	return err
 }
 
-// scanKeys is the last stage.
+// getCandidateCount returns how many keys the next scan of the tables collects.
+func (o *orderedScan) getCandidateCount() int {
+	neededCount := max(1, o.getRowLimit()-int(o.response.RowCount))
+	if o.keys == nil && !o.skipsKeys() {
+		return neededCount
+	}
+	return max(neededCount, min(readAheadFactor*max(o.getRowLimit(), int(o.response.ExaminedCount)), maxReadAheadKeys))
+}
+
+// scanKeys adds the next keys from the tables.
 func (o *orderedScan) scanKeys(onKey func()) error {
 	c, err := newCursor(o.lookup, o.selection, maxPageVisitedKeys)
 	if err != nil {
 		return err
 	}
-	top := &topKeys{cursor: c, order: o.scan.Order, capacity: o.keyBudget}
-	if c.onKey = onKey; o.fill.owner != nil {
-		top.capacity = max(top.capacity, min(readAheadFactor*o.getRowLimit(), maxReadAheadKeys))
-	}
-	top.candidates = slices.Grow(top.candidates, min(top.capacity, 64))
+	top := &topKeys{cursor: c, order: o.scan.Order, capacity: o.getCandidateCount()}
+	top.candidates, c.onKey = slices.Grow(top.candidates, min(top.capacity, 64)), onKey
 	if o.scan.FiltersFirst {
 		err = top.collectMatches(&o.pageBuilder)
+		o.response.ExaminedCount += uint64(c.visitedCount)
 	} else {
 		err = top.collect()
+		o.response.ExaminedCount += uint64(c.vectorCount)
 	}
 	if err = cmp.Or(c.close(), err); err != nil {
 		return err
 	}
-	if c.resumeKey != nil && o.lastCachedKey != nil {
-		// The cached keys come from all hash vectors, and these from only some.
-		o.endAt(o.lastCachedKey)
+	if c.resumeKey != nil && o.lastKey != nil {
+		o.endPage() // The earlier keys come from all hash vectors, and these from only some.
 		return nil
 	}
 	// A page from cached keys can cost a seek for each row, which the scan of a small seller does not.
 	isExpensive := c.visitedCount+stepsPerSeek*c.seekCount > stepsPerSeek*min(o.keyBudget, len(top.candidates))
-	if o.fill.owner != nil && c.resumeKey == nil && (isExpensive || o.omitsValues || o.lastCachedKey != nil) {
-		o.fill.submit(newKeyRun(o.selection, top))
+	if o.keys != nil && c.resumeKey == nil && (isExpensive || o.omitsValues || o.lastKey != nil) {
+		o.keys.addRun(&o.rows, o.indexID, newKeyRun(o.selection, top))
 	}
 	o.response.ResumeKey = c.getResumeKey(false)
-	if o.scan.FiltersFirst {
-		o.response.ExaminedCount += uint64(c.visitedCount)
-	} else {
-		o.response.ExaminedCount += uint64(c.vectorCount)
+	switch err := o.addCandidates(top.candidates); {
+	case err != nil || o.isEnded:
+		return err
+	case len(top.candidates) < top.capacity:
+		o.isEnded = true
+	case c.resumeKey != nil:
+		o.endPage()
+	default:
+		o.selection.StartAfterSuffix(o.scan.Order, o.lastKey[o.selection.VectorLength:])
 	}
-	return o.addCandidates(top.candidates)
+	return nil
 }
 
 func (o *orderedScan) addCandidates(candidates []candidate) error {
@@ -248,12 +234,8 @@ func (o *orderedScan) addCandidates(candidates []candidate) error {
 		if err == nil {
 			err = o.addRow(row)
 		}
-		if err != nil {
+		if o.countKey(next.getKey()); err != nil || o.isEnded {
 			return err
-		}
-		if o.countKey() {
-			o.endAt(next.getKey())
-			break
 		}
 	}
 	return nil

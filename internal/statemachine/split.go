@@ -13,7 +13,7 @@ import (
 // records and abort records are copied. Locks and commit records follow their keys.
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
 	states := []*State{state}
-	state.keys, state.changes = &cachedKeys{}, &changeLog{}
+	state.restartChangeLog()
 	// Every child gets every outcome, and requests wait meanwhile. In key order, a
 	// memtable insert starts where the previous one ended.
 	ids := slices.SortedFunc(maps.Keys(state.outcomes), func(a, b slotID) int { return bytes.Compare(a[:], b[:]) })
@@ -47,7 +47,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 // Merge makes left the State of merged, which keeps its partition id, and returns it.
 // It deletes the metadata of right, which must not be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
-	left.keys, left.changes = &cachedKeys{}, &changeLog{}
+	left.restartChangeLog()
 	for id, recorded := range right.outcomes {
 		united := *recorded
 		if existing := left.outcomes[id]; existing != nil {
