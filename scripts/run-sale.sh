@@ -10,7 +10,7 @@
 # SQL_PORT                     start of 200 free ports (default: 9000)
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
 # EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
-# CPU_TIMES=1                  print each role's user and system seconds during the load
+# CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
@@ -75,7 +75,7 @@ sample_balance() {
 }
 
 read_cpu_ticks() {
-	list_nodes . '"\(.role) \(.pid)"' | while read -r role pid; do
+	list_nodes . '"\(.[$ENV.CPU_TIMES] // .role) \(.pid)"' | while read -r role pid; do
 		awk -v role="$role" -v sign="$1" '{ print role, sign * $14, sign * $15 }' "/proc/$pid/stat"
 	done
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/hotspot"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -21,9 +20,6 @@ const (
 	// loadLifetime is how long a load counts without being reported again.
 	// Stores report a light load every two seconds.
 	loadLifetime = 5 * time.Second
-	// A load of at least minSurgeLoad that has grown by surgeFactor is planned for at once.
-	minSurgeLoad = 100
-	surgeFactor  = 1.25
 	// leaderWarmupDuration is how long a new leader may report no load before
 	// its predecessor's is discarded.
 	leaderWarmupDuration = 600 * time.Millisecond
@@ -165,7 +161,7 @@ func (s *service) mergeReport(report *protocol.PartitionReport, now time.Time) {
 	if report.Load == nil && now.Sub(entry.leaderChangeTime) < leaderWarmupDuration {
 		return
 	}
-	if load := hotspot.GetLoad(report.Load); load >= minSurgeLoad && load > surgeFactor*hotspot.GetLoad(entry.load) {
+	if report.Load.GetGrowthPerSecond() > 0 {
 		s.planRequests.notify()
 	}
 	entry.load, entry.loadTime = report.Load, now

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -37,12 +39,12 @@ func TestFirstReportIsExact(t *testing.T) {
 	if report := tracker.Report(startTime); report != nil {
 		t.Fatalf("new tracker reports %v", report)
 	}
-	for range 100 {
+	for range 200 {
 		tracker.Record(makeKey(layout, 1, 2), true, 200)
 		tracker.Record(makeKey(layout, 1), false, 50)
 		tracker.Record(nil, false, 50)
 	}
-	report := tracker.Report(startTime.Add(100 * time.Millisecond))
+	report := tracker.Report(startTime.Add(200 * time.Millisecond))
 	checkNear(t, "WritesPerSecond", report.WritesPerSecond, 1000, 1e-9)
 	checkNear(t, "ReadsPerSecond", report.ReadsPerSecond, 2000, 1e-9)
 	checkNear(t, "WriteBytesPerSecond", report.WriteBytesPerSecond, 200_000, 1e-9)
@@ -133,7 +135,7 @@ func TestConcurrentRecordsAreAllCounted(t *testing.T) {
 		})
 	}
 	group.Wait()
-	checkNear(t, "WritesPerSecond", tracker.Report(startTime.Add(time.Second)).WritesPerSecond, 4000, 1e-9)
+	checkNear(t, "WritesPerSecond", tracker.Report(startTime.Add(time.Second)).WritesPerSecond, 4000/math.E, 1e-9)
 }
 
 func BenchmarkRecord(b *testing.B) {
@@ -153,5 +155,79 @@ func BenchmarkRecord(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// surgeFixture is a tracker that has seen 1,000 writes/s for 5 s.
+type surgeFixture struct {
+	*Tracker
+	now   time.Time
+	alarm chan struct{}
+}
+
+func newSurgeFixture() *surgeFixture {
+	f := &surgeFixture{Tracker: NewTracker(hashvector.NewLayout(2)), now: startTime, alarm: make(chan struct{}, 1)}
+	for range 20 {
+		f.runInterval(reportInterval, 1000)
+	}
+	return f
+}
+
+func (f *surgeFixture) runInterval(interval time.Duration, writesPerSecond float64) *protocol.PartitionLoad {
+	for index := range uint64(writesPerSecond * interval.Seconds()) {
+		f.Record(makeKey(f.layout, 1, index<<56), true, 0)
+	}
+	f.now = f.now.Add(interval)
+	defer f.NotifyOnSurge(f.alarm)
+	return f.Report(f.now)
+}
+
+func TestSurgeIsReportedAtItsPresentRateAndSlope(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	f := newSurgeFixture()
+	require.Empty(t, f.alarm)
+	require.Zero(t, f.runInterval(interval, 5000).GrowthPerSecond)
+	require.Len(t, f.alarm, 1)
+	report := f.runInterval(interval, 8000)
+	checkNear(t, "WritesPerSecond", report.WritesPerSecond, 8000, 1e-9)
+	checkNear(t, "Load", report.HotPrefixes[0].Load, 8000, 0.15)
+	checkNear(t, "GrowthPerSecond", report.GrowthPerSecond, 30_000.0/8000, 1e-9)
+	require.Zero(t, f.runInterval(interval, 8000).GrowthPerSecond)
+}
+
+func TestBacklogAfterAStallIsNoSurge(t *testing.T) {
+	f := newSurgeFixture()
+	f.runInterval(2*reportInterval, 0)
+	for _, writesPerSecond := range []float64{6000, 1000, 1000} {
+		report := f.runInterval(100*time.Millisecond, writesPerSecond)
+		require.Zero(t, report.GrowthPerSecond)
+		checkNear(t, "WritesPerSecond", report.WritesPerSecond, 1000, 0.15)
+	}
+}
+
+func TestScansAreCountedApart(t *testing.T) {
+	tracker := NewTracker(hashvector.NewLayout(2))
+	for range 100 {
+		tracker.Record(makeKey(tracker.layout, 1, 2), false, 0)
+		tracker.RecordScan(makeKey(tracker.layout, 1), 50, 0)
+	}
+	report := tracker.Report(startTime)
+	checkNear(t, "ReadsPerSecond", report.ReadsPerSecond, 800, 1e-9)
+	checkNear(t, "GetReadLoad", GetReadLoad(report), 400*ReadCost, 1e-9)
+	checkNear(t, "ScanLoad", report.ScanLoad, 400*(ReadCost+50*scannedKeyCost), 1e-9)
+	checkNear(t, "ScanLoad of the prefix", report.HotPrefixes[0].ScanLoad, report.ScanLoad, 0.05)
+}
+
+func TestOnlyBatchesHaveBatchedRows(t *testing.T) {
+	for _, test := range []struct{ orderCount, rowsPerOrder, expectedCount int }{{1, 6, 0}, {10, 1, 9}, {1, 100, 84}} {
+		tracker := NewTracker(hashvector.NewLayout(2))
+		var mutations []*protocol.Mutation
+		for index := range test.orderCount * test.rowsPerOrder {
+			key := makeKey(tracker.layout, 1, uint64(index/test.rowsPerOrder)<<56)
+			mutations = append(mutations, &protocol.Mutation{Key: append(key, byte(index))})
+		}
+		tracker.Record(mutations[0].Key, true, 0)
+		tracker.RecordBatchedRows(mutations)
+		require.InDelta(t, 4*test.expectedCount, tracker.Report(startTime).BatchedRowsPerSecond, 1e-9)
 	}
 }

@@ -115,16 +115,6 @@ func divideRange(descriptor *protocol.Descriptor, prefix []byte, columnCount, pi
 	return keys
 }
 
-// getEnclosingValue returns the first-column prefix inside which the partition
-// starts, or nil if it starts between two first-column values.
-func getEnclosingValue(descriptor *protocol.Descriptor) []byte {
-	// Only a last hash is truncated, so a first hash that another follows is whole.
-	if length := hashvector.GroupPrefixLength + 8; len(descriptor.Start) > length {
-		return descriptor.Start[:length]
-	}
-	return nil
-}
-
 // isInitialBoundary reports whether key is one of the boundaries that PlaceGroup
 // creates.
 func isInitialBoundary(layout *protocol.KeyLayout, group Group, key []byte) bool {

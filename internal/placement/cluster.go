@@ -98,11 +98,6 @@ type Config struct {
 	SpreadValueBytes uint64
 	// DisableLoadSplits leaves only size splits. Moves and merges continue.
 	DisableLoadSplits bool
-	// HalveHotValues cuts a hot partition in two and measures again, instead of
-	// cutting it N ways. It never overestimates N, which can save partitions. It is
-	// off because each halving takes another measurement and copies the data again.
-	// Turn it on only to repeat the comparison in journal/hot-split.md.
-	HalveHotValues bool
 }
 
 // DefaultMaxPartitionBytes is the default of Config.MaxPartitionBytes.

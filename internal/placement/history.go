@@ -3,7 +3,6 @@ package placement
 import (
 	"bytes"
 	"maps"
-	"math"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -12,9 +11,10 @@ import (
 const (
 	// averagingTime is the time constant of the average loads.
 	averagingTime = 10 * time.Second
-	// settlingTime is how long after a split or merge a partition's own reports
-	// have too few samples to be used alone.
+	// settlingTime is how long a partition's reports take to become accurate.
 	settlingTime = 1500 * time.Millisecond
+	// urgentDuration is how long the pieces of a hot or manual split are spread ahead of other work.
+	urgentDuration = 5 * time.Second
 
 	minRetryDelay = 250 * time.Millisecond
 	// A partition's balancing cooldown doubles with each balancing operator, so
@@ -32,29 +32,20 @@ type partitionHistory struct {
 	end        []byte
 	generation uint64
 
-	creationTime time.Duration
-	averageLoad  load
-	// expectedLoad stands in for the reports during settlingTime.
-	expectedLoad load
-	// pieces holds the expected result of a running split or merge.
-	pieces []pieceEstimate
+	// averageLoad is an estimate until measurementStartTime, which follows a split or merge.
+	// An urgent move postpones that time, because it holds requests and then releases them at once.
+	averageLoad          load
+	measurementStartTime time.Duration
+	// pieceLoads holds the expected results of a running split or merge.
+	pieceLoads []load
 	// lastWarmTime is when the load last ruled out a merge.
-	lastWarmTime time.Duration
-	// holdEndTime keeps balancing away from the pieces of a value that was hot
-	// until recently, so that they are still spread if its load returns.
-	holdEndTime time.Duration
-	// isHotPiece is set by a hot split, and needsSpreading too until the piece
-	// has been placed.
-	isHotPiece, needsSpreading bool
-	// isManualPiece is set from a split that the planner did not plan until the
-	// piece is found inside a Pin.
-	isManualPiece bool
+	lastWarmTime  time.Duration
+	urgentEndTime time.Duration
 
 	// If the generation and leader are unchanged after an operator, it failed.
 	hasPendingResult                   bool
 	pendingClass                       operatorClass
 	pendingGeneration, pendingLeaderID uint64
-	lastOperatorEndTime                time.Duration
 	failureCounts                      [classCount]uint8
 	retryTimes                         [classCount]time.Duration
 
@@ -76,7 +67,12 @@ const (
 	classCount
 )
 
-var maxRetryDelays = [classCount]time.Duration{30 * time.Second, 2 * time.Second, 30 * time.Minute, 30 * time.Second}
+var maxRetryDelays = [classCount]time.Duration{
+	routineClass:   30 * time.Second,
+	urgentClass:    2 * time.Second,
+	sizeSplitClass: 30 * time.Minute,
+	repairClass:    30 * time.Second,
+}
 
 func getOperatorClass(operator *Operator) operatorClass {
 	switch {
@@ -86,12 +82,6 @@ func getOperatorClass(operator *Operator) operatorClass {
 		return sizeSplitClass
 	}
 	return routineClass
-}
-
-// pieceEstimate is the predicted load of one result of a split or merge.
-type pieceEstimate struct {
-	currentLoad, projectedLoad load
-	isHot                      bool
 }
 
 // loadHistory returns the history of reports[0], which it creates or restarts
@@ -112,7 +102,7 @@ func (p *Planner) loadHistory(reports []Partition, now time.Duration) *partition
 }
 
 func (p *Planner) createHistory(descriptor *protocol.Descriptor, now time.Duration) *partitionHistory {
-	history := &partitionHistory{end: descriptor.End, creationTime: now, lastWarmTime: now}
+	history := &partitionHistory{end: descriptor.End, measurementStartTime: now, lastWarmTime: now}
 	p.partitionHistories[descriptor.PartitionId] = history
 	return history
 }
@@ -125,50 +115,54 @@ func (p *Planner) inheritHistory(parent *partitionHistory, reports []Partition, 
 	}
 	isMerge := bytes.Compare(reports[0].Route.Partition.End, parent.end) > 0
 	for index, report := range reports[:pieceCount] {
-		evenShare := parent.averageLoad.scale(1 / float64(pieceCount))
-		estimate := pieceEstimate{currentLoad: evenShare, projectedLoad: evenShare}
-		if len(parent.pieces) == pieceCount {
-			estimate = parent.pieces[index]
-		}
 		history := p.createHistory(report.Route.Partition, now)
-		history.averageLoad, history.expectedLoad = estimate.currentLoad, estimate.projectedLoad
-		history.isHotPiece, history.needsSpreading = estimate.isHot, estimate.isHot
-		history.isManualPiece = !isMerge && !parent.hasPendingResult
-		if isMerge {
+		history.averageLoad = parent.averageLoad.scale(1 / float64(pieceCount))
+		if len(parent.pieceLoads) == pieceCount {
+			history.averageLoad = parent.pieceLoads[index]
+		}
+		switch {
+		case isMerge:
 			history.lastWarmTime = parent.lastWarmTime
+		case !parent.hasPendingResult: // A user has split it.
+			history.urgentEndTime = now + urgentDuration
+		case parent.pendingClass == urgentClass:
+			history.urgentEndTime = now + urgentDuration
+			if findContainingValue(report.Route.Partition) != nil {
+				history.measurementStartTime += settlingTime
+			}
 		}
 	}
 }
 
-// recordLoad folds a report into the average. It returns the measured load and
-// the load to plan with, which differ only during settlingTime.
-func (h *partitionHistory) recordLoad(report *protocol.PartitionLoad, now, interval time.Duration) (measured, planned load) {
-	age := now - h.creationTime
-	if report == nil && age < settlingTime {
-		return h.averageLoad, h.expectedLoad
+// recordLoad folds a report into the average, and returns the current load.
+func (h *partitionHistory) recordLoad(report *protocol.PartitionLoad, now, interval time.Duration) load {
+	age := now - h.measurementStartTime
+	if age < 0 || (report == nil && age < settlingTime) {
+		return h.averageLoad
 	}
-	measured = convertLoad(report)
 	// A young history weighs all its reports equally instead of starting at zero.
-	weight := 1.0
+	current, weight := convertLoad(report), 1.0
 	if age > 0 {
 		weight = min(1, float64(interval)/float64(min(age, averagingTime)))
 	}
-	h.averageLoad = h.averageLoad.blend(measured, weight)
+	h.averageLoad = h.averageLoad.blend(current, weight)
 	if h.averageLoad.getTotal() < 1e-6 {
 		h.averageLoad = load{} // Arithmetic on denormal numbers is slow.
 	}
-	if age < settlingTime && h.expectedLoad != (load{}) {
-		return measured, h.expectedLoad.blend(measured, math.Pow(float64(age)/float64(settlingTime), 2))
-	}
-	return measured, measured
+	return current
+}
+
+// isSettled reports whether the partition's average load comes from enough reports.
+func (r *round) isSettled(p *partition) bool {
+	return r.now >= p.history.measurementStartTime+settlingTime
 }
 
 // recordOperatorEnd delays the next operator if the last one changed nothing.
 func (h *partitionHistory) recordOperatorEnd(route *protocol.Route, now time.Duration) {
-	h.hasPendingResult, h.pieces, h.lastOperatorEndTime = false, nil, now
+	h.hasPendingResult, h.pieceLoads = false, nil
 	failureCount := &h.failureCounts[h.pendingClass]
 	if route.Partition.Generation != h.pendingGeneration || route.LeaderStoreId != h.pendingLeaderID {
-		*failureCount, h.needsSpreading = 0, false
+		*failureCount = 0
 		return
 	}
 	h.retryTimes[h.pendingClass] = now + min(maxRetryDelays[h.pendingClass], minRetryDelay<<*failureCount-minRetryDelay)

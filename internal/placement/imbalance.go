@@ -4,17 +4,29 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
+)
+
+const (
+	// A store that is less than twice the tolerance from the mean is balanced only after
+	// imbalanceDuration, so that a load that comes and goes is not followed.
+	imbalanceDuration = 30 * time.Second
+	// While no store is busy, a copy costs more latency than an even load gains. Load is then
+	// balanced after relaxedImbalanceDuration, which outlasts the start of a sale.
+	relaxedImbalanceDuration = 5 * time.Minute
 )
 
 // recordImbalances notes since when each store is beyond the tolerance from the mean.
-func (r *round) recordImbalances(o *objective) {
+func (r *round) recordImbalances() {
+	o := r.objective
 	for _, s := range r.activeStores {
-		for _, dimension := range routineDimensions {
+		for dimension, previousSign := range s.history.imbalanceSigns {
 			deviation, sign := s.usage[dimension]-r.meanUsage[dimension], 0.0
-			if math.Abs(deviation) > o.tolerances[dimension] || deviation*s.history.imbalanceSigns[dimension] > o.goals[dimension] {
+			// A slow store has given up its leaderships on purpose.
+			if !s.isSlow() && (math.Abs(deviation) > o.tolerances[dimension] || deviation*previousSign > o.goals[dimension]) {
 				sign = math.Copysign(1, deviation)
 			}
-			if sign != s.history.imbalanceSigns[dimension] {
+			if sign != previousSign {
 				s.history.imbalanceSigns[dimension], s.history.imbalanceStartTimes[dimension] = sign, r.now
 			}
 		}
@@ -22,29 +34,35 @@ func (r *round) recordImbalances(o *objective) {
 }
 
 // needsBalancing reports whether s is out of balance above (sign 1) or below
-// (sign -1) the mean, either by twice the tolerance or for imbalanceDuration.
-func (r *round) needsBalancing(o *objective, s *store, dimension int, sign float64) bool {
-	return s.history.imbalanceSigns[dimension] == sign && (r.now-s.history.imbalanceStartTimes[dimension] >= imbalanceDuration ||
-		sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*o.tolerances[dimension])
+// (sign -1) the mean, either by twice the tolerance or for long enough.
+func (r *round) needsBalancing(s *store, dimension int, sign float64) bool {
+	if s.history.imbalanceSigns[dimension] != sign || r.objective.weights[dimension] == 0 {
+		return false
+	}
+	duration := r.now - s.history.imbalanceStartTimes[dimension]
+	isFar := sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*r.objective.tolerances[dimension]
+	if dimension == loadDimension && !r.hasBusyStore {
+		return duration >= relaxedImbalanceDuration || (isFar && sign < 0) // A new store is filled at once.
+	}
+	return duration >= imbalanceDuration || isFar
 }
 
 func (r *round) hasLastingImbalance(s *store) bool {
-	return slices.ContainsFunc([]int{averageLoadDimension, sizeDimension}, func(dimension int) bool {
+	return slices.ContainsFunc([]int{loadDimension, sizeDimension}, func(dimension int) bool {
 		return s.history.imbalanceSigns[dimension] != 0 && r.now-s.history.imbalanceStartTimes[dimension] >= relaxationDelay
 	})
 }
 
 // listSources returns the stores to move from, the most overloaded first: those
 // that need relief, and all above the mean if another store is too far below it.
-func (r *round) listSources(o *objective) []*store {
+func (r *round) listSources() []*store {
 	excesses := make([]float64, len(r.stores))
-	for _, dimension := range routineDimensions {
-		hasReceiver := slices.ContainsFunc(r.activeStores, func(s *store) bool {
-			return r.needsBalancing(o, s, dimension, -1) && r.now >= s.history.refillTime
-		})
+	for dimension := range dimensionCount {
+		hasReceiver := slices.ContainsFunc(r.activeStores, func(s *store) bool { return r.needsBalancing(s, dimension, -1) })
 		for _, s := range r.activeStores {
-			if excess := s.usage[dimension] - r.meanUsage[dimension]; excess > 0 && (hasReceiver || r.needsBalancing(o, s, dimension, 1)) {
-				excesses[s.index] += o.weights[dimension] * excess * excess
+			excess := s.usage[dimension] - r.meanUsage[dimension]
+			if excess > 0 && (hasReceiver || r.needsBalancing(s, dimension, 1)) {
+				excesses[s.index] += r.objective.weights[dimension] * excess * excess
 			}
 		}
 	}
@@ -56,23 +74,16 @@ func (r *round) listSources(o *objective) []*store {
 }
 
 // isJustified reports whether a move from source to target serves a store that is
-// out of balance and, unless source is badly overloaded, refills no store early.
-func (r *round) isJustified(o *objective, source *store, p *partition, target placement) bool {
-	if !r.keepsPiecesSpread(p, target) {
-		return false
-	}
-	if source.usage[averageLoadDimension] > r.meanUsage[averageLoadDimension]+3*o.tolerances[averageLoadDimension] {
-		return true
-	}
+// out of balance, and adds nothing to a slow one.
+func (r *round) isJustified(source *store, p *partition, target placement) bool {
 	isOutOfBalance := func(s *store, sign float64) bool {
-		return slices.ContainsFunc(routineDimensions, func(dimension int) bool {
-			return o.weights[dimension] > 0 && r.needsBalancing(o, s, dimension, sign)
-		})
+		return r.needsBalancing(s, loadDimension, sign) || r.needsBalancing(s, sizeDimension, sign) ||
+			r.needsBalancing(s, leaderCountDimension, sign)
 	}
 	isNeeded := isOutOfBalance(source, 1)
 	for _, s := range target.voters {
 		if !slices.Contains(p.voters, s) || (s == target.leader && s != p.leader) {
-			if r.now < s.history.refillTime {
+			if s.isSlow() {
 				return false
 			}
 			isNeeded = isNeeded || isOutOfBalance(s, -1)

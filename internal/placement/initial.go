@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -24,18 +26,23 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 	// cleared for the purpose. Ties go to the store that shares the fewest
 	// partitions with the other voters, and then to the emptiest.
 	for _, s := range r.stores {
-		s.usage[currentLoadDimension] = 0
+		s.usage[loadDimension] = 0
 		s.reservedBytes /= 4 // An empty replica fits on any store that is not full.
 	}
-	r.meanUsage[currentLoadDimension] = 0
-	o := r.newObjective(usage{1, 0, 1e-6, 1e-6, 0}, usage{})
+	r.meanUsage[loadDimension] = 0
+	const tieWeight = 1e-5
+	weights := r.newObjective().weights
+	weights[sizeDimension] *= tieWeight
+	weights[leaderCountDimension] *= tieWeight
+	r.objective = &objective{weights: weights}
 
 	start, groupEnd := hashvector.GetGroupSpan(groupID)
 	var partitions []InitialPartition
 	var placements []placement
 	for _, end := range append(hashvector.DividePrefix(layout, start, 0, group.InitialPartitionCount), groupEnd) {
-		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group, plannedLoad: load{write: minBalancedLoad}}
-		target := r.selectInitialPlacement(o, p, len(partitions))
+		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group}
+		p.history.averageLoad = load{write: minBalancedLoad}
+		target := r.selectInitialPlacement(p, len(partitions))
 		if len(target.voters) <= group.ReplicaCount/2 {
 			return nil, fmt.Errorf("place table group %d: replication factor is %d, but only %d stores are up and have disk space",
 				groupID, group.ReplicaCount, len(target.voters))
@@ -56,14 +63,14 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 // selectInitialPlacement keeps each store within initialCopysetCount sets of voters,
 // unless that would put a store two replicas ahead, as when the stores do not
 // divide into such sets. placedCount is the number of the group's earlier partitions.
-func (r *round) selectInitialPlacement(o *objective, p *partition, placedCount int) placement {
+func (r *round) selectInitialPlacement(p *partition, placedCount int) placement {
 	countReplicas := func(target placement) (maxCount float64) {
 		for _, s := range target.voters {
-			maxCount = max(maxCount, s.usage[currentLoadDimension]/minBalancedLoad)
+			maxCount = max(maxCount, s.usage[loadDimension]/minBalancedLoad)
 		}
 		return maxCount
 	}
-	s := r.newSelector(o, p)
+	s := r.newSelector(p)
 	s.peerLimit, s.isUrgent, s.sharingCost = initialCopysetCount*(p.group.ReplicaCount-1), true, 1e-4
 	target := s.selectPlacement(nil)
 	if meanCount := float64(placedCount*p.group.ReplicaCount) / float64(max(1, len(r.activeStores))); countReplicas(target) > meanCount {
@@ -84,16 +91,15 @@ func assignLeaders(placements []placement) {
 	for range passCount {
 		for index := range placements {
 			target := &placements[index]
-			previous := target.leader
-			leaderCounts[previous]--
-			target.leader = nil
-			for _, s := range target.voters {
-				best := target.leader
-				if best == nil || leaderCounts[s] < leaderCounts[best] ||
-					(leaderCounts[s] == leaderCounts[best] && s.usage[leaderCountDimension] < best.usage[leaderCountDimension]) {
-					target.leader = s
-				}
+			leaderCounts[target.leader]--
+			candidates := slices.DeleteFunc(slices.Clone(target.voters), (*store).isSlow)
+			if len(candidates) == 0 {
+				candidates = target.voters
 			}
+			target.leader = slices.MinFunc(candidates, func(a, b *store) int {
+				return cmp.Or(leaderCounts[a]-leaderCounts[b],
+					cmp.Compare(a.usage[leaderCountDimension], b.usage[leaderCountDimension]))
+			})
 			leaderCounts[target.leader]++
 		}
 	}

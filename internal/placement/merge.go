@@ -18,7 +18,7 @@ const (
 	coldDuration = 90 * time.Second
 	// coldFraction limits the load on the merged leader, as a fraction of the
 	// mean store load. It is below blockingFraction.
-	coldFraction = 0.35
+	coldFraction = 0.45
 	// The merged size is at most 1/mergedSizeDivisor of the size limit.
 	mergedSizeDivisor = 2
 )
@@ -30,7 +30,7 @@ func (r *round) mergeColdPartitions() {
 	var pairIndexes []int
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if p.history.averageLoad.getLeaderCost() > maxCost {
+		if p.history.averageLoad.getDivisibleCost() > maxCost {
 			p.history.lastWarmTime = r.now
 		}
 		if index > 0 && r.canMerge(&r.partitions[index-1], p) {
@@ -61,7 +61,16 @@ func (r *round) mergeColdPartitions() {
 }
 
 func (r *round) getMaxColdCost() float64 {
-	return max(minHotCost/2, coldFraction*r.meanUsage[averageLoadDimension])
+	return max(minHotCost/2, coldFraction*r.meanUsage[loadDimension])
+}
+
+// getMergedCost leaves out the scans of two pieces of one value, which a merge only makes cheaper.
+func getMergedCost(left, right *partition) float64 {
+	merged := left.history.averageLoad.add(right.history.averageLoad)
+	if left.set != nil && left.set == right.set {
+		return merged.getDivisibleCost()
+	}
+	return merged.getLeaderCost()
 }
 
 // canMerge reports whether two partitions should become one, now or once their
@@ -70,7 +79,7 @@ func (r *round) canMerge(left, right *partition) bool {
 	boundary := right.descriptor.Start
 	if left.SizeBytes+right.SizeBytes > r.config.MaxPartitionBytes/mergedSizeDivisor ||
 		r.now-max(left.history.lastWarmTime, right.history.lastWarmTime) < coldDuration ||
-		left.history.averageLoad.add(right.history.averageLoad).getLeaderCost() > r.getMaxColdCost() ||
+		getMergedCost(left, right) > r.getMaxColdCost() ||
 		len(boundary) == hashvector.GroupPrefixLength || !bytes.Equal(left.descriptor.End, boundary) ||
 		isInitialBoundary(right.descriptor.Layout, right.group, boundary) ||
 		r.isManuallyPlaced(left) || r.isManuallyPlaced(right) || r.separatesLargeValue(left, right) {
@@ -104,7 +113,7 @@ func (r *round) colocatePair(left, right *partition) {
 
 func (r *round) addMerge(left, right *partition) {
 	mergedLoad := left.history.averageLoad.add(right.history.averageLoad)
-	left.history.pieces = []pieceEstimate{{currentLoad: mergedLoad, projectedLoad: mergedLoad}}
+	left.history.pieceLoads = []load{mergedLoad}
 	r.addOperator(left, Operator{Kind: Merge, Right: right.descriptor,
 		Reason: fmt.Sprintf("cold for %.0f s, and %s together with partition %d",
 			(r.now - max(left.history.lastWarmTime, right.history.lastWarmTime)).Seconds(),

@@ -21,6 +21,8 @@ type workload struct {
 	// noise varies each ordinary seller's rate by up to this fraction, anew in
 	// every second.
 	noise float64
+	// isUniform gives every ordinary request a seller of its own.
+	isUniform bool
 }
 
 // zipfWeights gives the largest of 10,000 sellers 10% of the traffic.
@@ -37,8 +39,11 @@ var zipfWeights = func() []float64 {
 // startWorkload sends w in every round. The test may change w between rounds.
 func (m *model) startWorkload(w *workload) {
 	send := func(rate, saleShare float64, isWrite bool) {
-		for range int(rate * (1 + w.noise) * roundInterval.Seconds()) {
+		for range int(rate * (1 + w.noise) * m.interval.Seconds()) {
 			seller := uint64(sort.SearchFloat64s(zipfWeights, m.random.Float64()*zipfWeights[len(zipfWeights)-1]))
+			if w.isUniform {
+				seller = m.random.Uint64()
+			}
 			order := m.random.Uint64()
 			if m.random.Float64() < saleShare {
 				seller, order = w.saleSellers[m.random.IntN(len(w.saleSellers))], cmp.Or(w.saleOrder, order)

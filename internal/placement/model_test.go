@@ -41,6 +41,10 @@ type model struct {
 	// left as the test set them.
 	sendRequests func()
 	requestBytes int
+	// interval is the duration of the current round.
+	interval time.Duration
+	// backgroundLoad is reported for a partition without requests.
+	backgroundLoad *protocol.PartitionLoad
 	// sellerBytes, if not nil, is indexed by seller and determines all sizes.
 	sellerBytes []uint64
 	// shouldFail makes an operator end without effect. It may be nil.
@@ -142,23 +146,28 @@ func (m *model) sendRequest(key []byte, isWrite bool) {
 	p := m.partitions[m.findPartitionIndex(key)]
 	p.tracker.Record(key, isWrite, m.requestBytes)
 	if isWrite {
-		p.offeredLoad.write += 1 / roundInterval.Seconds()
+		p.offeredLoad.write += 1 / m.interval.Seconds()
 	} else {
-		p.offeredLoad.read += hotspot.ReadCost / roundInterval.Seconds()
+		p.offeredLoad.read += hotspot.ReadCost / m.interval.Seconds()
 	}
 }
 
-// runRound advances the clock, sends traffic, ends operators and plans.
 func (m *model) runRound() {
 	m.t.Helper()
-	m.cluster.Now = m.cluster.Now.Add(roundInterval)
+	m.runRoundAfter(roundInterval)
+}
+
+// runRoundAfter advances the clock, sends traffic, ends operators and plans.
+func (m *model) runRoundAfter(interval time.Duration) {
+	m.t.Helper()
+	m.cluster.Now, m.interval = m.cluster.Now.Add(interval), interval
 	if m.sendRequests != nil {
 		for _, p := range m.partitions {
-			p.offeredLoad = load{}
+			p.offeredLoad = convertLoad(m.backgroundLoad)
 		}
 		m.sendRequests()
 		for index, p := range m.partitions {
-			m.cluster.Partitions[index].Load = p.tracker.Report(m.cluster.Now)
+			m.cluster.Partitions[index].Load = cmp.Or(p.tracker.Report(m.cluster.Now), m.backgroundLoad)
 		}
 	}
 	m.endOperators()

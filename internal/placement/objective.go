@@ -7,17 +7,33 @@ import (
 
 // The dimensions in which stores are balanced.
 const (
-	currentLoadDimension = iota
-	averageLoadDimension
+	loadDimension = iota
 	sizeDimension
+	// The leader count stands in for the load of an idle cluster.
 	leaderCountDimension
-	// saleLoadDimension is the part of the load that is on pieces of hot values.
-	// If it is even too, stores stay balanced when a sale grows, pauses or ends.
-	saleLoadDimension
-	// requestLoadDimension is the part of the load that only leaders carry.
-	requestLoadDimension
 	dimensionCount
 )
+
+// dimensionSettings holds the policy of each dimension. Distances are fractions of the mean.
+var dimensionSettings = [dimensionCount]struct {
+	name   string
+	weight float64
+	// A store is out of balance beyond tolerance from the mean, and until it is within goal.
+	tolerance, goal float64
+	// margin is the gap between two stores that is not worth a move.
+	margin float64
+	// penalty multiplies the square of the deviation beyond goal.
+	penalty float64
+}{
+	loadDimension: {name: "load", weight: 1, tolerance: 0.06, goal: 0.06, margin: 0.06},
+	// Sizes have no noise, so small gains count. Without the penalty, small differences in
+	// load would keep a new store half empty.
+	sizeDimension:        {name: "data", weight: 0.25, tolerance: 0.08, goal: 0.056, margin: 0.01, penalty: 16},
+	leaderCountDimension: {name: "leader count", weight: 0.02, tolerance: 0.1, goal: 0.1, margin: 0.1},
+}
+
+// relaxedLoadTolerance replaces the tolerance of the load while no store is busy.
+const relaxedLoadTolerance = 0.25
 
 // usage is what a replica needs or a store provides, by dimension.
 type usage [dimensionCount]float64
@@ -26,6 +42,10 @@ func (u *usage) add(other usage, factor float64) {
 	for dimension := range u {
 		u[dimension] += factor * other[dimension]
 	}
+}
+
+func (u *usage) getSum() float64 {
+	return u[loadDimension] + u[sizeDimension] + u[leaderCountDimension]
 }
 
 const (
@@ -45,13 +65,8 @@ func (r *round) getReplicaOverhead() float64 {
 func (r *round) getReplicaUsage(p *partition) (follower, leader usage) {
 	size := float64(p.SizeBytes) + r.replicaOverheadBytes
 	average := p.history.averageLoad
-	sale, served := load{}, average
-	if p.isSalePiece {
-		sale = p.plannedLoad.blend(average, min(1, float64(r.now-p.history.creationTime)/float64(averagingTime)))
-		served = sale
-	}
-	return usage{p.plannedLoad.write, average.write, size, saleLoadDimension: sale.write},
-		usage{p.plannedLoad.getLeaderCost(), average.getLeaderCost(), size, 1, sale.getLeaderCost(), served.getLeaderCost() - served.write}
+	return usage{loadDimension: average.write, sizeDimension: size},
+		usage{loadDimension: average.getLeaderCost(), sizeDimension: size, leaderCountDimension: 1}
 }
 
 // objective is the function that moves minimize: the weighted sum, over stores
@@ -61,51 +76,34 @@ func (r *round) getReplicaUsage(p *partition) (follower, leader usage) {
 // The objective is bounded below, so under steady load balancing stops, and no
 // two moves undo each other.
 type objective struct {
-	// weights are divided by the squared mean, which makes dimensions comparable.
-	weights usage
-	// margins is the gap between two stores that is not worth a move.
-	margins usage
-	// tolerances is the distance from the mean at which a store is out of balance,
-	// and goals the distance at which it is in balance again.
-	tolerances, goals usage
-	means             usage
-	// sizePenalty multiplies the square of the size deviation beyond the goal,
-	// so that small differences in load do not keep a store half empty.
-	sizePenalty float64
+	// These are dimensionSettings in absolute units. weights are divided by the squared
+	// mean, which makes the dimensions comparable.
+	weights, tolerances, goals, margins usage
+	means                               usage
 }
 
-// newObjective takes weights and margins that are relative to the mean usage.
-func (r *round) newObjective(weights, margins usage) *objective {
-	minScales := usage{minBalancedLoad, minBalancedLoad, float64(r.config.MaxPartitionBytes), minBalancedLeaderCount,
-		max(minBalancedLoad, r.meanUsage[currentLoadDimension]), minBalancedLoad}
-	o := objective{means: r.meanUsage}
-	for dimension := range weights {
-		scale := max(r.meanUsage[dimension], minScales[dimension])
-		o.weights[dimension] = weights[dimension] / (scale * scale)
-		o.margins[dimension] = margins[dimension] * scale
+func (r *round) newObjective() *objective {
+	minScales := usage{
+		loadDimension: minBalancedLoad, sizeDimension: float64(r.config.MaxPartitionBytes),
+		leaderCountDimension: minBalancedLeaderCount,
 	}
-	return &o
-}
-
-// newRoutineObjective balances average load first and then size. The leader count
-// stands in for the load of an idle cluster.
-func (r *round) newRoutineObjective() *objective {
-	o := r.newObjective(usage{0, 1, 0.25, 0.02, 1, r.getRequestWeight()}, usage{0, 0.06, 0.08, 0.1, 0.06, 0.03})
-	o.margins[averageLoadDimension] += 3 * math.Sqrt(r.meanUsage[averageLoadDimension]/averagingTime.Seconds())
-	// Sizes have no noise, so a store that is out of balance may take small gains.
-	o.tolerances, o.goals = o.margins, o.margins
-	o.goals[sizeDimension] *= 0.7
-	o.margins[sizeDimension] /= 8
-	o.sizePenalty = 16
-	if r.meanUsage[averageLoadDimension] > minBalancedLoad {
+	// Three standard deviations of the average load of a store.
+	noise := usage{loadDimension: 3 * math.Sqrt(r.meanUsage[loadDimension]/averagingTime.Seconds())}
+	o := &objective{means: r.meanUsage}
+	for dimension, settings := range dimensionSettings {
+		if dimension == loadDimension && !r.hasBusyStore {
+			settings.tolerance, settings.goal = relaxedLoadTolerance, relaxedLoadTolerance
+		}
+		scale := max(r.meanUsage[dimension], minScales[dimension])
+		o.weights[dimension] = settings.weight / (scale * scale)
+		o.tolerances[dimension] = settings.tolerance*scale + noise[dimension]
+		o.goals[dimension] = settings.goal*scale + noise[dimension]
+		o.margins[dimension] = settings.margin*scale + noise[dimension]
+	}
+	if r.meanUsage[loadDimension] > minBalancedLoad {
 		o.weights[leaderCountDimension] = 0
 	}
 	return o
-}
-
-// newUrgentObjective balances the current load; size only breaks ties.
-func (r *round) newUrgentObjective(margin float64) *objective {
-	return r.newObjective(usage{1, 0, 0.001, 0, 1, r.getRequestWeight()}, usage{margin, 0, 0.25, 0, margin, margin})
 }
 
 // getCost returns half the growth of the objective if a store with storeUsage
@@ -132,9 +130,9 @@ func (o *objective) getMarginCost(moved *usage) float64 {
 func (o *objective) getStoreGain(s *store, dimension int, amount float64) float64 {
 	deviation := s.usage[dimension] - o.means[dimension]
 	gain := -amount * (deviation + amount/2)
-	if dimension == sizeDimension {
+	if penalty := dimensionSettings[dimension].penalty; penalty > 0 {
 		before, after := max(0, math.Abs(deviation)-o.goals[dimension]), max(0, math.Abs(deviation+amount)-o.goals[dimension])
-		gain += o.sizePenalty * (before*before - after*after) / 2
+		gain += penalty * (before*before - after*after) / 2
 	}
 	return gain
 }
@@ -159,8 +157,8 @@ func (o *objective) getTransferGain(source, target *store, moved *usage) float64
 	return gain
 }
 
-// getMoveGain returns the net gain of moving p to target.
-func (r *round) getMoveGain(o *objective, p *partition, target placement) float64 {
+// getMoveGains returns the net gain of moving p to target, by dimension.
+func (r *round) getMoveGains(p *partition, target placement) (gains usage) {
 	followerUsage, leaderUsage := r.getReplicaUsage(p)
 	getUsageOn := func(s *store, candidate placement) usage {
 		if s == candidate.leader {
@@ -170,24 +168,28 @@ func (r *round) getMoveGain(o *objective, p *partition, target placement) float6
 		}
 		return usage{}
 	}
-	var gains, moved usage
-	for index, s := range slices.Concat(p.voters, target.voters) {
-		if index >= len(p.voters) && slices.Contains(p.voters, s) {
-			continue
-		}
+	var moved usage
+	addStore := func(s *store) {
 		change := getUsageOn(s, target)
 		change.add(getUsageOn(s, p.placement), -1)
 		for dimension, amount := range change {
-			gains[dimension] += o.getStoreGain(s, dimension, amount)
+			gains[dimension] += r.objective.getStoreGain(s, dimension, amount)
 			// The errors of different stores are independent and add in squares.
 			moved[dimension] += amount * amount / 2
 		}
 	}
-	gain := 0.0
-	for dimension := range gains {
-		gain += o.getNetGain(dimension, gains[dimension], math.Sqrt(moved[dimension]))
+	for _, s := range p.voters {
+		addStore(s)
 	}
-	return gain
+	for _, s := range target.voters {
+		if !slices.Contains(p.voters, s) {
+			addStore(s)
+		}
+	}
+	for dimension, gain := range gains {
+		gains[dimension] = r.objective.getNetGain(dimension, gain, math.Sqrt(moved[dimension]))
+	}
+	return gains
 }
 
 // getLeadershipUsage returns the usage that a transfer of leadership moves.

@@ -14,6 +14,9 @@ type pieceSet struct {
 	prefix     []byte
 	partitions []partition
 	sizeBytes  uint64
+	totalLoad  float64
+	// isSplitting is set while more pieces are about to appear.
+	isUrgent, isSplitting bool
 	// counts is indexed by store.index. It and limits are set by round.countPieces.
 	counts []pieceCounts
 	limits pieceCounts
@@ -37,6 +40,9 @@ func (r *round) groupPieces() {
 		}
 		set.partitions = r.partitions[index-len(set.partitions) : index+1]
 		set.sizeBytes += p.SizeBytes
+		set.totalLoad += p.currentLoad.getTotal()
+		set.isUrgent = set.isUrgent || r.now < p.history.urgentEndTime
+		set.isSplitting = set.isSplitting || (p.operator != nil && len(p.operator.SplitKeys) > 0)
 		p.set = set
 	}
 }
@@ -91,7 +97,14 @@ func (r *round) keepsPiecesSpread(p *partition, target placement) bool {
 	if target.leader != p.leader && set.getCounts(target.leader).leaderCount >= set.limits.leaderCount {
 		return false
 	}
-	return !slices.ContainsFunc(target.voters, func(s *store) bool {
-		return set.getCounts(s).replicaCount >= set.limits.replicaCount && !slices.Contains(p.voters, s)
-	})
+	return !slices.ContainsFunc(target.voters, func(s *store) bool { return !r.hasRoomForPiece(p, s) })
+}
+
+// hasRoomForPiece reports whether a replica of p on s respects the limit of its set.
+func (r *round) hasRoomForPiece(p *partition, s *store) bool {
+	if p.set == nil || slices.Contains(p.voters, s) {
+		return true
+	}
+	r.countPieces(p.set)
+	return p.set.getCounts(s).replicaCount < p.set.limits.replicaCount
 }

@@ -13,8 +13,8 @@ type Planner struct {
 	roundNumber              uint64
 	// averageTotalLoad is the moving average of round.totalLoad.
 	averageTotalLoad float64
-	// saleEndTime is coldDuration after a split value was last hot.
-	saleEndTime        time.Duration
+	// routineStartTime is when spreading, merges and balancing may start operators again.
+	routineStartTime   time.Duration
 	partitionHistories map[uint64]*partitionHistory
 	valueHistories     map[string]*valueHistory
 	storeHistories     map[uint64]*storeHistory
@@ -48,18 +48,15 @@ func NewPlanner(config Config) *Planner {
 // priority: each one sees the operators of the earlier steps as complete.
 func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r := p.startRound(cluster)
-	r.applyCPUPenalties()
 	r.measureValues()
 	r.splitHotValues()
-	r.expectPinnedLoad()
-	r.spreadSurgingPartitions()
+	r.spreadPieceSets(urgentClass)
 	r.splitLargeValues()
 	r.splitLargePartitions()
 	r.repairPartitions()
-	r.relieveFullStores()
-	r.balanceRequests()
-	if !r.hasUrgentOperator {
-		r.spreadIdlePieces()
+	r.freeDiskSpace()
+	if r.now >= r.routineStartTime {
+		r.spreadPieceSets(routineClass)
 		r.mergeColdPartitions()
 		r.balanceStores()
 	}

@@ -26,7 +26,6 @@ const (
 // repairPartitions restores each partition's replication factor, and then its
 // separation across zones and machines.
 func (r *round) repairPartitions() {
-	o := r.newRoutineObjective()
 	minConflictCounts := map[int]int{}
 	var damaged, conflicting []*partition
 	for index := range r.partitions {
@@ -59,9 +58,9 @@ func (r *round) repairPartitions() {
 		}
 		searchCount++
 		if p.isStable {
-			r.separateReplicas(o, p)
+			r.separateReplicas(p)
 		} else {
-			r.repairMembership(o, p)
+			r.repairMembership(p)
 		}
 	}
 }
@@ -106,7 +105,7 @@ func (r *round) getMinConflictCount(replicaCount int) int {
 
 // repairMembership replaces voters on dead, lost and draining stores, completes
 // or undoes an abandoned move, and corrects the number of replicas.
-func (r *round) repairMembership(o *objective, p *partition) {
+func (r *round) repairMembership(p *partition) {
 	var kept, draining, absent, learners []*store
 	for _, replica := range p.descriptor.Replicas {
 		switch s := r.getStore(replica.StoreId); {
@@ -131,13 +130,13 @@ func (r *round) repairMembership(o *objective, p *partition) {
 	for len(kept) > p.group.ReplicaCount {
 		kept = removeStore(kept, findWorstVoter(kept))
 	}
-	selector := r.newSelector(o, p)
+	selector := r.newSelector(p)
 	target := selector.selectPlacement(kept)
 	if len(target.voters) < p.group.ReplicaCount {
 		selector.ignoresFullHold = true // A missing replica is worse than another move for space.
 		target = selector.selectPlacement(kept)
 	}
-	if slices.Contains(target.voters, p.leader) {
+	if slices.Contains(target.voters, p.leader) && !p.leader.isSlow() {
 		target.leader = p.leader
 	}
 
@@ -194,9 +193,9 @@ func (r *round) describeDamage(p *partition, lacksStore bool) string {
 }
 
 // separateReplicas moves one of the replicas that share a zone or a machine.
-func (r *round) separateReplicas(o *objective, p *partition) {
+func (r *round) separateReplicas(p *partition) {
 	worst := findWorstVoter(p.voters)
-	target := r.newSelector(o, p).selectPlacement(removeStore(p.voters, worst))
+	target := r.newSelector(p).selectPlacement(removeStore(p.voters, worst))
 	if countConflicts(target.voters) >= countConflicts(p.voters) || !isSafeMove(p, target) {
 		p.history.nextRepairTime = r.now + repairSearchInterval
 	} else if canStartCopies(p, target) {
@@ -204,11 +203,8 @@ func (r *round) separateReplicas(o *objective, p *partition) {
 	}
 }
 
-// refusesLeadership reports whether the store fails the writes of the partitions that it
-// leads, or is slow and hands them over.
-func (s *store) refusesLeadership() bool {
-	return s.Statistics.GetDiskFull() || s.Statistics.GetSlowReason() != ""
-}
+// refusesWrites reports whether the store fails the writes of the partitions that it leads.
+func (s *store) refusesWrites() bool { return s.Statistics.GetDiskFull() }
 
 // transferAllLeaders gives each leadership of source to the voter with the fewest that accepts writes.
 func (r *round) transferAllLeaders(source *store) {
@@ -217,19 +213,19 @@ func (r *round) transferAllLeaders(source *store) {
 		if p.leader != source || !p.isStable || !r.canStartOperator(p, repairClass) || r.isAtOperatorLimit() {
 			continue
 		}
-		if targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.isActive() || s.refusesLeadership() }); len(targets) > 0 {
+		if targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.canLead() }); len(targets) > 0 {
 			r.addRepair(p, placement{voters: p.voters, leader: findLeastUsed(targets, leaderCountDimension)},
 				Operator{Reason: fmt.Sprintf("the disk of store %d is full", source.ID)})
 		}
 	}
 }
 
-// relieveFullStores moves the largest replica that fits elsewhere off each store
+// freeDiskSpace moves the largest replica that fits elsewhere off each store
 // whose disk is nearly full.
-func (r *round) relieveFullStores() {
+func (r *round) freeDiskSpace() {
 	const maxCandidateCount = 16
 	for _, source := range r.activeStores {
-		if source.Statistics.GetDiskFull() {
+		if source.refusesWrites() {
 			r.transferAllLeaders(source)
 		}
 		if source.isReleasing {
@@ -244,7 +240,7 @@ func (r *round) relieveFullStores() {
 		})
 		slices.SortStableFunc(candidates, func(a, b *partition) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) })
 		for _, p := range candidates[:min(maxCandidateCount, len(candidates))] {
-			s := r.newSelector(r.newRoutineObjective(), p)
+			s := r.newSelector(p)
 			s.excluded = source
 			if target := s.selectPlacement(removeStore(p.voters, source)); isSafeMove(p, target) {
 				r.addMove(p, target, Operator{Reason: fmt.Sprintf("store %d has only %s of disk space left",

@@ -12,6 +12,9 @@ import (
 // maxOperatorCount limits the running operators that are not urgent.
 const maxOperatorCount = 1024
 
+// routineDelay lets the average loads settle after the first round and after an urgent operator.
+const routineDelay = 2 * settlingTime
+
 // round is the working state of one call of PlanRound.
 type round struct {
 	*Planner
@@ -29,17 +32,19 @@ type round struct {
 	// meanUsage is the cluster's usage divided by the number of active stores.
 	meanUsage            usage
 	replicaOverheadBytes float64
-	// meanUtilization is the mean CPU utilization of the active stores.
-	meanUtilization float64
-	// totalLoad counts each request once.
-	totalLoad float64
-	values    []*value
+	objective            *objective
+	// meanCurrentLoad is the mean of store.currentLoad.
+	meanCurrentLoad float64
+	// hasBusyStore is set unless every active store reports spare CPU time.
+	hasBusyStore bool
+	// totalLoad counts each request once. growthPerSecond is its relative slope during a surge.
+	totalLoad, growthPerSecond float64
+	values                     []*value
 	// sharedCounts[a*len(stores)+b] is the number of partitions with voters on
 	// both stores. It is nil until indexReplicas is called.
 	sharedCounts []int32
 
-	plan              Plan
-	hasUrgentOperator bool
+	plan Plan
 }
 
 // partition is a Partition within one round.
@@ -50,8 +55,9 @@ type partition struct {
 	group      Group
 	// set is nil unless the partition lies inside one first-column value.
 	set *pieceSet
-	// See partitionHistory.recordLoad.
-	measuredLoad, plannedLoad load
+	// See partitionHistory.recordLoad and protocol.PartitionLoad.
+	currentLoad     load
+	growthPerSecond float64
 	// placement is the target if the partition is moving.
 	placement
 	// operator is running or was planned in this round.
@@ -59,12 +65,6 @@ type partition struct {
 	// isStable is set if all replicas are voters on active stores and there are
 	// as many as the replication factor.
 	isStable bool
-	// isHot is set for a piece of a hot value, and isSurging if its load has just risen.
-	isHot, isSurging bool
-	// isCrowded is set for a piece that overloads a store together with many of its siblings.
-	isCrowded bool
-	// isSalePiece is set for a piece of a value that is or was recently hot.
-	isSalePiece bool
 }
 
 // placement is the set of a partition's voters. leader is one of them, or nil
@@ -76,7 +76,7 @@ type placement struct {
 
 func (p *Planner) startRound(cluster *Cluster) *round {
 	if p.roundNumber == 0 {
-		p.startTime, p.lastRoundTime = cluster.Now, cluster.Now
+		p.startTime, p.lastRoundTime, p.routineStartTime = cluster.Now, cluster.Now, routineDelay
 	}
 	p.roundNumber++
 	r := &round{
@@ -98,7 +98,10 @@ func (p *Planner) startRound(cluster *Cluster) *round {
 	r.groupPieces()
 	for _, s := range r.stores {
 		r.meanUsage.add(s.usage, 1/float64(max(1, len(r.activeStores))))
+		r.meanCurrentLoad += s.currentLoad / float64(max(1, len(r.activeStores)))
 	}
+	r.applyCPUPenalties()
+	r.objective = r.newObjective()
 	return r
 }
 
@@ -109,6 +112,7 @@ func (r *round) addPartitions() {
 		r.partitionHistories = make(map[uint64]*partitionHistory, len(r.cluster.Partitions))
 	}
 	var previous *partitionHistory
+	slope := 0.0
 	for index := range r.cluster.Partitions {
 		report := &r.cluster.Partitions[index]
 		history, group := r.findHistory(r.cluster.Partitions[index:], previous)
@@ -121,9 +125,12 @@ func (r *round) addPartitions() {
 			isStable: len(history.replicas) == group.ReplicaCount,
 		})
 		p := &r.partitions[len(r.partitions)-1]
-		p.measuredLoad, p.plannedLoad = p.history.recordLoad(report.Load, r.now, r.interval)
-		p.isSalePiece = p.history.needsSpreading || r.now < p.history.holdEndTime
-		r.totalLoad += p.measuredLoad.getTotal()
+		p.currentLoad = history.recordLoad(report.Load, r.now, r.interval)
+		if r.now >= history.measurementStartTime {
+			p.growthPerSecond = report.Load.GetGrowthPerSecond()
+		}
+		r.totalLoad += p.currentLoad.getTotal()
+		slope += p.currentLoad.getTotal() * p.growthPerSecond
 		firstVoterIndex := len(r.voterBuffer)
 		for _, replica := range history.replicas {
 			s := r.getStore(replica.storeID)
@@ -138,7 +145,7 @@ func (r *round) addPartitions() {
 		p.voters = slices.Clip(r.voterBuffer[firstVoterIndex:])
 		r.addUsage(p, 1)
 	}
-	r.partitionBuffer = r.partitions
+	r.partitionBuffer, r.growthPerSecond = r.partitions, slope/max(1, r.totalLoad)
 }
 
 // addRunningOperators marks their partitions as busy and counts moves as complete.
@@ -150,7 +157,7 @@ func (r *round) addRunningOperators() {
 		if operator.Right != nil {
 			operators[operator.Right.PartitionId] = operator
 		}
-		r.hasUrgentOperator = r.hasUrgentOperator || operator.IsUrgent
+		r.postponeRoutineWork(operator)
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
@@ -172,6 +179,9 @@ func (r *round) addRunningOperators() {
 				}
 			}
 			r.applyPlacement(p, target)
+			if p.operator.IsUrgent {
+				p.history.measurementStartTime = r.now + settlingTime
+			}
 		}
 	}
 }
@@ -195,8 +205,10 @@ func (r *round) addUsage(p *partition, factor float64) {
 	for _, s := range p.voters {
 		if s == p.leader {
 			s.usage.add(leaderUsage, factor)
+			s.currentLoad += factor * p.currentLoad.getLeaderCost()
 		} else {
 			s.usage.add(followerUsage, factor)
+			s.currentLoad += factor * p.currentLoad.write
 		}
 	}
 }
@@ -249,10 +261,19 @@ func (r *round) isManuallyPlaced(p *partition) bool {
 func (r *round) addOperator(p *partition, operator Operator) {
 	operator.Partition = p.descriptor
 	p.operator = &operator
+	if p.set != nil && len(operator.SplitKeys) > 0 {
+		p.set.isSplitting = true
+	}
 	p.history.hasPendingResult, p.history.pendingClass = true, getOperatorClass(&operator)
 	p.history.pendingGeneration, p.history.pendingLeaderID = p.descriptor.Generation, p.Route.LeaderStoreId
 	r.plan.Operators = append(r.plan.Operators, operator)
-	r.hasUrgentOperator = r.hasUrgentOperator || operator.IsUrgent
+	r.postponeRoutineWork(&operator)
+}
+
+func (r *round) postponeRoutineWork(operator *Operator) {
+	if operator.IsUrgent {
+		r.routineStartTime = r.now + routineDelay
+	}
 }
 
 // addMove completes operator as a Move or TransferLeader to target and adds it.

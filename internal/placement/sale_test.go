@@ -2,12 +2,12 @@ package placement
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 const (
@@ -97,18 +97,10 @@ func runUntilHotSplit(t *testing.T) *model {
 	return m
 }
 
-func TestNewPiecesLeaveInWavesUnderThreeLeaders(t *testing.T) {
+func TestAllPiecesMoveInTheRoundAfterTheSplit(t *testing.T) {
 	m := runUntilHotSplit(t)
-	m.runRound()
-	moveCounts := map[uint64]int{}
-	for _, operator := range m.takeOperators() {
-		if operator.IsUrgent && operator.Kind == Move {
-			moveCounts[operator.InterimLeaderStoreID]++
-		}
-	}
-	if counts := slices.Sorted(maps.Values(moveCounts)); !slices.Equal(counts, []int{5, 5, 6}) {
-		t.Errorf("the first moves by interim leader are %v, expected 16 shared by three", moveCounts)
-	}
+	m.runFor(2 * roundInterval)
+	m.checkSpread(saleSeller, 64, 96)
 }
 
 func TestNewControllerSpreadsPiecesInsteadOfCuttingThem(t *testing.T) {
@@ -210,8 +202,8 @@ func TestHotPrefixOfTwoColumnsIsCutOnTheThird(t *testing.T) {
 	}
 	checkLoadRatio(m, 3*time.Second)
 	m.runFor(3 * time.Minute)
-	if count := countOperators(m.takeOperators(), Split); count != 1 {
-		t.Errorf("%d splits, expected 1", count)
+	if operators := m.takeOperators(); countOperators(operators, Split) != 1 {
+		t.Errorf("expected one split, got:%s", formatOperators(operators))
 	}
 	checkLoadRatio(m, 3*time.Second)
 }
@@ -226,7 +218,7 @@ func TestLoadSplitsFallBetweenValues(t *testing.T) {
 	m.runFor(30 * time.Second)
 	checkLoadRatio(m, 3*time.Second)
 	for _, p := range m.cluster.Partitions {
-		if getEnclosingValue(p.Route.Partition) != nil {
+		if len(p.Route.Partition.Start) > valuePrefixLength {
 			t.Errorf("boundary %x is inside a first-column value", p.Route.Partition.Start)
 		}
 	}
@@ -234,7 +226,7 @@ func TestLoadSplitsFallBetweenValues(t *testing.T) {
 	checkLoadRatio(m, 3*time.Second)
 }
 
-// A dump or a restore spends up to 4 s on each large seller.
+// A dump or a restore spends up to 20 s on each large seller.
 func TestScanAndBulkLoadCauseNoHotSplit(t *testing.T) {
 	for _, isWrite := range []bool{false, true} {
 		m := newModel(t, modelOptions{storeCount: 12})
@@ -242,16 +234,21 @@ func TestScanAndBulkLoadCauseNoHotSplit(t *testing.T) {
 		seller := uint64(0)
 		m.sendRequests = func() {
 			for range 100 {
-				m.sendRequest(m.makeKey(seller, m.random.Uint64()), isWrite)
+				key := m.makeKey(seller, m.random.Uint64())
+				if tracker := m.partitions[m.findPartitionIndex(key)].tracker; isWrite {
+					m.sendRequest(key, true)
+					tracker.RecordBatchedRows(slices.Repeat([]*protocol.Mutation{{Key: key}}, 100))
+				} else {
+					tracker.RecordScan(m.makeKey(seller), 1000, m.requestBytes)
+				}
 			}
 		}
 		for ; seller < 30; seller++ {
-			m.runFor(time.Duration(1+seller%4) * time.Second)
+			m.runFor(time.Duration(1+seller%20) * time.Second)
 		}
 		if operators := m.takeOperators(); countOperators(operators, Split) > 0 {
 			t.Errorf("isWrite %v: expected no split, got:%s", isWrite, formatOperators(operators))
 		}
-		m.runUntil(2*bulkConfirmationTime, "a lasting bulk load is split", func() bool { return len(m.listValuePartitions(seller)) > 1 })
 	}
 }
 
@@ -318,14 +315,16 @@ func TestPartitionCountComesDownAfterSale(t *testing.T) {
 	}{{3, 1}, {12, 1}, {12, 0}} {
 		w := &workload{writesPerSecond: 2000}
 		m := startSteadyModel(t, modelOptions{storeCount: test.storeCount}, w)
-		initialCount := len(m.partitions)
+		// The largest Zipf seller may be split meanwhile, so only the sale's range is counted.
+		initialCount, parent := len(m.partitions), m.listValuePartitions(saleSeller)[0].Route.Partition
+		isMerged := func() bool { return m.findPartitionIndex(parent.End)-m.findPartitionIndex(parent.Start) <= 2 }
 		startSale(m, w)
 		m.runFor(3 * time.Minute)
 		if count := countOperators(m.takeOperators(), Merge); count > 0 || len(m.partitions) <= initialCount {
 			t.Errorf("%+v: %d merges and %d partitions during the sale", test, count, len(m.partitions))
 		}
 		w.saleWriteShare, w.writesPerSecond = 0, w.writesPerSecond*test.remainingFraction
-		elapsed := m.runUntil(3*time.Minute, "the seller is merged", func() bool { return len(m.partitions) <= initialCount+1 })
+		elapsed := m.runUntil(3*time.Minute, "the seller is merged", isMerged)
 		t.Logf("%+v: merged after %v", test, elapsed)
 		m.runUntilQuiet(3*time.Minute, 2*time.Minute)
 		if len(m.partitions) < initialCount {
@@ -371,9 +370,7 @@ func checkNoiseAndToggling(t *testing.T, seed uint64) {
 func TestPreSplitSurvivesUntilItsSale(t *testing.T) {
 	w := &workload{writesPerSecond: 2000}
 	m := startSteadyModel(t, modelOptions{storeCount: 12}, w)
-	sellerSpan := getPrefixSpan(m.layout, m.makeKey(saleSeller), 1)
-	m.splitPartition(m.findPartitionIndex(sellerSpan.start),
-		slices.Concat([][]byte{sellerSpan.start}, hashvector.DividePrefix(m.layout, m.makeKey(saleSeller), 1, 16), [][]byte{sellerSpan.end}))
+	sellerSpan := m.splitSeller(saleSeller, 16)
 	m.cluster.Pins = []Pin{{sellerSpan.start, sellerSpan.end}}
 	// The controller refuses operators until it has finished the statement.
 	statementEndTime := m.cluster.Now.Add(2 * roundInterval)

@@ -19,12 +19,7 @@ func newLargeModel(t testing.TB, storeCount, partitionCount int) *model {
 	for index := range emptyCount {
 		m.addStore(fmt.Sprint("zone", index%3), fmt.Sprint("added", index))
 	}
-	initialCount := len(m.partitions)
-	for index := initialCount - 1; index >= 0; index-- {
-		pieceCount := (partitionCount + index) / initialCount
-		descriptor := m.cluster.Partitions[index].Route.Partition
-		m.splitPartition(index, divideRange(descriptor, descriptor.Start[:4], 0, pieceCount))
-	}
+	m.splitEvenly(partitionCount)
 	for index := range m.cluster.Partitions {
 		weight := math.Exp(m.random.NormFloat64())
 		m.cluster.Partitions[index].SizeBytes = (512 + m.random.Uint64N(512)) << 20
@@ -32,6 +27,15 @@ func newLargeModel(t testing.TB, storeCount, partitionCount int) *model {
 	}
 	m.copyBytesPerSecond = math.Inf(1)
 	return m
+}
+
+func (m *model) splitEvenly(partitionCount int) {
+	initialCount := len(m.partitions)
+	for index := initialCount - 1; index >= 0; index-- {
+		pieceCount := (partitionCount + index) / initialCount
+		descriptor := m.cluster.Partitions[index].Route.Partition
+		m.splitPartition(index, divideRange(descriptor, descriptor.Start[:4], 0, pieceCount))
+	}
 }
 
 func checkConvergence(m *model) {

@@ -82,7 +82,6 @@ func (s *store) listCopysets() [][]*store {
 // selector chooses the stores of one partition.
 type selector struct {
 	*round
-	objective *objective
 	partition *partition
 	peerLimit int
 	// isUrgent ignores the limit on copies.
@@ -90,27 +89,25 @@ type selector struct {
 	// sharingCost is charged for each partition that a candidate already shares
 	// with the other voters.
 	sharingCost float64
-	// newPeerCost is charged, in margins of the objective, for each voter that is not
-	// yet a peer of the candidate.
-	newPeerCost float64
 	// excluded is never chosen. It may be nil.
 	excluded *store
 	// ignoresFullHold admits stores that were recently full but have space again.
 	ignoresFullHold bool
 }
 
-func (r *round) newSelector(o *objective, p *partition) selector {
+func (r *round) newSelector(p *partition) selector {
 	r.indexReplicas()
 	if p.set != nil {
 		r.countPieces(p.set)
 	}
-	return selector{round: r, objective: o, partition: p, peerLimit: peerLimit}
+	return selector{round: r, partition: p, peerLimit: peerLimit}
 }
 
 // rank orders the candidates for one replica; lower is better, and each field
 // outweighs the later ones.
 type rank struct {
 	conflictCount int
+	slowCount     int
 	// siblingCount counts the other pieces of the same value on the store.
 	siblingCount    int
 	excessPeerCount int
@@ -122,7 +119,7 @@ type rank struct {
 }
 
 func (a rank) isBetter(b rank) bool {
-	return cmp.Or(a.conflictCount-b.conflictCount, a.siblingCount-b.siblingCount,
+	return cmp.Or(a.conflictCount-b.conflictCount, a.slowCount-b.slowCount, a.siblingCount-b.siblingCount,
 		a.excessPeerCount-b.excessPeerCount, a.busyCount-b.busyCount, a.newPeerCount-b.newPeerCount,
 		cmp.Compare(a.cost, b.cost)) < 0
 }
@@ -149,22 +146,29 @@ func (s selector) selectPlacement(kept []*store) placement {
 		}
 		target.voters = append(target.voters, chosen)
 	}
+	target.leader = s.selectLeader(target.voters, getLeadershipUsage(followerUsage, leaderUsage))
+	return target
+}
 
-	leadership := getLeadershipUsage(followerUsage, leaderUsage)
-	var bestCost float64
-	for _, candidate := range target.voters {
-		cost := s.objective.getCost(&candidate.usage, &leadership)
-		if candidate != p.leader {
-			cost += s.objective.getMarginCost(&leadership) + minMoveCost
+// selectLeader returns the best active voter, or nil.
+func (s selector) selectLeader(voters []*store, leadership usage) (best *store) {
+	var bestRank rank
+	for _, candidate := range voters {
+		candidateRank := rank{
+			siblingCount: int(s.partition.set.getCounts(candidate).leaderCount),
+			cost:         s.objective.getCost(&candidate.usage, &leadership),
 		}
-		if candidate.refusesLeadership() {
-			cost = math.Inf(1)
+		if candidate != s.partition.leader {
+			candidateRank.cost += s.objective.getMarginCost(&leadership) + minMoveCost
 		}
-		if candidate.isActive() && (target.leader == nil || cost < bestCost) {
-			target.leader, bestCost = candidate, cost
+		if !candidate.canLead() {
+			candidateRank.slowCount = 1
+		}
+		if candidate.isActive() && (best == nil || candidateRank.isBetter(bestRank)) {
+			best, bestRank = candidate, candidateRank
 		}
 	}
-	return target
+	return best
 }
 
 // minMoveCost decides ties in favour of the current placement.
@@ -190,15 +194,15 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		candidateRank.cost = s.objective.getCost(&candidate.usage, added)
 		for _, voter := range voters {
 			sharedCount := s.getSharedCount(voter, candidate)
-			if candidateRank.cost += s.sharingCost * float64(sharedCount); sharedCount == 0 {
-				candidateRank.cost += s.newPeerCost * copyCost
-				if p.set != nil {
-					candidateRank.newPeerCount++
-				}
+			if candidateRank.cost += s.sharingCost * float64(sharedCount); sharedCount == 0 && p.set != nil {
+				candidateRank.newPeerCount++
 			}
 		}
 		if !isMember {
 			candidateRank.cost += copyCost
+			if candidate.isSlow() {
+				candidateRank.slowCount = 1
+			}
 		}
 		if candidate.State != StoreUp || (!isMember && !s.isUrgent && candidate.copyCount >= maxCopiesPerStore) {
 			candidateRank.busyCount = 1

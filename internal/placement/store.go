@@ -15,6 +15,8 @@ type store struct {
 	index, zoneNumber, machineNumber int
 	// usage counts every running and planned move as complete.
 	usage usage
+	// currentLoad is the load by the latest reports. usage holds its average.
+	currentLoad float64
 	// availableBytes counts arriving replicas, but not leaving ones, whose space
 	// is freed late. It is infinite if the store has not reported its disk.
 	availableBytes float64
@@ -45,25 +47,11 @@ type storeHistory struct {
 	// overloadCount counts the consecutive ones during an overload.
 	nextSearchTime time.Duration
 	overloadCount  int
-	// refillTime is when a store that a sale overloaded may be filled up again.
-	refillTime, refillDelay time.Duration
 
 	nextReliefTime, fullHoldEndTime time.Duration
 
 	// See round.applyCPUPenalties.
-	averageUtilization, cpuPenalty float64
-}
-
-// delayRefill keeps the store from being filled up in a pause of a sale. The
-// delay doubles if the store is overloaded again soon after it has ended.
-func (h *storeHistory) delayRefill(now time.Duration) {
-	const minDelay, maxDelay = 5 * time.Minute, time.Hour
-	if h.refillDelay == 0 || now > h.refillTime+h.refillDelay {
-		h.refillDelay = minDelay
-	} else if now > h.refillTime {
-		h.refillDelay = min(maxDelay, 2*h.refillDelay)
-	}
-	h.refillTime = now + h.refillDelay
+	utilization, congestion, cpuPenalty float64
 }
 
 // maxCopiesPerStore limits the snapshots of moves that are not urgent.
@@ -121,7 +109,10 @@ func (s *store) isActive() bool {
 }
 
 // canLead reports whether the store may receive leaderships.
-func (s *store) canLead() bool { return s.isActive() && !s.refusesLeadership() }
+func (s *store) canLead() bool { return s.isActive() && !s.refusesWrites() && !s.isSlow() }
+
+// isSlow reports whether the store is handing over its leaderships by itself.
+func (s *store) isSlow() bool { return s.Statistics.GetSlowReason() != "" }
 
 // canKeepReplicas reports whether the store's voters may stay.
 func (s *store) canKeepReplicas() bool {

@@ -242,7 +242,9 @@ type HotPrefix struct {
 	ColumnCount uint32  `protobuf:"varint,2,opt,name=column_count,json=columnCount,proto3" json:"column_count,omitempty"`
 	Load        float64 `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`
 	// A row key with this prefix, from which the column values can be decoded.
-	SampleKey     []byte `protobuf:"bytes,4,opt,name=sample_key,json=sampleKey,proto3" json:"sample_key,omitempty"`
+	SampleKey []byte `protobuf:"bytes,4,opt,name=sample_key,json=sampleKey,proto3" json:"sample_key,omitempty"`
+	// The part of load that scans cause.
+	ScanLoad      float64 `protobuf:"fixed64,5,opt,name=scan_load,json=scanLoad,proto3" json:"scan_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,16 +307,32 @@ func (x *HotPrefix) GetSampleKey() []byte {
 	return nil
 }
 
+func (x *HotPrefix) GetScanLoad() float64 {
+	if x != nil {
+		return x.ScanLoad
+	}
+	return 0
+}
+
 // PartitionLoad is a leader's decayed measurement of offered load.
 type PartitionLoad struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	WritesPerSecond     float64                `protobuf:"fixed64,1,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	ReadsPerSecond      float64                `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WriteBytesPerSecond float64                `protobuf:"fixed64,3,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3" json:"write_bytes_per_second,omitempty"`
-	ReadBytesPerSecond  float64                `protobuf:"fixed64,4,opt,name=read_bytes_per_second,json=readBytesPerSecond,proto3" json:"read_bytes_per_second,omitempty"`
-	HotPrefixes         []*HotPrefix           `protobuf:"bytes,5,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Without the bytes of scans.
+	ReadBytesPerSecond float64      `protobuf:"fixed64,4,opt,name=read_bytes_per_second,json=readBytesPerSecond,proto3" json:"read_bytes_per_second,omitempty"`
+	HotPrefixes        []*HotPrefix `protobuf:"bytes,5,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`
+	// The reads that every piece of a value receives, such as lists, and their load. They
+	// are a part of reads_per_second.
+	ScansPerSecond float64 `protobuf:"fixed64,6,opt,name=scans_per_second,json=scansPerSecond,proto3" json:"scans_per_second,omitempty"`
+	ScanLoad       float64 `protobuf:"fixed64,7,opt,name=scan_load,json=scanLoad,proto3" json:"scan_load,omitempty"`
+	// The rows that writes carry beyond those of one small transaction on one hash vector.
+	BatchedRowsPerSecond float64 `protobuf:"fixed64,8,opt,name=batched_rows_per_second,json=batchedRowsPerSecond,proto3" json:"batched_rows_per_second,omitempty"`
+	// During a surge, the rise of the load in a second, over the load. Otherwise zero.
+	GrowthPerSecond float64 `protobuf:"fixed64,9,opt,name=growth_per_second,json=growthPerSecond,proto3" json:"growth_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionLoad) Reset() {
@@ -380,6 +398,34 @@ func (x *PartitionLoad) GetHotPrefixes() []*HotPrefix {
 		return x.HotPrefixes
 	}
 	return nil
+}
+
+func (x *PartitionLoad) GetScansPerSecond() float64 {
+	if x != nil {
+		return x.ScansPerSecond
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetScanLoad() float64 {
+	if x != nil {
+		return x.ScanLoad
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetBatchedRowsPerSecond() float64 {
+	if x != nil {
+		return x.BatchedRowsPerSecond
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetGrowthPerSecond() float64 {
+	if x != nil {
+		return x.GrowthPerSecond
+	}
+	return 0
 }
 
 // LargeValue is a first-column value with many rows in one partition.
@@ -536,6 +582,8 @@ type StoreStatistics struct {
 	// The busy fraction of the CPUs that the store may use, whichever process kept
 	// them busy, over about a second. Zero if unknown.
 	CpuUtilization float64 `protobuf:"fixed64,12,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	// Requests are queueing. One partition can saturate a store that has idle CPUs.
+	Congested bool `protobuf:"varint,30,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Nonempty while the store hands over its leaderships and should get none, because
 	// it is much slower than its peers or routers cannot reach it.
 	SlowReason    string `protobuf:"bytes,20,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
@@ -655,6 +703,13 @@ func (x *StoreStatistics) GetCpuUtilization() float64 {
 		return x.CpuUtilization
 	}
 	return 0
+}
+
+func (x *StoreStatistics) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
 }
 
 func (x *StoreStatistics) GetSlowReason() string {
@@ -902,19 +957,24 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12'\n" +
-	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"y\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\x96\x01\n" +
 	"\tHotPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fcolumn_count\x18\x02 \x01(\rR\vcolumnCount\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
-	"sample_key\x18\x04 \x01(\fR\tsampleKey\"\x85\x02\n" +
+	"sample_key\x18\x04 \x01(\fR\tsampleKey\x12\x1b\n" +
+	"\tscan_load\x18\x05 \x01(\x01R\bscanLoad\"\xaf\x03\n" +
 	"\rPartitionLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
 	"\x16write_bytes_per_second\x18\x03 \x01(\x01R\x13writeBytesPerSecond\x121\n" +
 	"\x15read_bytes_per_second\x18\x04 \x01(\x01R\x12readBytesPerSecond\x126\n" +
-	"\fhot_prefixes\x18\x05 \x03(\v2\x13.hotsplit.HotPrefixR\vhotPrefixes\"J\n" +
+	"\fhot_prefixes\x18\x05 \x03(\v2\x13.hotsplit.HotPrefixR\vhotPrefixes\x12(\n" +
+	"\x10scans_per_second\x18\x06 \x01(\x01R\x0escansPerSecond\x12\x1b\n" +
+	"\tscan_load\x18\a \x01(\x01R\bscanLoad\x125\n" +
+	"\x17batched_rows_per_second\x18\b \x01(\x01R\x14batchedRowsPerSecond\x12*\n" +
+	"\x11growth_per_second\x18\t \x01(\x01R\x0fgrowthPerSecond\"J\n" +
 	"\n" +
 	"LargeValue\x12\x1d\n" +
 	"\n" +
@@ -928,7 +988,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
 	"\flarge_values\x18\n" +
 	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xf1\x03\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\x8f\x04\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -942,7 +1002,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12\x1a\n" +
 	"\bstopping\x18\v \x01(\bR\bstopping\x12'\n" +
-	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\x12\x1f\n" +
+	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\x12\x1c\n" +
+	"\tcongested\x18\x1e \x01(\bR\tcongested\x12\x1f\n" +
 	"\vslow_reason\x18\x14 \x01(\tR\n" +
 	"slowReason\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +

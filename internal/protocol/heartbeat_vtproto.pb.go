@@ -89,6 +89,7 @@ func (m *HotPrefix) CloneVT() *HotPrefix {
 	r := new(HotPrefix)
 	r.ColumnCount = m.ColumnCount
 	r.Load = m.Load
+	r.ScanLoad = m.ScanLoad
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -119,6 +120,10 @@ func (m *PartitionLoad) CloneVT() *PartitionLoad {
 	r.ReadsPerSecond = m.ReadsPerSecond
 	r.WriteBytesPerSecond = m.WriteBytesPerSecond
 	r.ReadBytesPerSecond = m.ReadBytesPerSecond
+	r.ScansPerSecond = m.ScansPerSecond
+	r.ScanLoad = m.ScanLoad
+	r.BatchedRowsPerSecond = m.BatchedRowsPerSecond
+	r.GrowthPerSecond = m.GrowthPerSecond
 	if rhs := m.HotPrefixes; rhs != nil {
 		tmpContainer := make([]*HotPrefix, len(rhs))
 		for k, v := range rhs {
@@ -207,6 +212,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.DiskFull = m.DiskFull
 	r.Stopping = m.Stopping
 	r.CpuUtilization = m.CpuUtilization
+	r.Congested = m.Congested
 	r.SlowReason = m.SlowReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -403,6 +409,9 @@ func (this *HotPrefix) EqualVT(that *HotPrefix) bool {
 	if string(this.SampleKey) != string(that.SampleKey) {
 		return false
 	}
+	if this.ScanLoad != that.ScanLoad {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -447,6 +456,18 @@ func (this *PartitionLoad) EqualVT(that *PartitionLoad) bool {
 				return false
 			}
 		}
+	}
+	if this.ScansPerSecond != that.ScansPerSecond {
+		return false
+	}
+	if this.ScanLoad != that.ScanLoad {
+		return false
+	}
+	if this.BatchedRowsPerSecond != that.BatchedRowsPerSecond {
+		return false
+	}
+	if this.GrowthPerSecond != that.GrowthPerSecond {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -574,6 +595,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		return false
 	}
 	if this.SlowReason != that.SlowReason {
+		return false
+	}
+	if this.Congested != that.Congested {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -929,6 +953,12 @@ func (m *HotPrefix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ScanLoad != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ScanLoad))))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.SampleKey) > 0 {
 		i -= len(m.SampleKey)
 		copy(dAtA[i:], m.SampleKey)
@@ -986,6 +1016,30 @@ func (m *PartitionLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrowthPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.GrowthPerSecond))))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.BatchedRowsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BatchedRowsPerSecond))))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.ScanLoad != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ScanLoad))))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.ScansPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ScansPerSecond))))
+		i--
+		dAtA[i] = 0x31
 	}
 	if len(m.HotPrefixes) > 0 {
 		for iNdEx := len(m.HotPrefixes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1190,6 +1244,18 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Congested {
+		i--
+		if m.Congested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.SlowReason) > 0 {
 		i -= len(m.SlowReason)
@@ -1604,6 +1670,9 @@ func (m *HotPrefix) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ScanLoad != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1631,6 +1700,18 @@ func (m *PartitionLoad) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ScansPerSecond != 0 {
+		n += 9
+	}
+	if m.ScanLoad != 0 {
+		n += 9
+	}
+	if m.BatchedRowsPerSecond != 0 {
+		n += 9
+	}
+	if m.GrowthPerSecond != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1732,6 +1813,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	l = len(m.SlowReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Congested {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2331,6 +2415,17 @@ func (m *HotPrefix) UnmarshalVT(dAtA []byte) error {
 				m.SampleKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ScanLoad = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2460,6 +2555,50 @@ func (m *PartitionLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScansPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ScansPerSecond = float64(math.Float64frombits(v))
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ScanLoad = float64(math.Float64frombits(v))
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchedRowsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BatchedRowsPerSecond = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.GrowthPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3113,6 +3252,26 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlowReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Congested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4323,6 +4482,17 @@ func (m *HotPrefix) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SampleKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ScanLoad = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4452,6 +4622,50 @@ func (m *PartitionLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScansPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ScansPerSecond = float64(math.Float64frombits(v))
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ScanLoad = float64(math.Float64frombits(v))
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchedRowsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BatchedRowsPerSecond = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.GrowthPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5106,6 +5320,26 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SlowReason = stringValue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Congested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,9 +14,11 @@ import (
 
 const (
 	busyHeartbeatInterval = 250 * time.Millisecond
-	idleHeartbeatInterval = time.Second
-	fullReportInterval    = 30 * time.Second
-	heartbeatTimeout      = 3 * time.Second
+	// surgeHeartbeatInterval applies while the load of any partition surges.
+	surgeHeartbeatInterval = 80 * time.Millisecond
+	idleHeartbeatInterval  = time.Second
+	fullReportInterval     = 30 * time.Second
+	heartbeatTimeout       = 3 * time.Second
 	// A partition with less than lightLoad is reported in one of lightReportPeriod
 	// heartbeats, which keeps the controller under a core. See journal/controller.md.
 	lightLoad         = 50
@@ -43,6 +45,8 @@ type heartbeater struct {
 	// hasFailed postpones the full report until a controller answers again, so that
 	// the retries of all stores do not overwhelm a new leader.
 	hasFailed bool
+	// surgeAlarm is notified by the load trackers.
+	surgeAlarm chan struct{}
 }
 
 func (s *Store) runHeartbeats() {
@@ -50,15 +54,18 @@ func (s *Store) runHeartbeats() {
 		return
 	}
 	h := heartbeater{Store: s, lastSent: time.Now(), lastCPUTime: s.config.GetCPUTime()}
-	ticker := time.NewTicker(busyHeartbeatInterval)
-	defer ticker.Stop()
-	for {
+	h.surgeAlarm = make(chan struct{}, 1)
+	for s.ctx.Err() == nil {
+		startTime := time.Now()
 		request := h.buildRequest()
 		if request.Full || len(request.Partitions)+len(request.Followers) > 0 || time.Since(h.lastSent) > idleHeartbeatInterval-busyHeartbeatInterval/2 {
 			h.send(request)
 		}
-		if wait.ForTick(s.ctx, ticker) != nil {
-			return
+		select {
+		case <-h.surgeAlarm:
+			_ = wait.Sleep(s.ctx, surgeHeartbeatInterval-time.Since(startTime))
+		case <-time.After(busyHeartbeatInterval - time.Since(startTime)):
+		case <-s.ctx.Done():
 		}
 	}
 }
@@ -90,6 +97,7 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		var load *protocol.PartitionLoad
 		if tracker := r.tracker.Load(); tracker != nil {
 			load = tracker.Report(now)
+			tracker.NotifyOnSurge(h.surgeAlarm)
 		}
 		laggingStoreIDs := r.group.GetLaggingStoreIDs()
 		summary := reportSummary{
@@ -146,6 +154,7 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 		statistics.CpuCoresUsed = float64(cpuTime-h.lastCPUTime) / float64(elapsed)
 	}
 	h.lastSent, h.lastCPUTime = now, cpuTime
+	statistics.Congested = h.gates.writes.IsCongested() || h.gates.reads.IsCongested()
 	statistics.CpuCount = uint32(h.config.CPUCount)
 	if usage, err := h.config.FS.GetDiskUsage(h.config.Directory); err == nil {
 		statistics.DiskCapacityBytes, statistics.DiskAvailableBytes = usage.TotalBytes, usage.AvailBytes

@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+)
+
+// The thresholds compare a value's divisible cost with the mean load of a store.
+// See journal/hot-split.md.
+const (
+	// hotFraction makes a value hot at 16% of the writes of 12 stores.
+	hotFraction = 1.0
+	// A smaller cluster is judged as if it had minStoreCount stores, so that a
+	// hot value's leadership is spread even where its replicas cannot be.
+	minStoreCount = 12
+	// minHotCost is the least cost worth a split: 100 writes/s.
+	minHotCost = 100 * leaderWriteCost
+	// A value is hot from earlyFraction of the threshold if its stores are busy, since they would
+	// have no CPU time for the copies later. The same holds if it overloads a store with
+	// risingFactor times its average share of the load: it is then probably a sale.
+	earlyFraction = 0.25
+	risingFactor  = 3
+	// A value keeps its partitions from merging down to warmFraction of its threshold.
+	warmFraction = 0.7
+	// surgeReportDelay is about how long a lightly loaded partition takes to detect a surge.
+	surgeReportDelay = 500 * time.Millisecond
+	// pinReleaseDelay is how long a value is hot before its pins are released.
+	pinReleaseDelay = 10 * time.Second
+)
+
+// valueHistory is what the planner remembers about one hash vector prefix.
+type valueHistory struct {
+	lastSeenTime time.Duration
+	sampleKey    []byte
+	// averageCost is the moving average of the divisible cost.
+	averageCost float64
+	// hotStartTime is valid while isHot is set.
+	isHot        bool
+	hotStartTime time.Duration
+}
+
+// getHotCost returns the divisible cost from which any value is hot.
+func (r *round) getHotCost() float64 {
+	storeCount := float64(len(r.activeStores))
+	// While the whole load rises, the partitions that have yet to report the surge lower the mean.
+	meanLoad := r.meanCurrentLoad * (1 + r.growthPerSecond*surgeReportDelay.Seconds())
+	return max(minHotCost, hotFraction*meanLoad*storeCount/max(storeCount, minStoreCount))
+}
+
+// getUsualCost returns the cost that the value would have at its average share of the load.
+func (r *round) getUsualCost(v *value) float64 {
+	return v.history.averageCost * r.totalLoad / max(r.averageTotalLoad, 1e-9)
+}
+
+// classifyValues decides which values are hot, and forgets those that have lost their load.
+func (r *round) classifyValues() {
+	weight := min(1, float64(r.interval)/float64(averagingTime))
+	r.averageTotalLoad += (r.totalLoad - r.averageTotalLoad) * weight
+	for _, v := range r.values {
+		if v.history = r.valueHistories[string(v.prefix)]; v.history == nil {
+			v.history = &valueHistory{}
+			r.valueHistories[string(v.prefix)] = v.history
+		}
+		v.history.lastSeenTime = r.now
+		v.history.averageCost += (v.totalLoad.getDivisibleCost() - v.history.averageCost) * weight
+		r.classifyValue(v)
+	}
+	maps.DeleteFunc(r.valueHistories, func(_ string, history *valueHistory) bool {
+		if history.lastSeenTime != r.now {
+			history.isHot, history.averageCost = false, history.averageCost*(1-weight)
+		}
+		return r.now-history.lastSeenTime > averagingTime
+	})
+}
+
+func (r *round) classifyValue(v *value) {
+	history, cost, hotCost := v.history, v.totalLoad.getCertainCost(), r.getHotCost()
+	earlyCost := max(minHotCost, earlyFraction*hotCost)
+	// On fewer stores, the pieces would stay on the stores that are busy.
+	canRelocate := len(r.activeStores) >= 2*len(v.partitions[0].voters)
+	overloadsStore := v.hasStore(func(s *store) bool { return s.currentLoad > overloadFactor*r.meanCurrentLoad })
+	v.hotCost = hotCost
+	if (canRelocate && v.hasStore((*store).isBusy)) || (overloadsStore && cost > risingFactor*r.getUsualCost(v)) {
+		v.hotCost = earlyCost
+	}
+	if !history.isHot {
+		history.hotStartTime = r.now
+	}
+	// A bulk load soon moves on, and is spread by its size if it does not.
+	history.isHot = cost >= v.hotCost && !v.isBulkLoad
+	if history.isHot && r.now-history.hotStartTime >= pinReleaseDelay {
+		r.releasePins(v.span)
+	}
+	// A merge must not return the load to stores that it would make busy again.
+	isNearlyBusy := func(s *store) bool { return s.history.utilization > warmFraction*busyUtilization }
+	isWarm := history.isHot || cost >= warmFraction*hotCost ||
+		(cost >= warmFraction*earlyCost && canRelocate && v.hasStore(isNearlyBusy))
+	for index := range v.partitions {
+		p := &v.partitions[index]
+		if hot := findHotPrefix(p, v.prefix); hot != nil && len(hot.SampleKey) > len(history.sampleKey) {
+			history.sampleKey = hot.SampleKey
+		}
+		if isWarm {
+			p.history.lastWarmTime = r.now
+		}
+		// The moves after its split may have failed, or another controller may have planned that split.
+		if history.isHot && overloadsStore && p.set != nil {
+			p.set.isUrgent = true
+		}
+	}
+}
+
+func (r *round) releasePins(hot span) {
+	for _, pin := range r.cluster.Pins {
+		isReleased := slices.ContainsFunc(r.plan.ReleasedPins, func(other Pin) bool {
+			return bytes.Equal(pin.Start, other.Start) && bytes.Equal(pin.End, other.End)
+		})
+		if !isReleased && bytes.Compare(pin.Start, hot.end) <= 0 && bytes.Compare(hot.start, pin.End) <= 0 {
+			r.plan.ReleasedPins = append(r.plan.ReleasedPins, pin)
+		}
+	}
+}
