@@ -38,8 +38,9 @@ func CompileAssignments(code []byte, schema *rowcodec.Schema, assignments []Assi
 	for _, assignment := range assignments {
 		c.compileTarget(assignment.ColumnIndex, 0)
 		// The router must see a new AUTO_INCREMENT value, so that it is never generated.
-		c.require(c.isUnsupported || !schema.Columns[assignment.ColumnIndex].Definition.AutoIncrement)
-		c.compile(assignment.Value)
+		if c.require(c.isUnsupported || !schema.Columns[assignment.ColumnIndex].Definition.AutoIncrement) {
+			c.compileAssignedValue(schema.Columns[assignment.ColumnIndex], assignment.Value)
+		}
 	}
 	for columnIndex, column := range schema.Columns {
 		if column.Definition.OnUpdateSql == "" ||
@@ -73,6 +74,8 @@ type resultType struct {
 	integerDigits, scale int
 	// Nil for a string that derives from constants only.
 	collation *rowcodec.Collation
+	// isPadded marks a computed decimal, whose trailing zeros MySQL may not show in a string.
+	isPadded bool
 }
 
 func (c *compiler) require(condition bool) bool {
@@ -122,11 +125,13 @@ func (c *compiler) compile(node *Node) resultType {
 	start := c.beginCall(node.operator)
 	result := c.compileOperands(node, start)
 	c.endCall(start)
+	result.isPadded = result.kind == rowcodec.KindDecimal
 	return result
 }
 
 func (c *compiler) compileConstant(value rowcodec.Value) resultType {
-	c.require(value.Kind() != rowcodec.KindEnum)
+	isFixedDouble := value.Kind() == rowcodec.KindDouble && value.Scale() > 0
+	c.require(value.Kind() != rowcodec.KindEnum && !value.IsJSON() && !isFixedDouble)
 	c.code = rowcodec.AppendValue(append(c.code, byte(opConstant)), value)
 	result := resultType{kind: value.Kind(), scale: value.Scale()}
 	if value.Kind().IsInteger() {

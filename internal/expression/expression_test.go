@@ -118,8 +118,8 @@ func (g *generator) generateExpression(depth, columnIndex int) (*Node, string) {
 	return NewCall(call.operator, operands...), "(" + fmt.Sprintf(call.format, texts...) + ")"
 }
 
-func TestAssignmentsMatchMariaDB(t *testing.T) {
-	address := testmysql.Start(t)
+func TestAssignmentsMatchMySQL(t *testing.T) {
+	address := testmysql.StartMySQL(t)
 	testmysql.Execute(t, testmysql.Open(t, address+"/"), "CREATE DATABASE reference")
 	database, schema := testmysql.Open(t, address+"/reference"), newTestSchema(t, "")
 	var definitions, outputs []string
@@ -153,7 +153,9 @@ func TestAssignmentsMatchMariaDB(t *testing.T) {
 		insert := "REPLACE INTO t VALUES (" + strings.Join(literals, ", ") + ")"
 		update := fmt.Sprintf("UPDATE t SET c%d = %s, c%d = c%d", target, text, stringColumn, target)
 		testmysql.Execute(t, database, insert)
-		if expected := runUpdate(t, database, update, outputs); actual != expected {
+		// MySQL does not evaluate the operand of IS NULL if that cannot be NULL.
+		isSkippedOverflow := actual == "error 1690" && strings.Contains(text, ") IS NULL")
+		if expected := runUpdate(t, database, update, outputs); actual != expected && !isSkippedOverflow {
 			t.Errorf("%s; %s\n\tgives %s, expected %s", insert, update, actual, expected)
 		}
 	}

@@ -2,6 +2,7 @@ package expression
 
 import (
 	"math"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -26,6 +27,28 @@ func getColumnType(column *rowcodec.Column) resultType {
 		result.scale = column.Scale
 	}
 	return result
+}
+
+// compileAssignedValue leaves to the stores only those conversions to column in
+// which Column.Convert agrees with Column.ConvertInput.
+func (c *compiler) compileAssignedValue(column *rowcodec.Column, node *Node) {
+	if value, ok := c.getConstant(node); ok {
+		converted, err := column.ConvertInput(value, time.UTC, 1)
+		if c.require(err == nil); converted.Kind() == rowcodec.KindEnum {
+			converted = rowcodec.NewUint(converted.Uint())
+		}
+		c.compileConstant(converted)
+		return
+	}
+	switch result, target := c.compile(node), getColumnType(column); {
+	case result.kind == rowcodec.KindNull:
+	case target.kind == rowcodec.KindBytes && result.collation != nil:
+		c.require(result.collation.CharacterSet != "latin1")
+	case target.kind.IsString():
+		c.require(result.kind.IsString() || result.kind.IsExact() && !result.isPadded)
+	default:
+		c.require(result.kind == target.kind || result.kind.IsNumber() && target.kind.IsNumber())
+	}
 }
 
 // compileNumber compiles an arithmetic operand. A string constant that is a
@@ -156,7 +179,10 @@ func (c *compiler) compileAlternatives(operands []*Node) resultType {
 			result = operandType
 		case result.kind.IsExact() && operandType.kind.IsExact():
 			c.require(result.kind == operandType.kind || max(result.kind, operandType.kind) == rowcodec.KindDecimal)
-			result = resultType{max(result.kind, operandType.kind), max(result.integerDigits, operandType.integerDigits), max(result.scale, operandType.scale), nil}
+			result = resultType{
+				kind: max(result.kind, operandType.kind), scale: max(result.scale, operandType.scale),
+				integerDigits: max(result.integerDigits, operandType.integerDigits),
+			}
 		default:
 			c.require(result.kind == operandType.kind && result.scale == operandType.scale)
 			result.collation = c.mergeCollation(result.collation, operandType.collation)
@@ -182,6 +208,7 @@ func (c *compiler) compileConcatenation(operands []*Node) resultType {
 		case rowcodec.KindBytes, rowcodec.KindHex, rowcodec.KindFloat, rowcodec.KindDouble, kindJSON:
 			c.require(false)
 		}
+		c.require(!operandType.isPadded)
 		result.collation = c.mergeCollation(result.collation, operandType.collation)
 	}
 	c.requireRepresentable(operands, result.collation)

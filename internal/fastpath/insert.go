@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
@@ -131,7 +132,7 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 			if columnIndex == i.autoIncrementColumn && generatedID != 0 {
 				value = rowcodec.NewUint(generatedID + uint64(rowIndex))
 			}
-			if row[columnIndex], err = column.Convert(value, rowIndex+1); err != nil {
+			if row[columnIndex], err = column.ConvertInput(value, time.UTC, rowIndex+1); err != nil {
 				return result, ErrUnsupported
 			}
 		}

@@ -1,7 +1,6 @@
 package rowcodec
 
 import (
-	"cmp"
 	"math"
 	"strconv"
 )
@@ -65,54 +64,4 @@ func (v Value) IsTrue() bool {
 		return v.number != 0 || v.text != ""
 	}
 	return v.ToDouble() != 0
-}
-
-// CompareValues orders two non-NULL values of any kinds, converting them as
-// MySQL's comparison operators do. A string that is not a valid date or time
-// sorts below all dates and as time 0. collation is needed only for strings.
-func CompareValues(left, right Value, collation *Collation) int {
-	order, ok := Compare(left, right, collation)
-	switch {
-	case ok:
-		return order
-	case getCoercionRank(left.kind) < getCoercionRank(right.kind):
-		return -CompareValues(right, left, collation)
-	case left.kind.HasDate():
-		if converted, ok := right.ToDateTime(); ok {
-			return cmp.Compare(left.Int(), converted.Int())
-		}
-		if right.kind.IsString() {
-			return 1
-		}
-	case left.kind == KindTime:
-		if converted, ok := right.ToTime(); ok {
-			return cmp.Compare(left.Int(), converted.Int())
-		}
-		if right.kind.IsString() {
-			return cmp.Compare(left.Int(), 0)
-		}
-	case left.kind.IsExact() && (right.kind == KindString || right.kind == KindBytes):
-		// Exact, like ConvertComparand.
-		if converted, ok := right.ToDecimal(); ok {
-			return compareExact(left, converted)
-		}
-	}
-	left, _ = left.ToNumber()
-	right, _ = right.ToNumber()
-	order, _ = Compare(left, right, nil)
-	return order
-}
-
-// getCoercionRank is higher for the operand whose kind the other is converted to.
-func getCoercionRank(kind Kind) int {
-	switch {
-	case kind.HasDate():
-		return 3
-	case kind == KindTime:
-		return 2
-	case kind.IsNumber():
-		return 1
-	default:
-		return 0
-	}
 }

@@ -111,9 +111,9 @@ func decodeLatin1(code byte) rune {
 	return rune(code)
 }
 
-// decodeText returns a string value as UTF-8, taking the bytes of a binary
+// DecodeText returns a string value as UTF-8, taking the bytes of a binary
 // string to be in the collation's character set.
-func (c *Collation) decodeText(value Value) string {
+func (c *Collation) DecodeText(value Value) string {
 	if (value.kind != KindBytes && value.kind != KindHex) || c.CharacterSet != "latin1" {
 		return value.text
 	}
@@ -122,6 +122,22 @@ func (c *Collation) decodeText(value Value) string {
 		text = utf8.AppendRune(text, decodeLatin1(code))
 	}
 	return aliasString(text)
+}
+
+// EncodeText returns the bytes that MySQL holds for text in the collation's character set.
+func (c *Collation) EncodeText(text string) []byte {
+	if c.CharacterSet != "latin1" {
+		return NewString(text).Bytes()
+	}
+	data := make([]byte, 0, len(text))
+	for _, character := range text {
+		code, ok := charmap.Windows1252.EncodeRune(character)
+		if !ok {
+			code = byte(character)
+		}
+		data = append(data, code)
+	}
+	return data
 }
 
 // Compare orders two strings.

@@ -13,8 +13,11 @@ import (
 // noError is the zero sqlerror.Code.
 const noError sqlerror.Code = 0
 
-// Convert converts value for storing in the column, as MySQL does in strict
-// mode. rowNumber, counted from 1, appears in errors. The result may alias value.
+// Convert is the last step of ConvertInput, and the conversion that a store applies
+// to the result of an assignment.
+//
+// Invariant: its result for any value is the same in every release. Replicas run it
+// when they apply the Raft log, so a changed rule would make them diverge.
 func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 	if value.IsNull() {
 		if !c.Nullable {
@@ -23,17 +26,22 @@ func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 		return value, nil
 	}
 	converted, code := c.convert(value)
+	if code != noError {
+		return Value{}, c.newConversionError(code, value, rowNumber)
+	}
+	return converted, nil
+}
+
+func (c *Column) newConversionError(code sqlerror.Code, value Value, rowNumber int) error {
 	switch code {
-	case noError:
-		return converted, nil
 	case sqlerror.OutOfRange:
-		return Value{}, sqlerror.New(code, "Out of range value for column '%s' at row %d", c.Name, rowNumber)
+		return sqlerror.New(code, "Out of range value for column '%s' at row %d", c.Name, rowNumber)
 	case sqlerror.DataTruncated:
-		return Value{}, sqlerror.New(code, "Data truncated for column '%s' at row %d: '%s' is not a valid value", c.Name, rowNumber, formatForMessage(value))
+		return sqlerror.New(code, "Data truncated for column '%s' at row %d: '%s' is not a valid value", c.Name, rowNumber, formatForMessage(value))
 	case sqlerror.DataTooLong:
-		return Value{}, sqlerror.New(code, "Data too long for column '%s' at row %d", c.Name, rowNumber)
+		return sqlerror.New(code, "Data too long for column '%s' at row %d", c.Name, rowNumber)
 	default:
-		return Value{}, sqlerror.New(code, "Incorrect %s value: '%s' for column '%s' at row %d",
+		return sqlerror.New(code, "Incorrect %s value: '%s' for column '%s' at row %d",
 			c.describe(), formatForMessage(value), c.Name, rowNumber)
 	}
 }
@@ -179,10 +187,12 @@ func (t *Type) convertDecimal(value Value) (Value, sqlerror.Code) {
 }
 
 func (t *Type) convertString(value Value) (Value, sqlerror.Code) {
-	if !value.kind.IsString() {
+	if value.kind == KindDouble && value.Float() == 0 {
+		value = NewString("0") // Also for -0.
+	} else if !value.kind.IsString() {
 		value = NewString(value.String())
 	}
-	text := t.Collation.decodeText(value)
+	text := t.Collation.DecodeText(value)
 	if !t.Collation.CanRepresent(text) {
 		return Value{}, sqlerror.IncorrectValue
 	}
@@ -211,7 +221,7 @@ func (t *Type) convertString(value Value) (Value, sqlerror.Code) {
 func (t *Type) convertEnum(value Value) (Value, sqlerror.Code) {
 	var ordinal uint64
 	if value.kind.IsString() {
-		label := strings.TrimRight(t.Collation.decodeText(value), " ")
+		label := strings.TrimRight(t.Collation.DecodeText(value), " ")
 		if member, ok := t.findEnumValue(label); ok {
 			return member, noError
 		}
@@ -227,7 +237,7 @@ func (t *Type) convertEnum(value Value) (Value, sqlerror.Code) {
 }
 
 func (t *Type) convertDateTime(value Value) (Value, sqlerror.Code) {
-	value, ok := value.ToDateTime()
+	value, ok := value.toDateTime()
 	microseconds := roundMicroseconds(value.Int(), t.Scale)
 	minimum, maximum := int64(minDateTime), int64(maxDateTime)
 	switch t.Kind {
@@ -243,7 +253,7 @@ func (t *Type) convertDateTime(value Value) (Value, sqlerror.Code) {
 }
 
 func (t *Type) convertTime(value Value) (Value, sqlerror.Code) {
-	value, ok := value.ToTime()
+	value, ok := value.toTime()
 	microseconds := roundMicroseconds(max(value.Int(), -value.Int()), t.Scale)
 	if !ok || microseconds > maxTime {
 		return Value{}, sqlerror.IncorrectTemporalValue

@@ -2,7 +2,9 @@ package rowcodec
 
 import (
 	"bytes"
+	"math"
 	"strconv"
+	"strings"
 )
 
 // AppendText appends v as the MySQL text protocol shows it, and nothing for NULL.
@@ -21,6 +23,9 @@ func (v Value) AppendText(buffer []byte) []byte {
 	case KindFloat:
 		return appendFloatText(buffer, v.Float(), 5)
 	case KindDouble:
+		if v.scale > 0 {
+			return appendFixedText(buffer, v.Float(), v.Scale())
+		}
 		return appendFloatText(buffer, v.Float(), -1)
 	case KindDate, KindDateTime:
 		year, month, day := v.Time().Date()
@@ -79,11 +84,11 @@ func appendWithPoint(buffer, digits []byte, scale int) []byte {
 // appendFloatText uses an exponent where MySQL does: below 1e-15, and for
 // integers from 1e15. precision is that of strconv's 'e' format.
 func appendFloatText(buffer []byte, number float64, precision int) []byte {
+	if math.Signbit(number) {
+		buffer, number = append(buffer, '-'), -number
+	}
 	if number == 0 {
 		return append(buffer, '0')
-	}
-	if number < 0 {
-		buffer, number = append(buffer, '-'), -number
 	}
 	var scratch [32]byte
 	mantissa, exponentText, isFinite := bytes.Cut(strconv.AppendFloat(scratch[:0], number, 'e', precision, 64), []byte("e"))
@@ -97,6 +102,40 @@ func appendFloatText(buffer []byte, number float64, precision int) []byte {
 		return appendWithPoint(buffer, digits, scale)
 	}
 	return strconv.AppendInt(append(appendWithPoint(buffer, digits, len(digits)-1), 'e'), int64(exponent), 10)
+}
+
+// FormatWithin returns a FLOAT or DOUBLE in at most width characters, with as many
+// significant digits as fit. It returns the full text if not even one does.
+func (v Value) FormatWithin(width int) string {
+	text := v.String()
+	if len(text) <= width || v.scale > 0 {
+		return text
+	}
+	number, _ := strconv.ParseFloat(text, 64)
+	for precision := doubleDigits + 1; precision >= 0; precision-- {
+		scientific := strconv.FormatFloat(number, 'e', precision, 64)
+		if rounded, err := strconv.ParseFloat(scientific, 64); err == nil {
+			if plain := strconv.FormatFloat(rounded, 'f', -1, 64); len(plain) <= width {
+				return plain
+			}
+			scientific = strconv.FormatFloat(rounded, 'e', -1, 64)
+		}
+		mantissa, exponentText, _ := strings.Cut(scientific, "e")
+		exponent, _ := strconv.Atoi(exponentText)
+		if scientific = mantissa + "e" + strconv.Itoa(exponent); len(scientific) <= width {
+			return scientific
+		}
+	}
+	return text
+}
+
+// appendFixedText pads the shortest digits that identify number with zeros, or rounds them.
+func appendFixedText(buffer []byte, number float64, scale int) []byte {
+	integer, fraction, _ := strings.Cut(strconv.FormatFloat(number, 'f', -1, 64), ".")
+	if len(fraction) > scale {
+		return strconv.AppendFloat(buffer, number, 'f', scale, 64)
+	}
+	return append(buffer, integer+"."+fraction+strings.Repeat("0", scale-len(fraction))...)
 }
 
 func appendTwoDigits(buffer []byte, number int) []byte {

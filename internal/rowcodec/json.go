@@ -8,14 +8,15 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/hotsplit/hotsplit/internal/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // maxJSONDepth is MySQL's limit on the nesting of a JSON document.
 const maxJSONDepth = 100
 
-// convertJSON validates a document and normalizes it to the text that MySQL
-// prints. Numbers keep their spelling, so no digit is lost.
+// convertJSON validates and normalizes a document for Convert, whose rules never
+// change. Numbers keep their spelling.
 func convertJSON(value Value) (Value, sqlerror.Code) {
 	if len(value.text) > MaxRowBytes {
 		return Value{}, sqlerror.DataTooLong
@@ -48,7 +49,7 @@ func (w *jsonWriter) writeNode(node any, depth int) {
 	}
 	switch node := node.(type) {
 	case string:
-		w.writeString(node)
+		w.text = jsondoc.AppendQuoted(w.text, node)
 	case []any:
 		w.text = append(w.text, '[')
 		for index, element := range node {
@@ -63,7 +64,7 @@ func (w *jsonWriter) writeNode(node any, depth int) {
 		})
 		for index, name := range names {
 			w.writeSeparator(index)
-			w.writeString(name)
+			w.text = jsondoc.AppendQuoted(w.text, name)
 			w.text = append(w.text, ": "...)
 			w.writeNode(node[name], depth+1)
 		}
@@ -79,19 +80,4 @@ func (w *jsonWriter) writeSeparator(index int) {
 	if index > 0 {
 		w.text = append(w.text, ", "...)
 	}
-}
-
-func (w *jsonWriter) writeString(text string) {
-	const hexDigits = "0123456789abcdef"
-	w.text = append(w.text, '"')
-	for _, code := range []byte(text) {
-		if index := strings.IndexByte("\"\\\b\f\n\r\t", code); index >= 0 {
-			w.text = append(w.text, '\\', `"\bfnrt`[index])
-		} else if code < ' ' {
-			w.text = append(w.text, '\\', 'u', '0', '0', hexDigits[code>>4], hexDigits[code&15])
-		} else {
-			w.text = append(w.text, code)
-		}
-	}
-	w.text = append(w.text, '"')
 }

@@ -2,8 +2,10 @@ package rowcodec
 
 import (
 	"math"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/temporal"
 )
 
 // doubleDigits is the number of decimal digits that a float64 always preserves.
@@ -12,6 +14,7 @@ const doubleDigits = 15
 // ConvertComparand converts a constant that is compared with a column of this
 // type, so that Compare gives MySQL's result for every value of the column. It
 // reports false where MySQL would convert the column instead, or would warn.
+// It reads a string as a date in UTC; other sessions convert it beforehand.
 func (t *Type) ConvertComparand(value Value) (Value, bool) {
 	switch {
 	case t.Kind == protocol.TypeKind_TYPE_JSON:
@@ -21,7 +24,7 @@ func (t *Type) ConvertComparand(value Value) (Value, bool) {
 	case t.ValueKind.IsNumber():
 		return t.convertNumericComparand(value)
 	case t.ValueKind.IsString():
-		text := t.Collation.decodeText(value)
+		text := t.Collation.DecodeText(value)
 		return NewString(text), value.kind.IsString() && t.Collation.CanRepresent(text)
 	case t.ValueKind == KindTime:
 		if value.kind == KindString {
@@ -32,7 +35,8 @@ func (t *Type) ConvertComparand(value Value) (Value, bool) {
 	case value.kind.IsNumber() && !value.kind.IsInteger():
 		return Value{}, false
 	default:
-		return value.ToDateTime()
+		parsed, status := value.ReadDateTime(time.UTC)
+		return parsed, status == temporal.Valid
 	}
 }
 

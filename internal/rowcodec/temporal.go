@@ -103,8 +103,8 @@ func parseZoneOffset(text string) (int64, bool) {
 	return int64(seconds) * microsecondsPerSecond, err == nil && max(seconds, -seconds) <= 14*3600
 }
 
-// ParseDateTime parses MySQL's date and datetime literals to KindDate or
-// KindDateTime. Dates with a zero month or day are invalid.
+// ParseDateTime parses a well-formed date or datetime for Convert, whose rules
+// never change. A client's input goes through Value.ReadDateTime instead.
 func ParseDateTime(text string) (Value, bool) {
 	text = strings.Trim(text, whitespace)
 	digits, rest := cutDigits(text)
@@ -167,8 +167,8 @@ func ParseTime(text string) (Value, bool) {
 	return Value{kind: KindTime, scale: uint8(scale), number: uint64(microseconds)}, rest == "" && fields[1] < 60 && fields[2] < 60
 }
 
-// ToDateTime interprets a string or number as KindDate or KindDateTime.
-func (v Value) ToDateTime() (Value, bool) {
+// toDateTime interprets a string or number as KindDate or KindDateTime.
+func (v Value) toDateTime() (Value, bool) {
 	switch {
 	case v.kind.HasDate():
 		return v, true
@@ -191,8 +191,8 @@ func (v Value) ToDateTime() (Value, bool) {
 	}
 }
 
-// ToTime interprets a string, number or datetime as KindTime.
-func (v Value) ToTime() (Value, bool) {
+// toTime interprets a string, number or datetime as KindTime.
+func (v Value) toTime() (Value, bool) {
 	text := v.text
 	switch {
 	case v.kind == KindTime:
@@ -206,7 +206,7 @@ func (v Value) ToTime() (Value, bool) {
 		return value, true
 	}
 	if value, ok := ParseDateTime(text); ok && value.kind == KindDateTime {
-		return value.ToTime()
+		return value.toTime()
 	}
 	return Value{}, false
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,12 +22,13 @@ import (
 // alterPartitions needs ALTER on every table of the group, since they all move.
 func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 	group := x.snapshot.GetGroup(node.GroupName)
+	var namedTables []*rowcodec.Schema
 	if !node.Table.IsEmpty() {
 		schema, err := x.ResolveTable(node.Table, accounts.PrivilegeAlter)
 		if err != nil {
 			return err
 		}
-		group = x.snapshot.GetGroupByID(schema.Table.GroupId)
+		group, namedTables = x.snapshot.GetGroupByID(schema.Table.GroupId), []*rowcodec.Schema{schema}
 	} else if group == nil {
 		return newUnknownGroupError(node.GroupName)
 	}
@@ -42,7 +44,10 @@ func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 	request := &protocol.ChangePartitionsRequest{GroupId: group.Id}
 	switch node.Action {
 	case syntax.SplitHotValue:
-		prefix, err := x.encodeHashPrefix(members[0], node.HotValues)
+		if namedTables == nil {
+			namedTables = members
+		}
+		prefix, err := x.encodeHashPrefix(namedTables, node.HotValues)
 		if err != nil {
 			return err
 		}
@@ -62,20 +67,40 @@ func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 	return x.engine.controller.ChangePartitions(x.ctx, request)
 }
 
-// encodeHashPrefix returns the key prefix of values of the leading partition columns.
-func (x *execution) encodeHashPrefix(schema *rowcodec.Schema, nodes []ast.Expr) ([]byte, error) {
+// encodeHashPrefix returns the key prefix of values of the leading partition columns
+// of tables, which are of one group.
+func (x *execution) encodeHashPrefix(tables []*rowcodec.Schema, nodes []ast.Expr) ([]byte, error) {
+	schema := tables[0]
 	if len(nodes) > len(schema.PartitionColumns) {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "%d values were given, but table '%s' has %d partition columns", len(nodes), schema.Table.Name, len(schema.PartitionColumns))
 	}
 	var values []rowcodec.Value
 	for index, node := range nodes {
-		value, err := x.evaluateForColumn(node, schema.Columns[schema.PartitionColumns[index]])
+		value, err := x.evaluatePartitionValue(node, tables, index)
 		if err != nil {
 			return nil, err
 		}
 		values = append(values, value)
 	}
 	return schema.AppendHashPrefix(nil, values), nil
+}
+
+// evaluatePartitionValue converts node for the partition column at position. That column can
+// differ in width, sign and scale among tables, so the most precise one that holds the value decides.
+func (x *execution) evaluatePartitionValue(
+	node ast.Expr, tables []*rowcodec.Schema, position int,
+) (value rowcodec.Value, err error) {
+	var columns []*rowcodec.Column
+	for _, schema := range tables {
+		columns = append(columns, schema.Columns[schema.PartitionColumns[position]])
+	}
+	slices.SortStableFunc(columns, func(left, right *rowcodec.Column) int { return right.Scale - left.Scale })
+	for _, column := range columns {
+		if value, err = x.evaluateForColumn(node, column); err == nil {
+			break
+		}
+	}
+	return value, err
 }
 
 // showCluster runs the SHOW statements that ask the controller.
@@ -109,7 +134,7 @@ func (x *execution) showTopology(ctx context.Context, node *syntax.ShowTopology)
 	if err != nil {
 		return nil, err
 	}
-	prefix, err := x.encodeHashPrefix(schema, node.Values)
+	prefix, err := x.encodeHashPrefix([]*rowcodec.Schema{schema}, node.Values)
 	if err != nil {
 		return nil, err
 	}

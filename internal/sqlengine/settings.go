@@ -1,9 +1,7 @@
 package sqlengine
 
 import (
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/temporal"
 )
 
 const defaultSQLMode = "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
@@ -22,8 +21,6 @@ const defaultSQLMode = "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_F
 var acceptedSQLModes = strings.Fields(`ANSI ANSI_QUOTES PIPES_AS_CONCAT NO_AUTO_VALUE_ON_ZERO ALLOW_INVALID_DATES ERROR_FOR_DIVISION_BY_ZERO
 	IGNORE_SPACE NO_AUTO_CREATE_USER NO_DIR_IN_CREATE NO_ENGINE_SUBSTITUTION NO_ZERO_DATE NO_ZERO_IN_DATE ONLY_FULL_GROUP_BY
 	STRICT_ALL_TABLES STRICT_TRANS_TABLES TRADITIONAL`)
-
-var offsetPattern = regexp.MustCompile(`^([+-])(0?\d|1[0-4]):([0-5]\d)$`)
 
 // settings holds the system variables that statements consult, in parsed form.
 type settings struct {
@@ -126,21 +123,9 @@ func (s *settings) setSQLMode(text string) (rowcodec.Value, error) {
 	return rowcodec.NewString(strings.Join(modes, ",")), nil
 }
 
-// parseTimeZone returns time.UTC for every spelling of a zero offset.
 func parseTimeZone(name string) (*time.Location, error) {
-	if parts := offsetPattern.FindStringSubmatch(name); parts != nil {
-		hours, _ := strconv.Atoi(parts[1] + parts[2])
-		minutes, _ := strconv.Atoi(parts[1] + parts[3])
-		if hours != 0 || minutes != 0 {
-			return time.FixedZone(name, hours*3600+minutes*60), nil
-		}
-		return time.UTC, nil
-	}
-	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") {
-		return time.UTC, nil
-	}
-	location, err := time.LoadLocation(name)
-	if err != nil || name == "" || location == time.Local {
+	location, found := temporal.LoadZone(name)
+	if !found {
 		return nil, sqlerror.New(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", name)
 	}
 	return location, nil

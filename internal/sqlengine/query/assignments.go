@@ -44,7 +44,7 @@ func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*tabl
 		if isDefaultKeyword(node.Expr) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
-			added.value = s.compile(node.Expr).GetUnrounded()
+			added.value = s.compile(node.Expr).PrepareForColumn(owner.schema.Columns[column.ColumnIndex])
 		}
 		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
 	}
@@ -70,7 +70,10 @@ func (t *target) compileStoreAssignments(inserted *scalar.Source) []byte {
 	for index, current := range t.assignments {
 		node, err := current.value.ToStoreNode(t.source, inserted)
 		column := t.fields[current.columnIndex]
-		if err != nil || node == nil || !column.IsStoredColumnOf(t.source) {
+		// A string can have a UTC offset, which package expression would convert to UTC.
+		dependsOnZone := !t.IsUTC() && current.value.Kind.IsString() &&
+			(column.Kind.HasDate() || column.Kind == rowcodec.KindTime)
+		if err != nil || node == nil || dependsOnZone || !column.IsStoredColumnOf(t.source) {
 			return nil
 		}
 		nodes[index] = expression.Assignment{ColumnIndex: current.columnIndex, Value: node}

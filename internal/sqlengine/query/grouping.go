@@ -60,7 +60,7 @@ func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
 	g := s.grouping
 	g.aggregates = append(g.aggregates, aggregate)
 	g.results.Row = append(g.results.Row, rowcodec.Value{})
-	return scalar.NewColumn(g.results, len(g.aggregates)-1, aggregate.Type)
+	return aggregate.NewReference(g.results, len(g.aggregates)-1)
 }
 
 // findAggregatingBlock returns the block whose rows an aggregate runs over: of the blocks up to

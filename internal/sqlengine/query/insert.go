@@ -78,7 +78,8 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples a
 		}
 		for itemIndex, node := range tuple {
 			if !scalar.IsLiteral(node) && !isDefaultKeyword(node) {
-				expressions[position{rowIndex, itemIndex}] = s.compile(node).GetUnrounded()
+				column := builder.schema.Columns[columnIndexes[itemIndex]]
+				expressions[position{rowIndex, itemIndex}] = s.compile(node).PrepareForColumn(column)
 			}
 		}
 	}
@@ -124,6 +125,12 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 	}
 	if len(relation.Fields) != len(columnIndexes) {
 		s.Fail(newValueCountError(1))
+		return nil
+	}
+	for position, index := range columnIndexes {
+		relation.ReplaceField(position, func(field *scalar.Expression) *scalar.Expression {
+			return field.PrepareForColumn(builder.schema.Columns[index])
+		})
 	}
 	values, isSet := make([]rowcodec.Value, len(builder.defaults)), make([]bool, len(builder.defaults))
 	return func() error {

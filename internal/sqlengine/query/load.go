@@ -110,7 +110,7 @@ func (l *Load) compileColumns(block *scope, node *ast.Load) {
 	for index := range l.current.fields {
 		l.current.fields[index].Evaluate = func() (rowcodec.Value, error) {
 			if value := l.current.source.Row[index]; !value.IsNull() {
-				return l.schema.Columns[index].Convert(value, l.rowCount+1)
+				return l.ReadAsStored(l.schema.Columns[index], value, l.rowCount+1)
 			}
 			return rowcodec.Value{}, nil
 		}

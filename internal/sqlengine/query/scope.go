@@ -68,7 +68,7 @@ func (s *scope) compile(node ast.Expr) *scalar.Expression {
 
 func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Expression {
 	s.clause = clause
-	return scalar.SplitConjunction(s.compile(node))
+	return scalar.SplitConjunction(s.getCompiler().CompileCondition(node))
 }
 
 func (s *scope) compileWhere(where *ast.Where) {

@@ -66,7 +66,9 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if len(s.windows.functions) > 0 {
 		result.runInput = func(emit func() error) error { return s.windows.run(runFiltered, emit) }
 	}
-	return &scalar.Relation{Fields: s.selectList, OuterSources: s.outerSources, Run: result.run}
+	return &scalar.Relation{
+		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
+	}
 }
 
 // recordLock notes a locking clause. A transaction validates all of its reads, so

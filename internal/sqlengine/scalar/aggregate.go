@@ -27,6 +27,8 @@ type Aggregate struct {
 	argumentCount int
 	isDistinct    bool
 	values        []Value
+	// hasExtraDigits says that finish can exceed Scale, and keepsDigits that GetResult does not round them off.
+	hasExtraDigits, keepsDigits bool
 	// add receives the operands of a row that has no NULL argument.
 	add    func(state *accumulator, values []Value) error
 	finish func(state *accumulator) (Value, error)
@@ -92,13 +94,19 @@ func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.FuncExpr) {
 		a.Type, a.add = integerType, func(*accumulator, []Value) error { return nil }
 		a.finish = func(state *accumulator) (Value, error) { return rowcodec.NewInt(state.rowCount), nil }
 	case "sum", "avg":
-		a.operands[0] = c.toNumeric(a.operands[0]).GetUnrounded()
+		if a.isDistinct && a.operands[0].isTemporal() {
+			c.Fail(syntax.NewUnsupportedError("SUM or AVG of DISTINCT dates or times"))
+		}
+		a.operands[0] = c.toNumeric(a.operands[0])
 		a.defineSum(name == "avg")
 	case "min", "max":
 		a.defineExtreme(name == "max")
 	case "bit_and", "bit_or", "bit_xor":
+		c.refuseBitString(a.operands[0])
+		a.operands[0] = c.toBits(a.operands[0])
 		a.defineBitAggregate(name)
 	default:
+		a.operands[0] = c.toDouble(a.operands[0])
 		a.defineVariance(strings.HasSuffix(name, "_samp"), strings.HasPrefix(name, "std"))
 	}
 }
@@ -108,9 +116,13 @@ func (a *Aggregate) defineSum(isAverage bool) {
 	zero := rowcodec.NewDouble(0)
 	if a.Type = a.operands[0].getNumericType(); a.Kind.IsExact() {
 		a.Kind, zero = rowcodec.KindDecimal, rowcodec.NewDecimal(0, 0)
-		if isAverage {
-			a.Scale = min(a.Scale+rowcodec.DivisionScaleIncrement, rowcodec.MaxDecimalScale)
-		}
+	}
+	if isAverage && !a.isFloating() {
+		a.Scale = min(a.Scale+rowcodec.DivisionScaleIncrement, rowcodec.MaxDecimalScale)
+	}
+	a.hasExtraDigits = a.Kind == rowcodec.KindDecimal && (isAverage || a.operands[0].unrounded != nil)
+	if !a.isDistinct {
+		a.operands[0] = a.operands[0].GetUnrounded()
 	}
 	a.add = func(state *accumulator, values []Value) (err error) {
 		if state.rowCount == 1 {
@@ -121,20 +133,23 @@ func (a *Aggregate) defineSum(isAverage bool) {
 	}
 	a.finish = func(state *accumulator) (result Value, err error) {
 		if result = state.value; isAverage && state.rowCount > 0 {
-			if result, err = rowcodec.Divide(result, rowcodec.NewInt(state.rowCount)); err != nil {
-				return Value{}, err
-			}
+			result, err = divideUnrounded(result, rowcodec.NewInt(state.rowCount))
 		}
-		return a.Cast(result)
+		return result, err
 	}
 }
 
 // defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
 func (a *Aggregate) defineExtreme(isMaximum bool) {
 	a.Type, a.ExtremeOperand, a.IsMaximum = MergeTypes(a.operands[0].Type), a.operands[0], isMaximum
+	a.hasExtraDigits, a.operands[0] = a.operands[0].unrounded != nil, a.operands[0].GetUnrounded()
 	a.add = func(state *accumulator, values []Value) error {
 		if state.rowCount > 1 {
-			if order := rowcodec.CompareValues(values[0], state.value, a.Collation); order == 0 || order > 0 != isMaximum {
+			order, _ := rowcodec.Compare(values[0], state.value, a.Collation)
+			if a.IsJSON {
+				order = compareJSON(values[0], state.value)
+			}
+			if order == 0 || order > 0 != isMaximum {
 				return nil
 			}
 		}
@@ -142,7 +157,6 @@ func (a *Aggregate) defineExtreme(isMaximum bool) {
 		state.value = CloneValue(values[0])
 		return state.reservation.addBytes(growth)
 	}
-	a.finish = func(state *accumulator) (Value, error) { return a.Cast(state.value) }
 }
 
 func (a *Aggregate) defineBitAggregate(name string) {
@@ -160,7 +174,7 @@ func (a *Aggregate) defineBitAggregate(name string) {
 	}
 	a.add = func(state *accumulator, values []Value) error {
 		previous, err := a.finish(state)
-		state.value = rowcodec.NewUint(operation(previous.Uint(), toBits(values[0])))
+		state.value = rowcodec.NewUint(operation(previous.Uint(), values[0].Uint()))
 		return err
 	}
 }
@@ -172,6 +186,9 @@ func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
 		deviation := number - state.mean
 		state.mean += deviation / float64(state.rowCount)
 		state.squares += deviation * (number - state.mean)
+		if math.IsNaN(state.squares) || math.IsInf(state.squares, 0) {
+			return errDoubleOverflow
+		}
 		return nil
 	}
 	a.finish = func(state *accumulator) (Value, error) {
@@ -191,11 +208,15 @@ func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
 
 func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 	a.operands = c.CompileArguments(&ast.FuncExpr{Name: ast.NewColIdent("group_concat"), Exprs: node.Exprs}, 1, anyCount)
-	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.Distinct != "", getResultType(a.operands...)
+	arguments := slices.Clone(a.operands)
+	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.Distinct != "", c.unifyStrings(a.operands)
 	for _, item := range node.OrderBy {
 		key := c.Compile(item.Expr)
 		if index := c.FindPosition(item.Expr, a.argumentCount, "order clause"); index >= 0 {
-			key = a.operands[index]
+			key = arguments[index]
+		}
+		if key.IsJSON {
+			c.Fail(syntax.NewUnsupportedError("JSON in the ORDER BY of GROUP_CONCAT; CAST it to a number or a string"))
 		}
 		a.operands = append(a.operands, key)
 	}
@@ -264,4 +285,16 @@ func (s *accumulator) AddRow() error {
 	return a.add(s, a.values)
 }
 
-func (s *accumulator) GetResult() (Value, error) { return s.aggregate.finish(s) }
+func (s *accumulator) GetResult() (Value, error) {
+	result, err := s.aggregate.finish(s)
+	if err != nil || s.aggregate.keepsDigits {
+		return result, err
+	}
+	return s.aggregate.Cast(result)
+}
+
+// NewReference returns the aggregate's value, given that source.Row[index] holds the result of an Accumulator.
+func (a *Aggregate) NewReference(source *Source, index int) *Expression {
+	a.keepsDigits = a.hasExtraDigits
+	return newRoundedIf(a.keepsDigits, NewColumn(source, index, a.Type))
+}

@@ -1,7 +1,6 @@
 package scalar
 
 import (
-	"math"
 	"math/big"
 	"strings"
 
@@ -9,19 +8,15 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
-// divisionDigitGroup is the unit in which MySQL extends a quotient's scale.
-const divisionDigitGroup = 9
-
-var bitOperations = map[string]func(left, right uint64) uint64{
-	ast.BitAndStr:     func(left, right uint64) uint64 { return left & right },
-	ast.BitOrStr:      func(left, right uint64) uint64 { return left | right },
-	ast.BitXorStr:     func(left, right uint64) uint64 { return left ^ right },
-	ast.ShiftLeftStr:  func(left, right uint64) uint64 { return left << right },
-	ast.ShiftRightStr: func(left, right uint64) uint64 { return left >> right },
-}
+// MySQL computes decimals in groups of digits, before and after the point.
+const (
+	digitGroupLength   = 9
+	maxDigitGroupCount = 9
+)
 
 func (c Compiler) compileBinary(node *ast.BinaryExpr) *Expression {
 	if interval, ok := node.Right.(*ast.IntervalExpr); ok && (node.Operator == ast.PlusStr || node.Operator == ast.MinusStr) {
@@ -33,78 +28,112 @@ func (c Compiler) compileBinary(node *ast.BinaryExpr) *Expression {
 	operands := c.compileAll(node.Left, node.Right)
 	switch node.Operator {
 	case ast.JSONExtractOp:
-		return c.newLibraryCall("json_extract", operands)
+		return c.newCall(builtins["json_extract"], operands...)
 	case ast.JSONUnquoteExtractOp:
-		return newJSONUnquote(c, []*Expression{c.newLibraryCall("json_extract", operands)})
+		return newJSONUnquote(c, []*Expression{c.newCall(builtins["json_extract"], operands...)})
 	}
-	if operation := bitOperations[node.Operator]; operation != nil {
-		return newStrictFunction(unsignedType, operands, func(values []Value) (Value, error) {
-			return rowcodec.NewUint(operation(toBits(values[0]), toBits(values[1]))), nil
-		})
+	if bitOperations[node.Operator] != nil {
+		return c.newBitOperation(node.Operator, operands[0], operands[1])
 	}
 	return c.newArithmetic(node.Operator, operands[0], operands[1])
 }
 
-// toNumeric converts operand as arithmetic does.
-func (c Compiler) toNumeric(operand *Expression) *Expression {
-	if operand.Kind.IsNumber() || operand.Kind == rowcodec.KindNull {
-		return operand
+var arithmeticOperations = map[string]struct {
+	// operator is zero if the stores do not have the operation.
+	operator expression.Operator
+	compute  func(left, right Value) (Value, error)
+}{
+	ast.PlusStr: {expression.Add, rowcodec.Add}, ast.MinusStr: {expression.Subtract, rowcodec.Subtract},
+	ast.MultStr: {expression.Multiply, rowcodec.Multiply}, ast.DivStr: {0, divideUnrounded},
+	ast.IntDivStr: {0, rowcodec.IntegerDivide}, ast.ModStr: {0, rowcodec.Modulo},
+}
+
+func getArithmeticType(operatorText string, left, right Type) Type {
+	result := Type{Kind: rowcodec.GetArithmeticKind(left.Kind, right.Kind), Scale: max(left.Scale, right.Scale)}
+	switch {
+	case operatorText == ast.IntDivStr && (left.Kind == rowcodec.KindUint || right.Kind == rowcodec.KindUint):
+		return unsignedType
+	case operatorText == ast.IntDivStr:
+		return integerType
+	case left.isFloating() || right.isFloating():
+		return doubleType
+	case operatorText == ast.DivStr && result.Kind == rowcodec.KindDouble:
+		result.Scale += rowcodec.DivisionScaleIncrement
+	case operatorText == ast.DivStr:
+		result = Type{Kind: rowcodec.KindDecimal, Scale: left.Scale + rowcodec.DivisionScaleIncrement}
+	case operatorText == ast.MultStr && result.Kind == rowcodec.KindDecimal:
+		result.Scale = left.Scale + right.Scale
+	case operatorText == ast.ModStr && result.Kind.IsInteger():
+		result.Kind = left.Kind
 	}
-	return newUnaryFunction(operand.getNumericType(), operand, func(value Value) (Value, error) {
-		number, isComplete := value.ToNumber()
-		if !isComplete {
-			return number, c.warn(sqlerror.IncorrectTemporalValue, "Truncated incorrect DOUBLE value: '%.60s'", value.Text())
-		}
-		return number, nil
-	})
+	if result.Scale > rowcodec.MaxDecimalScale && result.Kind == rowcodec.KindDouble {
+		return doubleType
+	}
+	result.Scale = min(result.Scale, rowcodec.MaxDecimalScale)
+	return result
 }
 
 func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *Expression {
-	left, right = c.toNumeric(left), c.toNumeric(right)
-	resultType := Type{Kind: rowcodec.GetArithmeticKind(left.getNumericType().Kind, right.getNumericType().Kind), Scale: max(left.Scale, right.Scale)}
-	var operator expression.Operator
-	var compute func(left, right Value) (Value, error)
-	switch operatorText {
-	case ast.PlusStr:
-		operator, compute = expression.Add, rowcodec.Add
-	case ast.MinusStr:
-		operator, compute = expression.Subtract, rowcodec.Subtract
-	case ast.MultStr:
-		operator, compute, resultType.Scale = expression.Multiply, rowcodec.Multiply, left.Scale+right.Scale
-	case ast.DivStr:
-		if compute, resultType.Scale = divideUnrounded, left.Scale+rowcodec.DivisionScaleIncrement; resultType.Kind.IsExact() {
-			resultType.Kind = rowcodec.KindDecimal
-		}
-	case ast.IntDivStr:
-		if compute, resultType = rowcodec.IntegerDivide, integerType; left.Kind == rowcodec.KindUint || right.Kind == rowcodec.KindUint {
-			resultType = unsignedType
-		}
-	case ast.ModStr:
-		if compute = rowcodec.Modulo; resultType.Kind.IsInteger() {
-			resultType.Kind = left.Kind
-		}
-	default:
-		return c.Fail(sqlerror.New(sqlerror.NotSupported, "hotsplit does not support the operator %s", operatorText))
+	operation, found := arithmeticOperations[operatorText]
+	if !found {
+		return c.Fail(syntax.NewUnsupportedError("the operator %s", operatorText))
 	}
-	if resultType.Scale = min(resultType.Scale, rowcodec.MaxDecimalScale); resultType.Kind != rowcodec.KindDecimal {
-		resultType.Scale = 0
-	}
-	result := newStrictFunction(resultType, []*Expression{left.GetUnrounded(), right.GetUnrounded()}, func(values []Value) (Value, error) {
-		value, err := compute(values[0], values[1])
-		if err == nil && value.IsNull() {
-			err = c.warn(sqlerror.DivisionByZero, "Division by 0")
+	operands, hasExtraDigits := []*Expression{left, right}, false
+	for index, operand := range operands {
+		if operatorText == ast.IntDivStr && operand.getNumericType().isFloating() {
+			operand = c.toDecimal(operand)
 		}
-		return value, err
+		operand = c.toNumeric(operand)
+		operands[index], hasExtraDigits = operand.GetUnrounded(), hasExtraDigits || operand.unrounded != nil
+	}
+	resultType := getArithmeticType(operatorText, operands[0].getNumericType(), operands[1].getNumericType())
+	result := newFunction(resultType, operands, func(values []Value) (Value, error) {
+		if values[0].IsNull() || values[1].IsNull() {
+			return Value{}, nil
+		}
+		if resultType.Kind == rowcodec.KindDecimal && values[0].Kind().IsInteger() {
+			values[0] = values[0].Rescale(0)
+		}
+		switch value, err := operation.compute(values[0], values[1]); {
+		case err != nil:
+			return Value{}, err
+		case value.IsNull():
+			return value, c.warn(sqlerror.DivisionByZero, "Division by 0")
+		case resultType.Kind == rowcodec.KindDouble:
+			return resultType.Cast(value)
+		default:
+			return value, checkDigitCount(value)
+		}
 	})
-	if operatorText == ast.DivStr || left.unrounded != nil || right.unrounded != nil {
-		return newRounded(result)
+	switch {
+	case resultType.Kind == rowcodec.KindDouble && resultType.Scale > 0:
+		return result
+	case operatorText == ast.DivStr || hasExtraDigits ||
+		resultType.Scale == rowcodec.MaxDecimalScale:
+		return newRoundedIf(resultType.Kind == rowcodec.KindDecimal, result)
+	case resultType.Kind == rowcodec.KindDecimal:
+		// An operand from IF can have fewer digits than its type.
+		rounded := newUnaryFunction(resultType, result, resultType.Cast)
+		rounded.Operands, result = operands, rounded
 	}
-	return result.withOperator(operator)
+	return result.withOperator(operation.operator)
 }
 
-// newRounded rounds a decimal that has more digits than its type's scale.
-func newRounded(unrounded *Expression) *Expression {
-	if unrounded.Kind != rowcodec.KindDecimal {
+// checkDigitCount refuses a decimal that MySQL would cut off, because it exceeds maxDigitGroupCount.
+func checkDigitCount(value Value) error {
+	if value.Text() != "" && countDigitGroups(value.CountDigits()-value.Scale())+countDigitGroups(value.Scale()) > maxDigitGroupCount {
+		return sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range: %s", value)
+	}
+	return nil
+}
+
+func countDigitGroups(digitCount int) int {
+	return (digitCount + digitGroupLength - 1) / digitGroupLength
+}
+
+// newRoundedIf rounds a decimal to its type's scale if hasExtraDigits, and keeps those for GetUnrounded.
+func newRoundedIf(hasExtraDigits bool, unrounded *Expression) *Expression {
+	if !hasExtraDigits {
 		return unrounded
 	}
 	result := newUnaryFunction(unrounded.Type, unrounded, unrounded.Cast)
@@ -117,7 +146,10 @@ func divideUnrounded(left, right Value) (Value, error) {
 	if !left.Kind().IsExact() || !right.Kind().IsExact() || !right.IsTrue() {
 		return rowcodec.Divide(left, right)
 	}
-	roundUp := func(scale int) int { return (scale + divisionDigitGroup - 1) / divisionDigitGroup * divisionDigitGroup }
+	if !left.IsTrue() {
+		return rowcodec.NewDecimal(0, 0), nil
+	}
+	roundUp := func(scale int) int { return countDigitGroups(scale) * digitGroupLength }
 	scale := max(roundUp(left.Scale())+roundUp(right.Scale()), roundUp(left.Scale()+right.Scale()+rowcodec.DivisionScaleIncrement))
 	scale = min(scale, roundUp(rowcodec.MaxDecimalScale))
 	dividend := new(big.Int).Mul(left.GetCoefficient(), getPowerOfTen(scale+right.Scale()))
@@ -139,11 +171,11 @@ func (c Compiler) compileUnary(node *ast.UnaryExpr) *Expression {
 	case ast.UPlusStr:
 		return operand
 	case ast.UMinusStr:
-		return c.newNegation(c.toNumeric(operand))
+		return c.newNegation(c.toUnaryOperand(operand))
 	case ast.BangStr:
-		return newNot(operand)
+		return newNot(c.toCondition(operand))
 	case ast.TildaStr:
-		return newUnaryFunction(unsignedType, operand, func(value Value) (Value, error) { return rowcodec.NewUint(^toBits(value)), nil })
+		return c.newComplement(operand)
 	case "binary":
 		return c.newCharacterSetCast(operand, operator, coercibilityColumn)
 	default:
@@ -160,141 +192,23 @@ func (c Compiler) compileUnary(node *ast.UnaryExpr) *Expression {
 
 func (c Compiler) newNegation(operand *Expression) *Expression {
 	resultType := operand.getNumericType()
-	if operand.Kind == rowcodec.KindUint {
-		if resultType = integerType; operand.IsConstant() {
+	if operand.Kind.IsInteger() {
+		// MySQL makes room for the negation of a constant whose highest bit is set.
+		if resultType = integerType; c.getConstantValue(operand).Int() < 0 {
 			resultType.Kind = rowcodec.KindDecimal
 		}
 	}
 	negation := newUnaryFunction(resultType, operand.GetUnrounded(), func(value Value) (Value, error) {
-		if resultType.Kind == rowcodec.KindDecimal {
-			value = value.Rescale(value.Scale())
+		switch resultType.Kind {
+		case rowcodec.KindDouble:
+			return rowcodec.NewFixedDouble(-value.Float(), resultType.Scale), nil
+		case rowcodec.KindDecimal:
+			value = value.Rescale(max(value.Scale(), resultType.Scale))
 		}
 		return rowcodec.Negate(value)
 	})
 	if operand.unrounded != nil {
-		return newRounded(negation)
+		return newRoundedIf(true, negation)
 	}
 	return negation.withOperator(expression.Negate)
-}
-
-// toWholeNumber rounds a number, and truncates a string's numeric prefix.
-func toWholeNumber(value Value) *big.Int {
-	if value.Kind().IsString() && value.Kind() != rowcodec.KindHex {
-		if decimal, ok := value.ToDecimal(); ok {
-			return new(big.Int).Quo(decimal.GetCoefficient(), getPowerOfTen(decimal.Scale()))
-		}
-	}
-	if number, _ := value.ToNumber(); number.Kind().IsExact() {
-		return number.Rescale(0).GetCoefficient()
-	}
-	whole, _ := big.NewFloat(math.RoundToEven(value.ToDouble())).Int(nil)
-	return whole
-}
-
-// toInteger converts a count or a position, saturating at the range of int64.
-func toInteger(value Value) int64 {
-	if value.Kind() == rowcodec.KindInt {
-		return value.Int()
-	}
-	switch whole := toWholeNumber(value); {
-	case whole.IsInt64():
-		return whole.Int64()
-	case whole.Sign() < 0:
-		return math.MinInt64
-	}
-	return math.MaxInt64
-}
-
-// toBits converts an operand of a bit operation: two's complement, saturating.
-func toBits(value Value) uint64 {
-	if value.Kind().IsInteger() {
-		return value.Uint()
-	}
-	switch whole := toWholeNumber(value); {
-	case whole.IsUint64():
-		return whole.Uint64()
-	case whole.Sign() > 0:
-		return math.MaxUint64
-	}
-	return uint64(toInteger(value))
-}
-
-func newAbsoluteValue(c Compiler, arguments []*Expression) *Expression {
-	operand := c.toNumeric(arguments[0])
-	return newUnaryFunction(operand.getNumericType(), operand, func(value Value) (Value, error) {
-		if value.Kind() == rowcodec.KindFloat {
-			value = rowcodec.NewDouble(value.Float())
-		}
-		if value.ToDouble() < 0 {
-			return rowcodec.Negate(value)
-		}
-		return value, nil
-	})
-}
-
-// rounding is how ROUND, TRUNCATE, FLOOR or CEILING treats the dropped digits.
-type rounding struct {
-	roundDouble func(float64) float64
-	// getAdjustment returns what to add to a quotient that was truncated towards zero.
-	getAdjustment func(remainder, divisor *big.Int) int
-}
-
-var (
-	roundToNearest = rounding{math.RoundToEven, func(remainder, divisor *big.Int) int {
-		if new(big.Int).Lsh(remainder, 1).CmpAbs(divisor) >= 0 {
-			return remainder.Sign()
-		}
-		return 0
-	}}
-	roundToZero = rounding{math.Trunc, func(_, _ *big.Int) int { return 0 }}
-	roundDown   = rounding{math.Floor, func(remainder, _ *big.Int) int { return min(remainder.Sign(), 0) }}
-	roundUp     = rounding{math.Ceil, func(remainder, _ *big.Int) int { return max(remainder.Sign(), 0) }}
-)
-
-func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
-	operand, digitCount := c.toNumeric(arguments[0]), NewConstant(rowcodec.NewInt(0))
-	if len(arguments) > 1 {
-		digitCount = arguments[1]
-	}
-	resultType := operand.getNumericType()
-	if scale, isConstant := c.evaluateConstant(digitCount); isConstant && resultType.Kind == rowcodec.KindDecimal {
-		resultType.Scale = int(min(max(scale, 0), rowcodec.MaxDecimalScale))
-	}
-	return newStrictFunction(resultType, []*Expression{operand.GetUnrounded(), digitCount}, func(values []Value) (Value, error) {
-		const maxDigitCount = 308
-		scale := int(min(max(toInteger(values[1]), -maxDigitCount), maxDigitCount))
-		if !values[0].Kind().IsExact() {
-			return rowcodec.NewDouble(r.applyToDouble(values[0].Float(), scale)), nil
-		}
-		return r.applyToExact(values[0], scale, resultType)
-	})
-}
-
-func (r rounding) applyToDouble(number float64, scale int) float64 {
-	factor := math.Pow10(max(scale, -scale))
-	switch {
-	case scale < 0:
-		return r.roundDouble(number/factor) * factor
-	case math.IsInf(number*factor, 0):
-		return number
-	}
-	return r.roundDouble(number*factor) / factor
-}
-
-func (r rounding) applyToExact(value Value, scale int, resultType Type) (Value, error) {
-	coefficient := value.GetCoefficient()
-	if droppedCount := value.Scale() - scale; droppedCount > 0 {
-		divisor := getPowerOfTen(droppedCount)
-		quotient, remainder := new(big.Int).QuoRem(coefficient, divisor, new(big.Int))
-		coefficient = quotient.Mul(quotient.Add(quotient, big.NewInt(int64(r.getAdjustment(remainder, divisor)))), divisor)
-	}
-	switch {
-	case resultType.Kind == rowcodec.KindDecimal:
-		return rowcodec.NewBigDecimal(coefficient, value.Scale()).Rescale(resultType.Scale), nil
-	case resultType.Kind == rowcodec.KindInt && coefficient.IsInt64():
-		return rowcodec.NewInt(coefficient.Int64()), nil
-	case resultType.Kind == rowcodec.KindUint && coefficient.IsUint64():
-		return rowcodec.NewUint(coefficient.Uint64()), nil
-	}
-	return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in 'round(%s,%d)'", value, scale)
 }

@@ -2,16 +2,16 @@ package scalar
 
 import (
 	"math"
-	"math/big"
 	"strconv"
 	"strings"
-	"time"
+	"unicode/utf8"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/temporal"
 )
 
 func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
@@ -19,16 +19,19 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 	length, scale := parseLength(node.Type.Length, -1), parseLength(node.Type.Scale, 0)
 	switch strings.ToLower(node.Type.Type) {
 	case "signed":
-		return newUnaryFunction(integerType, operand, func(value Value) (Value, error) {
-			if value.Kind() == rowcodec.KindUint || value.Kind().IsString() {
-				return rowcodec.NewInt(int64(toBits(value))), nil
-			}
-			return rowcodec.NewInt(toInteger(value)), nil
+		return newUnaryFunction(integerType, c.toBits(operand), func(value Value) (Value, error) {
+			return rowcodec.NewInt(value.Int()), nil
 		})
 	case "unsigned":
-		return newUnaryFunction(unsignedType, operand, func(value Value) (Value, error) { return rowcodec.NewUint(toBits(value)), nil })
+		return c.toBits(operand)
 	case "double", "real":
-		return newUnaryFunction(doubleType, c.toNumeric(operand).GetUnrounded(), doubleType.Cast)
+		return c.toDouble(operand)
+	case "float":
+		const singlePrecisionBits = 24
+		if length > singlePrecisionBits {
+			return c.toDouble(operand)
+		}
+		return newUnaryFunction(Type{Kind: rowcodec.KindFloat}, c.toDouble(operand), castToFloat)
 	case "decimal":
 		return c.newDecimalCast(operand, length, scale)
 	case "char", "nchar":
@@ -40,23 +43,32 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 		if length < 0 {
 			return text
 		}
-		return newSubstring(c, []*Expression{text, NewConstant(rowcodec.NewInt(1)), NewConstant(rowcodec.NewInt(int64(length)))})
+		return c.newTruncation(text, length)
 	case "binary":
 		data := c.newCharacterSetCast(operand, "binary", coercibilityColumn)
 		if length < 0 {
 			return data
 		}
-		return newPadding(false)(c, []*Expression{data, NewConstant(rowcodec.NewInt(int64(length))), NewConstant(rowcodec.NewBytes([]byte{0}))})
+		return newPadding(false)(c, []*Expression{
+			c.newTruncation(data, length), NewConstant(rowcodec.NewInt(int64(length))), NewConstant(rowcodec.NewBytes([]byte{0})),
+		})
 	case "date":
-		return c.newTemporalCast(operand, Type{Kind: rowcodec.KindDate})
+		return c.newTemporalCast(c.toDateTime(operand), dateType)
 	case "datetime":
-		return c.newRoundingCast(operand, Type{Kind: rowcodec.KindDateTime, Scale: c.checkTemporalScale(max(length, 0))})
+		return c.newTemporalCast(c.toDateTime(operand), c.newTemporalType(rowcodec.KindDateTime, max(length, 0)))
 	case "time":
-		return c.newRoundingCast(operand, Type{Kind: rowcodec.KindTime, Scale: c.checkTemporalScale(max(length, 0))})
+		return c.newTemporalCast(c.toTime(operand), c.newTemporalType(rowcodec.KindTime, max(length, 0)))
 	case "json":
 		return c.newJSONCast(operand)
 	}
 	return c.failUnsupported(node)
+}
+
+func castToFloat(value Value) (Value, error) {
+	if math.Abs(value.Float()) > math.MaxFloat32 {
+		return Value{}, errDoubleOverflow
+	}
+	return rowcodec.NewFloat(float32(value.Float())), nil
 }
 
 func parseLength(literal *ast.SQLVal, defaultLength int) int {
@@ -68,12 +80,12 @@ func parseLength(literal *ast.SQLVal, defaultLength int) int {
 	return int(length)
 }
 
-func (c Compiler) checkTemporalScale(scale int) int {
-	if scale < 0 || scale > maxTemporalScale {
-		c.Fail(sqlerror.New(sqlerror.PrecisionTooBig, "Too big precision %d specified. Maximum is %d", scale, maxTemporalScale))
-		return 0
+func (c Compiler) newTemporalType(kind rowcodec.Kind, scale int) Type {
+	if scale < 0 || scale > temporal.MaxScale {
+		c.Fail(sqlerror.New(sqlerror.PrecisionTooBig, "Too big precision %d. Maximum is %d", scale, temporal.MaxScale))
+		scale = 0
 	}
-	return scale
+	return Type{Kind: kind, Scale: scale}
 }
 
 func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Expression {
@@ -85,15 +97,12 @@ func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Exp
 		return c.Fail(err)
 	}
 	resultType := Type{Kind: rowcodec.KindDecimal, Scale: scale}
-	return newUnaryFunction(resultType, operand.GetUnrounded(), func(value Value) (Value, error) {
+	return newUnaryFunction(resultType, c.toDecimal(operand), func(value Value) (Value, error) {
 		if decimal, err := resultType.Cast(value); err == nil && decimal.CountDigits() <= precision {
 			return decimal, nil
 		}
-		largest := new(big.Int).Sub(getPowerOfTen(precision), big.NewInt(1))
-		if value.ToDouble() < 0 {
-			largest.Neg(largest)
-		}
-		return rowcodec.NewBigDecimal(largest, scale), c.warn(sqlerror.OutOfRange, "Out of range value for DECIMAL(%d,%d): '%.70s'", precision, scale, value)
+		return newLargestDecimal(value, precision, scale),
+			c.warn(sqlerror.OutOfRange, "Out of range value for DECIMAL(%d,%d): '%.70s'", precision, scale, value)
 	})
 }
 
@@ -113,63 +122,49 @@ func (c Compiler) compileCollate(node *ast.CollateExpr) *Expression {
 	if err != nil {
 		return c.Fail(err)
 	}
-	return c.newCollationCast(c.Compile(node.Expr), collation, coercibilityExplicit)
-}
-
-func (c Compiler) newCollationCast(operand *Expression, collation *rowcodec.Collation, coercibility int) *Expression {
-	resultType, _ := getStringType(Type{Collation: collation, coercibility: coercibility})
-	return newUnaryFunction(resultType, operand, func(value Value) (Value, error) {
-		if !collation.CanRepresent(getText(value)) {
-			return Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: %.40q", collation.CharacterSet, getText(value))
-		}
-		return resultType.Cast(value)
-	})
-}
-
-// newTemporalCast yields NULL, with a warning, for an invalid value.
-func (c Compiler) newTemporalCast(operand *Expression, resultType Type) *Expression {
-	return newUnaryFunction(resultType, operand, func(value Value) (Value, error) {
-		if resultType.Kind == rowcodec.KindTime {
-			if converted, ok := value.ToTime(); ok {
-				return rowcodec.NewTime(converted.Duration().Truncate(getScaleUnit(resultType.Scale)), resultType.Scale), nil
-			}
-		} else if converted, ok := value.ToDateTime(); ok {
-			if resultType.Kind == rowcodec.KindDate {
-				return rowcodec.NewDate(converted.Time()), nil
-			}
-			return newTruncatedDateTime(converted.Time(), resultType.Scale), nil
-		}
-		return Value{}, c.warn(sqlerror.IncorrectTemporalValue, "Incorrect datetime value: '%.60s'", value)
-	})
-}
-
-// newRoundingCast is newTemporalCast, but rounds the fraction instead of truncating it.
-func (c Compiler) newRoundingCast(operand *Expression, resultType Type) *Expression {
-	unit := getScaleUnit(resultType.Scale)
-	return newUnaryFunction(resultType, c.newTemporalCast(operand, Type{Kind: resultType.Kind, Scale: maxTemporalScale}), func(value Value) (Value, error) {
-		if resultType.Kind == rowcodec.KindTime {
-			return rowcodec.NewTime(value.Duration().Round(unit), resultType.Scale), nil
-		}
-		if instant := value.Time().Round(unit); instant.Year() <= maxYear {
-			return rowcodec.NewDateTime(instant, resultType.Scale), nil
-		}
-		return Value{}, c.warn(sqlerror.DateTimeOverflow, "Datetime function: datetime field overflow")
-	})
-}
-
-func getScaleUnit(scale int) time.Duration { return time.Second / time.Duration(math.Pow10(scale)) }
-
-func newTruncatedDateTime(instant time.Time, scale int) Value {
-	return rowcodec.NewDateTime(instant.Truncate(getScaleUnit(scale)), scale)
-}
-
-func (c Compiler) newJSONCast(operand *Expression) *Expression {
-	columnType, err := rowcodec.NewType(&protocol.ColumnType{Kind: protocol.TypeKind_TYPE_JSON})
-	if err != nil {
-		return c.Fail(err)
+	operand := c.Compile(node.Expr)
+	if operand.Collation != nil && operand.Collation.CharacterSet != collation.CharacterSet && !operand.IsConstant() ||
+		operand.Collation == rowcodec.BinaryCollation && collation != operand.Collation {
+		return c.Fail(sqlerror.New(sqlerror.CollationMismatch,
+			"COLLATION '%s' is not valid for CHARACTER SET '%s'", collation.Name, operand.Collation.CharacterSet))
 	}
-	column := &rowcodec.Column{Type: columnType, Name: "CAST"}
-	return newUnaryFunction(jsonType, operand, func(value Value) (Value, error) {
-		return column.Convert(rowcodec.NewString(getText(value)), 1)
+	return c.newCollationCast(operand, collation, coercibilityExplicit)
+}
+
+// newCollationCast replaces a character that the character set lacks by "?". Invalid bytes give NULL.
+func (c Compiler) newCollationCast(operand *Expression, collation *rowcodec.Collation, coercibility int) *Expression {
+	resultType := newStringType(collation, coercibility)
+	if collation == rowcodec.BinaryCollation {
+		operand = c.toBytes(operand)
+	}
+	return newUnaryFunction(resultType, c.toText(operand), func(value Value) (Value, error) {
+		text := collation.DecodeText(value)
+		switch {
+		case collation.CanRepresent(text):
+		case value.Kind() == rowcodec.KindBytes || !utf8.ValidString(text):
+			return Value{}, c.warn(sqlerror.InvalidCharacterString,
+				"Invalid %s character string: %.40q", collation.CharacterSet, text)
+		default:
+			text = strings.Map(func(character rune) rune {
+				if collation.CanRepresent(string(character)) {
+					return character
+				}
+				return '?'
+			}, text)
+		}
+		return resultType.newText(text)
+	})
+}
+
+// newTruncation keeps the first length characters, with a warning if there are more.
+func (c Compiler) newTruncation(operand *Expression, length int) *Expression {
+	return newUnaryFunction(operand.Type, operand, func(value Value) (Value, error) {
+		head, tail := operand.cutCharacters(value.Text(), int64(length))
+		if tail != "" {
+			if err := c.warnTruncated("CHAR", value); err != nil {
+				return Value{}, err
+			}
+		}
+		return operand.newText(head)
 	})
 }

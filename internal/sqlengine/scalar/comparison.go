@@ -1,7 +1,7 @@
 package scalar
 
 import (
-	"encoding/json"
+	"math"
 	"slices"
 	"strings"
 
@@ -9,7 +9,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // minHashedCandidateCount is the length from which an IN list is hashed.
@@ -56,15 +55,6 @@ func (c Compiler) compileRow(node ast.Expr) []*Expression {
 	return c.compileAll(node)
 }
 
-// resolveCollation returns the collation in which operands are compared.
-func (c Compiler) resolveCollation(operands ...*Expression) *rowcodec.Collation {
-	stringType, ok := getStringType(ListTypes(operands)...)
-	if !ok {
-		c.Fail(sqlerror.New(sqlerror.IllegalCollationMix, "Illegal mix of collations (%s and another); add COLLATE to one operand", stringType.Collation.Name))
-	}
-	return stringType.Collation
-}
-
 // keepsColumnCollations reports whether every operand that is not a constant is
 // compared in its own collation, as keys and stores compare it.
 func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression) bool {
@@ -75,35 +65,39 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 
 // NewComparison returns a comparison of two values.
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
-	operands := []*Expression{unquoteJSON(left, right), unquoteJSON(right, left)}
-	collation := c.resolveCollation(operands...)
-	comparison := newFunction(booleanType, operands, func(values []Value) (Value, error) {
-		if values[0].IsNull() || values[1].IsNull() {
-			if operator == expression.NullSafeEqual {
-				return rowcodec.NewBoolean(values[0].IsNull() == values[1].IsNull()), nil
-			}
-			return Value{}, nil
+	operands := []*Expression{left, right}
+	collation := c.convertComparands(operands)
+	isJSON, tolerance := operands[0].IsJSON, getTolerance(operands[0].Type, operands[1].Type)
+	compare := func(values []Value) (Value, error) {
+		var order int
+		switch {
+		case values[0].IsNull() || values[1].IsNull():
+			return rowcodec.NewBoolean(values[0].IsNull() == values[1].IsNull()), nil
+		case isJSON:
+			order = compareJSON(values[0], values[1])
+		case tolerance == 0 || math.Abs(values[0].ToDouble()-values[1].ToDouble()) >= tolerance:
+			order, _ = rowcodec.Compare(values[0], values[1], collation)
 		}
-		return rowcodec.NewBoolean(satisfies(operator, rowcodec.CompareValues(values[0], values[1], collation))), c.checkNumericText(values)
-	})
-	if keepsColumnCollations(collation, operands) {
+		return rowcodec.NewBoolean(satisfies(operator, order)), nil
+	}
+	build := newStrictFunction
+	if operator == expression.NullSafeEqual {
+		build = newFunction
+	}
+	comparison := build(booleanType, operands, compare)
+	if tolerance == 0 && keepsColumnCollations(collation, operands) {
 		comparison.Operator = operator
 	}
 	return comparison
 }
 
-// checkNumericText warns if one of two compared values is a number and the other
-// is text that is not. In a write that is an error, so that
-// "DELETE ... WHERE name = 0" does not delete every row.
-func (c Compiler) checkNumericText(values []Value) error {
-	for index, value := range values {
-		if value.Kind() == rowcodec.KindString && value.Text() != "" && values[1-index].Kind().IsNumber() {
-			if _, isComplete := value.ToNumber(); !isComplete {
-				return c.warn(sqlerror.IncorrectTemporalValue, "Truncated incorrect DOUBLE value: '%.60s'", value.Text())
-			}
-		}
+// getTolerance returns the difference below which MySQL takes two numbers for equal:
+// half a unit of the last digit if one is a double and both have fixed scales.
+func getTolerance(left, right Type) float64 {
+	if left.Kind != rowcodec.KindDouble && right.Kind != rowcodec.KindDouble || left.isFloating() || right.isFloating() {
+		return 0
 	}
-	return nil
+	return 0.5 / math.Pow10(max(left.Scale, right.Scale))
 }
 
 func satisfies(operator expression.Operator, order int) bool {
@@ -120,25 +114,6 @@ func satisfies(operator expression.Operator, order int) bool {
 		return order >= 0
 	}
 	return order == 0
-}
-
-// unquoteJSON lets a JSON string that a function extracted equal an SQL string.
-func unquoteJSON(operand, other *Expression) *Expression {
-	if !operand.IsJSON || operand.Schema != nil || other.IsJSON {
-		return operand
-	}
-	resultType := operand.Type
-	resultType.IsJSON = false
-	return newUnaryFunction(resultType, operand, func(value Value) (Value, error) {
-		var text string
-		switch {
-		case strings.HasPrefix(value.Text(), `"`) && json.Unmarshal(value.Bytes(), &text) == nil:
-			return rowcodec.NewString(text), nil
-		case other.Kind.IsNumber() && value.Text() == "true":
-			return rowcodec.NewString("1"), nil
-		}
-		return value, nil
-	})
 }
 
 // newRowComparison compares two rows in lexicographic order.
@@ -174,6 +149,7 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
+	c.convertRangeOperands(arguments)
 	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
 		return newLogical(expression.And,
 			c.NewComparison(expression.GreaterOrEqual, operands[0], operands[1]),
@@ -195,6 +171,11 @@ func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
 			return c.failColumnCount(len(left))
 		}
 	}
+	if len(left) == 1 {
+		operands := slices.Concat(left, slices.Concat(candidates...))
+		c.convertListOperands(operands)
+		left, candidates = operands[:1:1], slices.Collect(slices.Chunk(operands[1:], 1))
+	}
 	result := newWithSharedOperands(left, func(operands []*Expression) *Expression {
 		equalities := make([]*Expression, len(candidates))
 		for index, candidate := range candidates {
@@ -206,9 +187,13 @@ func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
 		return equality.Operator != expression.Equal || equality.Operands[0] != left[0]
 	})
 	if isStorable && !result.IsVolatile {
+		for index, equality := range result.Operands {
+			candidates[index] = equality.Operands[1:] // As converted for left.
+		}
 		result.Operator, result.Operands = expression.In, slices.Concat(left, slices.Concat(candidates...))
 	}
-	if len(candidates) >= minHashedCandidateCount {
+	isRounded := func(operand *Expression) bool { return operand.unrounded != nil }
+	if len(candidates) >= minHashedCandidateCount && !slices.ContainsFunc(left, isRounded) {
 		c.hashCandidates(result, left, candidates)
 	}
 	return result
@@ -219,7 +204,7 @@ func (c Compiler) hashCandidates(in *Expression, left []*Expression, candidates 
 	hashTypes := getHashTypes(ListTypes(left), ListTypes(candidates[0]))
 	for _, candidate := range candidates {
 		if hashTypes == nil || !slices.Equal(hashTypes, getHashTypes(ListTypes(left), ListTypes(candidate))) ||
-			slices.ContainsFunc(candidate, func(item *Expression) bool { return !item.IsConstant() }) {
+			slices.ContainsFunc(candidate, func(item *Expression) bool { return !item.IsConstant() || item.unrounded != nil }) {
 			return
 		}
 	}

@@ -1,7 +1,6 @@
 package scalar
 
 import (
-	"encoding/hex"
 	"math/big"
 	"strconv"
 	"strings"
@@ -46,6 +45,9 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 	}
 	return c.reserveResult(c.compileNode(node))
 }
+
+// CompileCondition compiles an expression of which only the truth matters.
+func (c Compiler) CompileCondition(node ast.Expr) *Expression { return c.toCondition(c.Compile(node)) }
 
 // EvaluateLiteral computes a node for which IsLiteral holds, and retains nothing.
 func (c Compiler) EvaluateLiteral(node ast.Expr) (Value, error) {
@@ -99,13 +101,14 @@ func (c Compiler) compileNode(node ast.Expr) *Expression {
 	case *ast.OrExpr:
 		return newLogical(expression.Or, c.compileChain(nil, node, expression.Or)...)
 	case *ast.XorExpr:
-		return newStrictFunction(booleanType, c.compileAll(node.Left, node.Right), func(values []Value) (Value, error) {
+		operands := []*Expression{c.CompileCondition(node.Left), c.CompileCondition(node.Right)}
+		return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
 			return rowcodec.NewBoolean(values[0].IsTrue() != values[1].IsTrue()), nil
 		})
 	case *ast.NotExpr:
-		return newNot(c.Compile(node.Expr))
+		return newNot(c.CompileCondition(node.Expr))
 	case *ast.IsExpr:
-		return compileIs(c.Compile(node.Expr), node.Operator)
+		return c.newIs(c.Compile(node.Expr), node.Operator)
 	case *ast.ComparisonExpr:
 		return c.compileComparison(node)
 	case *ast.RangeCond:
@@ -150,7 +153,7 @@ func (c Compiler) compileChain(operands []*Expression, node ast.Expr, operator e
 	if or, ok := node.(*ast.OrExpr); ok && operator == expression.Or {
 		return c.compileChain(c.compileChain(operands, or.Left, operator), or.Right, operator)
 	}
-	return append(operands, c.Compile(node))
+	return append(operands, c.CompileCondition(node))
 }
 
 func (c Compiler) failUnsupported(node ast.Expr) *Expression {
@@ -163,6 +166,9 @@ func (c Compiler) failColumnCount(expectedCount int) *Expression {
 
 // newLiteral returns a constant that has the session's collation if it is a string.
 func (c Compiler) newLiteral(value Value) *Expression {
+	if value.IsJSON() {
+		value = rowcodec.NewString(value.Text()) // A variable holds a document as text.
+	}
 	literal := NewConstant(value)
 	if value.Kind() == rowcodec.KindString {
 		literal.Collation = c.Collation
@@ -178,8 +184,7 @@ func (c Compiler) compileLiteral(node *ast.SQLVal) *Expression {
 	case ast.IntVal, ast.FloatVal:
 		value, ok = rowcodec.ParseNumber(string(text))
 	case ast.HexNum, ast.HexVal:
-		digits := strings.TrimPrefix(strings.ToLower(string(text)), "0x")
-		data, err := hex.DecodeString(strings.Repeat("0", len(digits)%2) + digits)
+		data, err := decodeHex(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
 		value, ok = rowcodec.NewHex(data), err == nil
 	case ast.BitVal:
 		var number big.Int
@@ -195,7 +200,9 @@ func (c Compiler) compileLiteral(node *ast.SQLVal) *Expression {
 	if !ok {
 		return c.Fail(sqlerror.New(sqlerror.IllegalValue, "Illegal value '%.60s' found during parsing", node.Val))
 	}
-	return c.newLiteral(value)
+	literal := c.newLiteral(value)
+	literal.isParameter = node.Type == ast.ValArg
+	return literal
 }
 
 // IsVariable reports whether name is a user or system variable.
@@ -228,14 +235,14 @@ func (c Compiler) compileVariable(node *ast.ColName) *Expression {
 	return c.newLiteral(value)
 }
 
-// evaluateConstant returns the integer value of an operand that a result type depends on.
-func (c Compiler) evaluateConstant(operand *Expression) (number int64, ok bool) {
+// getConstantValue evaluates an operand that a result type depends on. The result is NULL unless it is a constant.
+func (c Compiler) getConstantValue(operand *Expression) Value {
 	if c.err != nil || !operand.IsConstant() {
-		return 0, false
+		return Value{}
 	}
 	value, err := operand.Evaluate()
 	if err != nil {
 		c.Fail(err)
 	}
-	return toInteger(value), true
+	return value
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -41,11 +40,10 @@ type Environment struct {
 	// FieldVariables are the user variables, with their "@", that LOAD DATA sets for each record.
 	FieldVariables []Field
 
-	err            error
-	reservedBytes  int
-	checkCount     int
-	nodeCount      int
-	libraryContext *sql.Context
+	err           error
+	reservedBytes int
+	checkCount    int
+	nodeCount     int
 }
 
 // Fail records a compilation error and returns a placeholder.
@@ -70,7 +68,10 @@ func (e *Environment) CheckInterrupt() error {
 
 // warn records a warning, or returns it as an error in a write.
 func (e *Environment) warn(code sqlerror.Code, format string, arguments ...any) error {
-	warning := sqlerror.New(code, format, arguments...)
+	return e.addWarning(sqlerror.New(code, format, arguments...))
+}
+
+func (e *Environment) addWarning(warning *sqlerror.Error) error {
 	if e.IsWrite {
 		return warning
 	}
@@ -83,19 +84,7 @@ func (e *Environment) IsUTC() bool { return e.Location == time.UTC }
 
 // GetNow returns the statement's start in the session's time zone.
 func (e *Environment) GetNow(scale int) Value {
-	return newTruncatedDateTime(e.toLocalTime(e.Now), scale)
-}
-
-// toLocalTime returns the session's wall clock at instant, labelled as UTC.
-func (e *Environment) toLocalTime(instant time.Time) time.Time {
-	_, offset := instant.In(e.Location).Zone()
-	return instant.UTC().Add(time.Duration(offset) * time.Second)
-}
-
-// toInstant is the inverse of toLocalTime.
-func (e *Environment) toInstant(local time.Time) time.Time {
-	year, month, day := local.Date()
-	return time.Date(year, month, day, local.Hour(), local.Minute(), local.Second(), local.Nanosecond(), e.Location)
+	return rowcodec.NewLocalDateTime(e.Now.Truncate(getScaleUnit(scale)), e.Location, scale)
 }
 
 // NewStoredColumn refers to a column of a stored table.
@@ -106,24 +95,35 @@ func (e *Environment) NewStoredColumn(source *Source, schema *rowcodec.Schema, c
 		IsJSON: column.Kind == protocol.TypeKind_TYPE_JSON, Schema: schema, SchemaColumnIndex: columnIndex,
 	})
 	if column.Kind == protocol.TypeKind_TYPE_TIMESTAMP && !e.IsUTC() {
-		result.isConverted = true
-		result.Evaluate = func() (Value, error) {
-			value := source.Row[columnIndex]
-			if value.IsNull() {
-				return value, nil
-			}
-			return rowcodec.NewDateTime(e.toLocalTime(value.Time()), value.Scale()), nil
-		}
+		result.isConverted, result.location = true, e.Location
+	}
+	if result.isConverted || result.IsJSON {
+		result.Evaluate = func() (Value, error) { return e.convertFromStorage(column, source.Row[columnIndex]), nil }
 	}
 	return result
 }
 
+func (e *Environment) convertFromStorage(column *rowcodec.Column, value Value) Value {
+	switch {
+	case value.IsNull():
+	case column.Kind == protocol.TypeKind_TYPE_TIMESTAMP:
+		return rowcodec.NewLocalDateTime(value.Time(), e.Location, value.Scale())
+	case column.Kind == protocol.TypeKind_TYPE_JSON:
+		return rowcodec.NewJSON(value.Text())
+	}
+	return value
+}
+
+// ReadAsStored returns what the session would read after storing value in column.
+func (e *Environment) ReadAsStored(column *rowcodec.Column, value Value, rowNumber int) (Value, error) {
+	stored, err := e.ConvertForStorage(column, value, rowNumber)
+	return e.convertFromStorage(column, stored), err
+}
+
 // ConvertForStorage converts value to column's type, and a TIMESTAMP to UTC.
 func (e *Environment) ConvertForStorage(column *rowcodec.Column, value Value, rowNumber int) (Value, error) {
-	if column.Kind == protocol.TypeKind_TYPE_TIMESTAMP && !e.IsUTC() && !value.IsNull() {
-		if local, ok := value.ToDateTime(); ok {
-			value = rowcodec.NewDateTime(e.toInstant(local.Time()), maxTemporalScale)
-		}
+	if value.Kind() == rowcodec.KindTime && column.ValueKind.HasDate() {
+		value, _ = e.readDateTime(value)
 	}
-	return column.Convert(value, rowNumber)
+	return column.ConvertInput(value, e.Location, rowNumber)
 }

@@ -2,7 +2,7 @@
 //
 // Comparison, arithmetic and collations come from package rowcodec, which also
 // orders the keys, so a condition means the same here and at the stores.
-// Functions without type-dependent rules come from go-mysql-server.
+// Each implicit conversion is a node of its own, chosen from the operand types.
 //
 // Invariant: an expression evaluates to NULL or to a value of its Type's kind,
 // because result metadata, hashing and sorting rely on the static type.
@@ -67,6 +67,10 @@ type Expression struct {
 	isConverted bool
 	// unrounded keeps the extra digits of a division, as MySQL does internally.
 	unrounded *Expression
+	// uncast is set for a string, such as the result of IF, that MySQL does not parse
+	// for a number. It takes that from the hexadecimal literal or date behind the string.
+	uncast      *Expression
+	isParameter bool
 }
 
 // Field is a named result column.
@@ -83,10 +87,19 @@ func NewField(name string, fieldType Type) Field {
 // Relation is a compiled query.
 type Relation struct {
 	Fields []Field
+	// Projections, unless nil, are the expressions that Run evaluates for Fields.
+	Projections []*Expression
 	// OuterSources are the tables of enclosing queries that the rows depend on.
 	OuterSources []*Source
 	// Run calls emit for each row. The row is valid only during the call.
 	Run func(emit func(row []Value) error) error
+}
+
+// ReplaceField makes the rows hold convert(field) in place of the field at index, if r has Projections.
+func (r *Relation) ReplaceField(index int, convert func(*Expression) *Expression) {
+	if r.Projections != nil {
+		r.Projections[index] = convert(r.Projections[index])
+	}
 }
 
 // NewConstant returns a literal.
@@ -147,11 +160,14 @@ func newFunction(resultType Type, operands []*Expression, compute func(values []
 	})
 }
 
-// newStrictFunction is newFunction with a NULL result for any NULL operand.
+// newStrictFunction is newFunction, but stops with a NULL result at the first NULL operand.
 func newStrictFunction(resultType Type, operands []*Expression, compute func(values []Value) (Value, error)) *Expression {
-	return newFunction(resultType, operands, func(values []Value) (Value, error) {
-		if slices.ContainsFunc(values, Value.IsNull) {
-			return Value{}, nil
+	values := make([]Value, len(operands))
+	return newOperation(resultType, operands, func() (_ Value, err error) {
+		for index, operand := range operands {
+			if values[index], err = operand.Evaluate(); err != nil || values[index].IsNull() {
+				return Value{}, err
+			}
 		}
 		return compute(values)
 	})
@@ -186,7 +202,7 @@ func EvaluateAll(expressions []*Expression, values []Value) (err error) {
 
 // Test reports whether e is true.
 func (e *Expression) Test() (bool, error) {
-	value, err := e.Evaluate()
+	value, err := e.GetUnrounded().Evaluate()
 	return value.IsTrue(), err
 }
 
@@ -196,6 +212,14 @@ func (e *Expression) GetUnrounded() *Expression {
 		return e.unrounded
 	}
 	return e
+}
+
+// PrepareForColumn returns e as MySQL reads it for an assignment to column.
+func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
+	if column.ValueKind == rowcodec.KindBytes && e.Kind.IsString() {
+		return convertCharacterSet(e, bytesType).GetUnrounded()
+	}
+	return e.GetUnrounded()
 }
 
 // IsConstant reports whether e has one value during the whole statement.
@@ -215,6 +239,9 @@ func (e *Expression) ReadsOnly(source *Source) bool {
 func (e *Expression) IsStoredColumnOf(source *Source) bool {
 	return e.Source != nil && e.Source == source && !e.isConverted
 }
+
+// isColumn reports whether e is a column of a stored table, possibly read through a derived table.
+func (e *Expression) isColumn() bool { return e.Source != nil && e.Schema != nil }
 
 // SplitConjunction returns the operands of nested ANDs.
 func SplitConjunction(condition *Expression) []*Expression {

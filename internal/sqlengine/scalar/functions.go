@@ -4,12 +4,9 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/hotsplit/hotsplit/internal/expression"
-	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -18,72 +15,72 @@ const anyCount = math.MaxInt
 type callBuilder func(Compiler, []*Expression) *Expression
 
 type builtin struct {
-	minArgumentCount, maxArgumentCount int
-	build                              callBuilder
+	// signature has a letter of convertArgument for each argument. Those after "?" are
+	// optional, and a final "*" repeats the last.
+	signature string
+	build     callBuilder
 }
 
-// lookupBuiltin returns the functions that depend on types, collations or the
-// session, or that can produce very long results. The library has the others.
-func lookupBuiltin(name string) (function builtin, found bool) {
-	if function, found = lookupStringFunction(name); found {
-		return function, true
+// builtins maps each lower-case name to its function. The tables list synonyms in one key.
+var builtins = func() map[string]builtin {
+	functions := map[string]builtin{}
+	for _, table := range []map[string]builtin{
+		controlFunctions, numberFunctions, stringFunctions, encodingFunctions, addressFunctions,
+		temporalFunctions, datePartFunctions, jsonFunctions,
+	} {
+		for names, function := range table {
+			for name := range strings.FieldsSeq(names) {
+				functions[name] = function
+			}
+		}
 	}
-	if function, found = lookupTemporalFunction(name); found {
-		return function, true
+	return functions
+}()
+
+func (b builtin) getArgumentCounts() (minCount, maxCount int) {
+	letters, repeats := strings.CutSuffix(b.signature, "*")
+	required, optional, _ := strings.Cut(letters, "?")
+	if repeats {
+		return len(required), anyCount
 	}
-	switch name {
-	case "if":
-		return builtin{3, 3, newIf}, true
-	case "ifnull":
-		return builtin{2, 2, newCoalesce}, true
-	case "coalesce":
-		return builtin{1, anyCount, newCoalesce}, true
-	case "nullif":
-		return builtin{2, 2, newNullIf}, true
-	case "isnull":
-		return builtin{1, 1, func(_ Compiler, arguments []*Expression) *Expression { return compileIs(arguments[0], ast.IsNullStr) }}, true
-	case "any_value":
-		return builtin{1, 1, func(_ Compiler, arguments []*Expression) *Expression { return arguments[0] }}, true
-	case "greatest":
-		return builtin{2, anyCount, newExtreme(1)}, true
-	case "least":
-		return builtin{2, anyCount, newExtreme(-1)}, true
-	case "field":
-		return builtin{2, anyCount, newFieldSearch}, true
-	case "abs":
-		return builtin{1, 1, newAbsoluteValue}, true
-	case "sign":
-		return builtin{1, 1, newSign}, true
-	case "round":
-		return builtin{1, 2, roundToNearest.newCall}, true
-	case "truncate":
-		return builtin{2, 2, roundToZero.newCall}, true
-	case "floor":
-		return builtin{1, 1, roundDown.newCall}, true
-	case "ceil", "ceiling":
-		return builtin{1, 1, roundUp.newCall}, true
-	case "mod":
-		return builtin{2, 2, func(c Compiler, arguments []*Expression) *Expression {
-			return c.newArithmetic(ast.ModStr, arguments[0], arguments[1])
-		}}, true
-	case "format":
-		return builtin{2, 2, newNumberFormat}, true
-	case "bin":
-		return builtin{1, 1, newRadixFormat(2)}, true
-	case "oct":
-		return builtin{1, 1, newRadixFormat(8)}, true
-	case "bit_count":
-		return builtin{1, 1, newBitCount}, true
-	case "json_unquote":
-		return builtin{1, 1, newJSONUnquote}, true
-	case "json_value":
-		return builtin{2, 2, newJSONValue}, true
-	case "last_insert_id":
-		return builtin{1, 1, newLastInsertID}, true
-	case "sleep":
-		return builtin{1, 1, newSleep}, true
+	return len(required), len(required) + len(optional)
+}
+
+func (c Compiler) newCall(function builtin, arguments ...*Expression) *Expression {
+	letters := strings.TrimSuffix(strings.Replace(function.signature, "?", "", 1), "*")
+	for index, argument := range arguments {
+		arguments[index] = c.convertArgument(argument, letters[min(index, len(letters)-1)])
 	}
-	return builtin{}, false
+	return function.build(c, arguments)
+}
+
+// convertArgument applies one letter of a signature. "a" accepts any value unchanged.
+func (c Compiler) convertArgument(argument *Expression, letter byte) *Expression {
+	switch letter {
+	case 'n':
+		return c.toNumeric(argument)
+	case 'f':
+		return c.toDouble(argument)
+	case 'i':
+		return c.toInteger(argument)
+	case 'u':
+		return c.toBits(argument)
+	case 's':
+		return c.toText(argument)
+	case 'b':
+		return c.toBytes(argument)
+	case 'd':
+		return c.toDateTime(argument)
+	case 'p':
+		return c.toDateTime(c.refuseIncompleteDate(argument))
+	case 't':
+		return c.toTime(argument)
+	case 'j':
+		return c.toJSONDocument(argument)
+	case 'v':
+		return c.toJSONValue(argument)
+	}
+	return argument
 }
 
 func (c Compiler) compileFunction(node *ast.FuncExpr) *Expression {
@@ -104,11 +101,12 @@ func (c Compiler) compileFunction(node *ast.FuncExpr) *Expression {
 	case name == "date_add" || name == "adddate" || name == "date_sub" || name == "subdate":
 		return c.compileDateAdd(node, strings.Contains(name, "sub"))
 	}
-	if function, found := lookupBuiltin(name); found {
-		arguments := c.CompileArguments(node, function.minArgumentCount, function.maxArgumentCount)
-		return function.build(c, arguments)
+	function, found := builtins[name]
+	if !found {
+		return c.Fail(sqlerror.New(sqlerror.DoesNotExist, "FUNCTION %.64s does not exist or is not supported", name))
 	}
-	return c.newLibraryCall(name, c.CompileArguments(node, 0, anyCount))
+	minCount, maxCount := function.getArgumentCounts()
+	return c.newCall(function, c.CompileArguments(node, minCount, maxCount)...)
 }
 
 // CompileArguments returns at least minCount expressions, even after an error.
@@ -140,9 +138,9 @@ func (c Compiler) compileSpecialFunction(node ast.Expr) *Expression {
 		if node.To != nil {
 			nodes = append(nodes, node.To)
 		}
-		return newSubstring(c, c.compileAll(nodes...))
+		return c.newCall(builtins["substring"], c.compileAll(nodes...)...)
 	case *ast.TrimExpr:
-		return newTrim(c.Compile(node.Str), c.Compile(node.Pattern), node.Dir)
+		return c.newTrim(c.Compile(node.Str), c.Compile(node.Pattern), node.Dir)
 	case *ast.ExtractFuncExpr:
 		return c.newExtract(node.Unit, c.Compile(node.Expr))
 	case *ast.TimestampFuncExpr:
@@ -152,57 +150,11 @@ func (c Compiler) compileSpecialFunction(node ast.Expr) *Expression {
 		}
 		return c.newTimestampDifference(node.Unit, operands[0], operands[1])
 	case *ast.CharExpr:
-		characters := c.newLibraryCall("char", c.CompileArguments(&ast.FuncExpr{Name: ast.NewColIdent("char"), Exprs: node.Exprs}, 1, anyCount))
+		characters := c.compileFunction(&ast.FuncExpr{Name: ast.NewColIdent("char"), Exprs: node.Exprs})
 		if node.Type == "" {
 			return characters
 		}
 		return c.newCharacterSetCast(characters, node.Type, coercibilityLiteral)
 	}
 	return c.failUnsupported(node)
-}
-
-// newExtreme builds GREATEST for direction 1 and LEAST for -1.
-func newExtreme(direction int) callBuilder {
-	return func(c Compiler, arguments []*Expression) *Expression {
-		resultType, collation := MergeTypes(ListTypes(arguments)...), c.resolveCollation(arguments...)
-		return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-			return resultType.Cast(slices.MaxFunc(values, func(left, right Value) int {
-				return direction * rowcodec.CompareValues(left, right, collation)
-			}))
-		})
-	}
-}
-
-func newFieldSearch(c Compiler, arguments []*Expression) *Expression {
-	collation := c.resolveCollation(arguments...)
-	return newFunction(integerType, arguments, func(values []Value) (Value, error) {
-		return rowcodec.NewInt(1 + int64(slices.IndexFunc(values[1:], func(candidate Value) bool {
-			return !candidate.IsNull() && !values[0].IsNull() && rowcodec.CompareValues(values[0], candidate, collation) == 0
-		}))), nil
-	})
-}
-
-func newSign(c Compiler, arguments []*Expression) *Expression {
-	operand, zero := c.toNumeric(arguments[0]), NewConstant(rowcodec.NewInt(0))
-	return newWithSharedOperands([]*Expression{operand}, func(operands []*Expression) *Expression {
-		return c.newArithmetic(ast.MinusStr, c.NewComparison(expression.Greater, operands[0], zero), c.NewComparison(expression.Less, operands[0], zero))
-	})
-}
-
-func newLastInsertID(c Compiler, arguments []*Expression) *Expression {
-	return newStrictFunction(unsignedType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
-		c.Session.SetLastInsertID(toBits(values[0]))
-		return rowcodec.NewUint(toBits(values[0])), nil
-	})
-}
-
-func newSleep(c Compiler, arguments []*Expression) *Expression {
-	return newStrictFunction(integerType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
-		select {
-		case <-time.After(time.Duration(min(values[0].ToDouble(), math.MaxInt32) * float64(time.Second))):
-			return rowcodec.NewInt(0), nil
-		case <-c.Context.Done():
-			return Value{}, c.Context.Err()
-		}
-	})
 }

@@ -92,6 +92,9 @@ func getRowBytes(row []Value) int {
 func CloneValue(value Value) Value {
 	switch value.Kind() {
 	case rowcodec.KindString:
+		if value.IsJSON() {
+			return rowcodec.NewJSON(strings.Clone(value.Text()))
+		}
 		return rowcodec.NewString(strings.Clone(value.Text()))
 	case rowcodec.KindBytes:
 		return rowcodec.NewBytes(bytes.Clone(value.Bytes()))

@@ -1,13 +1,14 @@
 package scalar
 
 import (
-	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -58,23 +59,12 @@ func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) 
 	return true, nil
 }
 
-func (m characterMatcher) hasPrefix(text, prefix string) bool {
-	for prefix != "" {
-		var actual, expected string
-		actual, text = m.cutCharacter(text)
-		if expected, prefix = m.cutCharacter(prefix); !m.areEqual(actual, expected) {
-			return false
-		}
-	}
-	return true
-}
-
 func (c Compiler) compileLike(node *ast.ComparisonExpr) *Expression {
 	operands := append(c.compileAll(node.Left, node.Right), NewConstant(rowcodec.NewString(`\`)))
 	if node.Escape != nil {
 		operands[2] = c.Compile(node.Escape)
 	}
-	matcher := characterMatcher{c.Environment, c.resolveCollation(operands[:2]...)}
+	matcher := characterMatcher{c.Environment, c.resolveCollation(operands[:2])}
 	return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
 		escape := getText(values[2])
 		if utf8.RuneCountInString(escape) > 1 {
@@ -85,12 +75,15 @@ func (c Compiler) compileLike(node *ast.ComparisonExpr) *Expression {
 	})
 }
 
+// newLocate compares, as MySQL does, search with each substring that has as many bytes.
 func newLocate(c Compiler, arguments []*Expression) *Expression {
-	matcher := characterMatcher{c.Environment, c.resolveCollation(arguments[:2]...)}
+	textType := arguments[1].Type
+	arguments[0] = convertCharacterSet(arguments[0], textType)
+	matcher := characterMatcher{c.Environment, textType.Collation}
 	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
-		search, text, start := getText(values[0]), getText(values[1]), int64(1)
+		search, text, start := values[0].Text(), values[1].Text(), int64(1)
 		if len(values) > 2 {
-			start = toInteger(values[2])
+			start = values[2].Int()
 		}
 		for position := int64(1); start > 0; position++ {
 			if position >= start && matcher.hasPrefix(text, search) {
@@ -105,19 +98,36 @@ func newLocate(c Compiler, arguments []*Expression) *Expression {
 	})
 }
 
-// newRegexpLike uses RE2, whose time is linear in the text.
-func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
-	flags := ""
-	if strings.HasSuffix(c.resolveCollation(arguments...).Name, "_ci") {
-		flags = "(?i)"
-	}
-	var compiled *regexp.Regexp
-	return newStrictFunction(integerType, arguments, func(values []Value) (_ Value, err error) {
-		if pattern := flags + getText(values[1]); compiled == nil || compiled.String() != pattern {
-			if compiled, err = regexp.Compile(pattern); err != nil {
-				return Value{}, sqlerror.New(sqlerror.InvalidRegexp, "Regex error: %.200s", err.Error())
-			}
+func (m characterMatcher) hasPrefix(text, prefix string) bool {
+	length := len(prefix)
+	if m.collation.CharacterSet == "latin1" {
+		head, _ := textType.cutCharacters(text, textType.countCharacters(prefix))
+		if length = len(head); textType.countCharacters(head) < textType.countCharacters(prefix) {
+			return false
 		}
-		return rowcodec.NewBoolean(compiled.MatchString(getText(values[0]))), nil
+	}
+	isWhole := length == len(text) || length < len(text) && utf8.RuneStart(text[length])
+	return strings.HasPrefix(text, prefix) || isWhole && m.collation.Compare(text[:length], prefix) == 0
+}
+
+func newStringOrder(c Compiler, arguments []*Expression) *Expression {
+	if arguments[0].Kind.HasDate() || arguments[1].Kind.HasDate() {
+		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date; use the comparison operators"))
+	}
+	collation := c.resolveCollation(arguments)
+	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
+		return rowcodec.NewInt(int64(min(max(collation.Compare(getText(values[0]), getText(values[1])), -1), 1))), nil
+	})
+}
+
+func newFindInSet(c Compiler, arguments []*Expression) *Expression {
+	collation := c.resolveCollation(arguments)
+	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
+		if getText(values[1]) == "" {
+			return rowcodec.NewInt(0), nil
+		}
+		return rowcodec.NewInt(1 + int64(slices.IndexFunc(strings.Split(getText(values[1]), ","), func(item string) bool {
+			return collation.Compare(item+",", getText(values[0])+",") == 0 // Trailing spaces count.
+		}))), nil
 	})
 }

@@ -51,12 +51,14 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 	}
 	columns := make([]*Expression, len(relation.Fields))
 	for index, field := range relation.Fields {
+		relation.ReplaceField(index, (*Expression).GetUnrounded)
 		columnType := field.Type
-		columnType.Schema = nil
+		columnType.Schema, columnType.isBoolean = nil, false
 		columns[index] = newOperation(columnType, newOuterOperand(relation), func() (Value, error) {
 			row, err := readRow()
 			return row[index], err
 		})
+		columns[index] = newRoundedIf(field.unrounded != nil, columns[index])
 	}
 	return columns
 }

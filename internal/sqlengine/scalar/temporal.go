@@ -5,214 +5,172 @@ import (
 	"strings"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/temporal"
 )
 
-const maxYear = 9999
+// maxUnixSeconds is 3001-01-18 23:59:59 UTC, the end of the range that MySQL converts between time zones.
+const maxUnixSeconds = 32536771199
 
-// intervalUnit is a number of months or of microseconds.
-type intervalUnit struct {
-	months, microseconds int64
-}
+var temporalFunctions = map[string]builtin{
+	"now current_timestamp localtime localtimestamp sysdate": {"?i", newCurrentTime(rowcodec.KindDateTime, false)},
 
-var intervalUnits = map[string]intervalUnit{
-	"microsecond": {0, 1}, "second": {0, 1e6}, "minute": {0, 60e6}, "hour": {0, 3600e6},
-	"day": {0, 86400e6}, "week": {0, 7 * 86400e6}, "month": {1, 0}, "quarter": {3, 0}, "year": {12, 0},
-}
-
-func lookupTemporalFunction(name string) (builtin, bool) {
-	switch name {
-	case "now", "current_timestamp", "localtime", "localtimestamp", "sysdate", "utc_timestamp":
-		return builtin{0, 1, newCurrentTime(rowcodec.KindDateTime, name == "utc_timestamp")}, true
-	case "curdate", "current_date", "utc_date":
-		return builtin{0, 0, newCurrentTime(rowcodec.KindDate, name == "utc_date")}, true
-	case "curtime", "current_time", "utc_time":
-		return builtin{0, 1, newCurrentTime(rowcodec.KindTime, name == "utc_time")}, true
-	case "date":
-		return builtin{1, 1, newTemporalPart(rowcodec.KindDate)}, true
-	case "time":
-		return builtin{1, 1, newTemporalPart(rowcodec.KindTime)}, true
-	case "timestamp":
-		return builtin{1, 1, newTemporalPart(rowcodec.KindDateTime)}, true
-	case "unix_timestamp":
-		return builtin{0, 1, newUnixTimestamp}, true
-	case "from_unixtime":
-		return builtin{1, 2, newFromUnixTime}, true
-	case "hour":
-		return builtin{1, 1, newClockPart(time.Hour, math.MaxInt64)}, true
-	case "minute":
-		return builtin{1, 1, newClockPart(time.Minute, time.Hour)}, true
-	case "second":
-		return builtin{1, 1, newClockPart(time.Second, time.Minute)}, true
-	case "microsecond":
-		return builtin{1, 1, newClockPart(time.Microsecond, time.Second)}, true
-	case "time_to_sec":
-		return builtin{1, 1, newTimeToSeconds}, true
-	case "timediff":
-		return builtin{2, 2, newTimeDifference}, true
-	case "week":
-		return builtin{1, 2, newWeek}, true
-	case "weekofyear":
-		return builtin{1, 1, func(c Compiler, arguments []*Expression) *Expression { return c.newDateNumber(arguments[0], "%v") }}, true
-	case "str_to_date":
-		return builtin{2, 2, newDateParser}, true
-	case "datediff":
-		return builtin{2, 2, newDateDifference}, true
-	}
-	return builtin{}, false
+	"curdate current_date": {"", newCurrentTime(rowcodec.KindDate, false)},
+	"curtime current_time": {"?i", newCurrentTime(rowcodec.KindTime, false)},
+	"utc_timestamp":        {"?i", newCurrentTime(rowcodec.KindDateTime, true)},
+	"utc_date":             {"", newCurrentTime(rowcodec.KindDate, true)},
+	"utc_time":             {"?i", newCurrentTime(rowcodec.KindTime, true)},
+	"date": {"d", func(c Compiler, arguments []*Expression) *Expression {
+		return c.newTemporalCast(arguments[0], dateType)
+	}},
+	"time":           {"t", newTemporalValue},
+	"timestamp":      {"d?t", newTemporalValue},
+	"unix_timestamp": {"?a", newUnixTimestamp},
+	"from_unixtime":  {"n?s", newFromUnixTime},
+	"convert_tz":     {"dss", newZoneConversion},
+	"date_format":    {"ps", newDateFormat},
+	"str_to_date":    {"ss", newDateParser},
+	"datediff":       {"dd", newDateDifference},
+	"timediff":       {"aa", newTimeDifference},
 }
 
 func newCurrentTime(kind rowcodec.Kind, isUTC bool) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
 		resultType := Type{Kind: kind}
 		if len(arguments) > 0 {
-			scale, _ := c.evaluateConstant(arguments[0])
-			resultType.Scale = c.checkTemporalScale(int(scale))
+			resultType = c.newTemporalType(kind, int(c.getConstantValue(arguments[0]).Int()))
 		}
-		now := c.GetNow(maxTemporalScale)
+		now := c.GetNow(resultType.Scale)
 		if isUTC {
-			now = rowcodec.NewDateTime(c.Now, maxTemporalScale)
+			now = rowcodec.NewDateTime(c.Now, temporal.MaxScale)
 		}
-		return c.newTemporalCast(NewConstant(now), resultType)
+		if kind == rowcodec.KindTime {
+			now, _ = now.ReadTime(c.Location)
+		}
+		return NewConstant(resultType.truncateTemporal(now))
 	}
 }
 
-// inferTemporalType returns the type of operand as a date or time. A string
-// that is not a constant may have any number of fractional digits.
-func (c Compiler) inferTemporalType(operand *Expression) Type {
-	if operand.isTemporal() {
-		return Type{Kind: operand.Kind, Scale: operand.Scale}
+func newTemporalValue(c Compiler, arguments []*Expression) *Expression {
+	if len(arguments) > 1 {
+		return c.Fail(syntax.NewUnsupportedError("TIMESTAMP with two arguments"))
 	}
-	if c.err == nil && operand.IsConstant() {
-		value, _ := operand.Evaluate()
-		if converted, ok := value.ToDateTime(); ok {
-			return getValueType(converted)
-		}
-		converted, _ := value.ToTime()
-		return Type{Kind: rowcodec.KindDateTime, Scale: converted.Scale()}
-	}
-	return Type{Kind: rowcodec.KindDateTime, Scale: maxTemporalScale}
+	return c.newTemporalCast(arguments[0], Type{Kind: max(arguments[0].Kind, rowcodec.KindDateTime), Scale: arguments[0].Scale})
 }
 
-func newTemporalPart(kind rowcodec.Kind) callBuilder {
-	return func(c Compiler, arguments []*Expression) *Expression {
-		resultType := Type{Kind: kind}
-		if kind != rowcodec.KindDate {
-			resultType.Scale = c.inferTemporalType(arguments[0]).Scale
-		}
-		return c.newTemporalCast(arguments[0], resultType)
-	}
-}
-
+// newUnixTimestamp builds UNIX_TIMESTAMP, which is 0 for a date that is invalid or out of range.
 func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) == 0 {
 		return NewConstant(rowcodec.NewInt(c.Now.Unix()))
 	}
-	operand := newTemporalPart(rowcodec.KindDateTime)(c, arguments)
-	resultType := operand.getNumericType()
-	return newUnaryFunction(resultType, operand, func(value Value) (Value, error) {
-		switch instant := c.toInstant(value.Time()); {
-		case instant.Unix() < 0:
-			return Value{}, nil
-		case resultType.Kind == rowcodec.KindInt:
-			return rowcodec.NewInt(instant.Unix()), nil
-		default:
-			return resultType.Cast(rowcodec.NewDecimal(instant.UnixMicro(), maxTemporalScale))
+	resultType := c.toDateTime(arguments[0]).getNumericType()
+	return newUnaryFunction(resultType, arguments[0], func(value Value) (Value, error) {
+		local, err := c.readDateTime(value)
+		instant, _ := local.ToInstant(c.Location)
+		if local.IsNull() || instant.Unix() < 1 || instant.Unix() > maxUnixSeconds {
+			instant = time.Unix(0, 0)
 		}
+		if resultType.Kind == rowcodec.KindInt {
+			return rowcodec.NewInt(instant.Unix()), err
+		}
+		return rowcodec.NewDecimal(instant.UnixMicro(), temporal.MaxScale).Rescale(resultType.Scale), err
 	})
 }
 
 func newFromUnixTime(c Compiler, arguments []*Expression) *Expression {
-	seconds := c.toNumeric(arguments[0])
-	resultType := Type{Kind: rowcodec.KindDateTime, Scale: maxTemporalScale}
-	if seconds.Kind.IsExact() {
-		resultType.Scale = min(seconds.Scale, maxTemporalScale)
+	resultType := fullDateTimeType
+	if arguments[0].Kind.IsExact() {
+		resultType.Scale = min(arguments[0].Scale, temporal.MaxScale)
 	}
-	result := newUnaryFunction(resultType, seconds, func(value Value) (Value, error) {
-		local := c.toLocalTime(time.UnixMicro(toMicroseconds(value)))
-		if value.ToDouble() < 0 || local.Year() > maxYear {
+	result := newUnaryFunction(resultType, c.toDecimal(arguments[0]), func(seconds Value) (Value, error) {
+		instant := time.UnixMicro(toMicroseconds(seconds.Rescale(resultType.Scale)))
+		if seconds.ToDouble() < 0 || instant.Unix() > maxUnixSeconds {
 			return Value{}, nil
 		}
-		return newTruncatedDateTime(local, resultType.Scale), nil
+		return rowcodec.NewDateTime(temporal.ToWallClock(instant, c.Location), resultType.Scale), nil
 	})
 	if len(arguments) > 1 {
-		return c.newLibraryCall("date_format", []*Expression{result, arguments[1]})
+		return newDateFormat(c, []*Expression{result, arguments[1]})
 	}
 	return result
 }
 
-// toMicroseconds converts a number of seconds, saturating.
+// toMicroseconds truncates an exact number of seconds. The result is math.MaxInt64 on overflow.
 func toMicroseconds(seconds Value) int64 {
-	decimal, ok := seconds.ToDecimal()
-	microseconds, isSmall := decimal.Rescale(maxTemporalScale).GetSmallCoefficient()
-	if !ok || !isSmall {
-		return math.MaxInt64
+	truncated, _ := roundToZero.applyToExact(seconds, temporal.MaxScale, Type{Kind: rowcodec.KindDecimal, Scale: temporal.MaxScale})
+	if microseconds, fits := truncated.GetSmallCoefficient(); fits {
+		return microseconds
 	}
-	return microseconds
+	return math.MaxInt64
 }
 
-func (c Compiler) compileDateAdd(node *ast.FuncExpr, isSubtraction bool) *Expression {
-	if len(node.Exprs) != 2 {
-		return c.failArgumentCount(node.Name.String())
-	}
-	plain, unit := *node, "day"
-	if second, ok := node.Exprs[1].(*ast.AliasedExpr); ok {
-		if interval, ok := second.Expr.(*ast.IntervalExpr); ok {
-			plain.Exprs, unit = ast.SelectExprs{node.Exprs[0], &ast.AliasedExpr{Expr: interval.Expr}}, interval.Unit
+// newZoneConversion builds CONVERT_TZ, which is NULL for an unknown zone.
+func newZoneConversion(_ Compiler, arguments []*Expression) *Expression {
+	// Loading a named zone reads a file.
+	zones := map[string]*time.Location{}
+	loadZone := func(name string) (*time.Location, bool) {
+		location, found := zones[name]
+		if !found {
+			if location, found = temporal.LoadZone(name); found {
+				zones[strings.Clone(name)] = location
+			}
 		}
+		return location, found
 	}
-	arguments := c.CompileArguments(&plain, 2, 2)
-	return c.newDateAdd(arguments[0], arguments[1], unit, isSubtraction)
-}
-
-func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubtraction bool) *Expression {
-	unit, ok := intervalUnits[strings.ToLower(unitName)]
-	if !ok || operand.Kind == rowcodec.KindTime {
-		return c.Fail(syntax.NewUnsupportedError("INTERVAL with unit %s on this type", unitName))
-	}
-	resultType := c.inferTemporalType(operand)
-	operand = c.newTemporalCast(operand, resultType)
-	if unit.microseconds%intervalUnits["day"].microseconds != 0 {
-		resultType.Kind = rowcodec.KindDateTime
-	}
-	isSeconds := unit == intervalUnits["second"]
-	if unit == intervalUnits["microsecond"] {
-		resultType.Scale = maxTemporalScale
-	} else if isSeconds {
-		resultType.Scale = min(max(resultType.Scale, count.Scale), maxTemporalScale)
-	}
-	return newStrictFunction(resultType, []*Expression{operand, count}, func(values []Value) (Value, error) {
-		step, stepCount := unit, toInteger(values[1])
-		if isSeconds {
-			step, stepCount = intervalUnits["microsecond"], toMicroseconds(values[1])
+	resultType := Type{Kind: rowcodec.KindDateTime, Scale: arguments[0].Scale}
+	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
+		from, isFromKnown := loadZone(values[1].Text())
+		to, isToKnown := loadZone(values[2].Text())
+		if !isFromKnown || !isToKnown {
+			return Value{}, nil
 		}
-		if isSubtraction {
-			stepCount = -stepCount
+		wallClock := values[0].Time()
+		if instant, _ := temporal.ToInstant(wallClock, from, false); instant.Unix() > 0 && instant.Unix() <= maxUnixSeconds {
+			wallClock = temporal.ToWallClock(instant, to)
 		}
-		instant, ok := step.addTo(values[0].Time(), stepCount)
-		switch {
-		case !ok:
-			return Value{}, c.warn(sqlerror.DateTimeOverflow, "Datetime function: datetime field overflow")
-		case resultType.Kind == rowcodec.KindDate:
-			return rowcodec.NewDate(instant), nil
-		}
-		return newTruncatedDateTime(instant, resultType.Scale), nil
+		return rowcodec.NewDateTime(wallClock, resultType.Scale), nil
 	})
 }
 
-// addTo adds count units. Adding months clips the day to the end of the month.
-func (u intervalUnit) addTo(instant time.Time, count int64) (result time.Time, ok bool) {
-	const microsecondsPerMonth = 28 * 86400e6
-	if math.Abs(float64(count))*float64(u.microseconds+u.months*microsecondsPerMonth) > maxYear*366*86400e6 {
-		return instant, false
+func newDateFormat(c Compiler, arguments []*Expression) *Expression {
+	resultType := newStringType(c.Collation, arguments[1].coercibility)
+	arguments[1] = convertCharacterSet(arguments[1], resultType)
+	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
+		if values[1].Text() == "" {
+			return Value{}, nil
+		}
+		return resultType.newText(temporal.Format(values[0].Time(), values[1].Text()))
+	})
+}
+
+// newDateParser builds STR_TO_DATE. A constant format decides the result type.
+func newDateParser(c Compiler, arguments []*Expression) *Expression {
+	resultType := fullDateTimeType
+	if layout, ok := temporal.NewLayout(c.getConstantValue(arguments[1]).Text()); ok {
+		if !layout.HasFraction {
+			resultType.Scale = 0
+		}
+		if !layout.HasTime {
+			resultType.Kind = rowcodec.KindDate
+		} else if !layout.HasDate {
+			resultType.Kind = rowcodec.KindTime
+		}
 	}
-	result = time.UnixMicro(instant.UnixMicro()+count*u.microseconds).UTC().AddDate(0, int(count*u.months), 0)
-	if u.months != 0 && result.Day() != instant.Day() {
-		result = result.AddDate(0, 0, -result.Day())
-	}
-	return result, result.Year() >= 1 && result.Year() <= maxYear
+	return newStrictFunction(resultType, arguments, func(values []Value) (_ Value, err error) {
+		layout, ok := temporal.NewLayout(values[1].Text())
+		if !ok {
+			return Value{}, syntax.NewUnsupportedError("STR_TO_DATE with the format %.60q", values[1].Text())
+		}
+		wallClock, status := layout.Parse(values[0].Text())
+		if !status.HasValue() || layout.HasDate != resultType.Kind.HasDate() {
+			return Value{}, c.addWarning(newInvalidArgumentError(values[0]))
+		} else if status == temporal.Truncated {
+			err = c.warnTruncated("datetime", values[0])
+		}
+		if resultType.Kind == rowcodec.KindTime {
+			return rowcodec.NewTime(temporal.GetTimeOfDay(wallClock), resultType.Scale), err
+		}
+		return resultType.truncateTemporal(rowcodec.NewDateTime(wallClock, resultType.Scale)), err
+	})
 }

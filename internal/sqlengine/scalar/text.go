@@ -3,6 +3,7 @@ package scalar
 import (
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -17,62 +18,48 @@ const MaxStringBytes = 16 << 20
 
 var errStringTooLong = sqlerror.New(sqlerror.ResultTooLong, "Result of a string function is larger than max_allowed_packet (%d)", MaxStringBytes)
 
-func lookupStringFunction(name string) (builtin, bool) {
-	one := NewConstant(rowcodec.NewInt(1))
-	switch name {
-	case "concat":
-		return builtin{1, anyCount, newConcat}, true
-	case "concat_ws":
-		return builtin{2, anyCount, newConcatWithSeparator}, true
-	case "length", "octet_length":
-		return builtin{1, 1, func(_ Compiler, arguments []*Expression) *Expression { return newLength(arguments[0], bytesType) }}, true
-	case "char_length", "character_length":
-		return builtin{1, 1, func(_ Compiler, arguments []*Expression) *Expression {
-			return newLength(arguments[0], getResultType(arguments[0]))
-		}}, true
-	case "substring", "substr", "mid":
-		return builtin{2, 3, newSubstring}, true
-	case "left":
-		return builtin{2, 2, func(c Compiler, arguments []*Expression) *Expression {
-			return newSubstring(c, []*Expression{arguments[0], one, arguments[1]})
-		}}, true
-	case "substring_index":
-		return builtin{3, 3, newSubstringIndex}, true
-	case "right":
-		return builtin{2, 2, newRight}, true
-	case "lpad", "rpad":
-		return builtin{3, 3, newPadding(name == "lpad")}, true
-	case "repeat":
-		return builtin{2, 2, newRepeat}, true
-	case "space":
-		return builtin{1, 1, func(c Compiler, arguments []*Expression) *Expression {
-			return newRepeat(c, []*Expression{c.newLiteral(rowcodec.NewString(" ")), arguments[0]})
-		}}, true
-	case "replace":
-		return builtin{3, 3, newReplace}, true
-	case "strcmp":
-		return builtin{2, 2, newStringOrder}, true
-	case "locate", "position":
-		return builtin{2, 3, newLocate}, true
-	case "instr":
-		return builtin{2, 2, func(c Compiler, arguments []*Expression) *Expression {
-			return newLocate(c, []*Expression{arguments[1], arguments[0]})
-		}}, true
-	case "find_in_set":
-		return builtin{2, 2, newFindInSet}, true
-	case "regexp_like":
-		return builtin{2, 2, newRegexpLike}, true
-	case "collation", "charset":
-		return builtin{1, 1, func(_ Compiler, arguments []*Expression) *Expression {
-			return describeCollation(arguments[0].Collation, name == "charset")
-		}}, true
-	}
-	return builtin{}, false
+var stringFunctions = map[string]builtin{
+	"concat":                       {"a*", newConcat},
+	"concat_ws":                    {"aa*", newConcatWithSeparator},
+	"length octet_length":          {"b", newLength(1)},
+	"bit_length":                   {"b", newLength(8)},
+	"char_length character_length": {"s", newLength(1)},
+	"substring substr mid":         {"si?i", newSubstring},
+	"substring_index":              {"ssi", newSubstringIndex},
+	"left": {"si", func(c Compiler, arguments []*Expression) *Expression {
+		return newSubstring(c, slices.Insert(arguments, 1, NewConstant(rowcodec.NewInt(1))))
+	}},
+	"right":  {"si", newRight},
+	"lpad":   {"sis", newPadding(true)},
+	"rpad":   {"sis", newPadding(false)},
+	"repeat": {"si", newRepeat},
+	"space": {"i", func(c Compiler, arguments []*Expression) *Expression {
+		return newRepeat(c, []*Expression{c.newLiteral(rowcodec.NewString(" ")), arguments[0]})
+	}},
+	"replace":         {"sss", newReplace},
+	"ltrim":           {"s", newSpaceTrim(ast.Leading)},
+	"rtrim":           {"s", newSpaceTrim(ast.Trailing)},
+	"reverse":         {"s", newReverse},
+	"upper ucase":     {"s", newCaseConversion(unicode.ToUpper)},
+	"lower lcase":     {"s", newCaseConversion(unicode.ToLower)},
+	"elt":             {"ia*", newElement},
+	"strcmp":          {"aa", newStringOrder},
+	"locate position": {"ss?i", newLocate},
+	"instr": {"ss", func(c Compiler, arguments []*Expression) *Expression {
+		return newLocate(c, []*Expression{arguments[1], arguments[0]})
+	}},
+	"find_in_set": {"aa", newFindInSet},
+	"regexp_like": {"aa?s", newRegexpLike},
+	"collation":   {"a", newCollationName(false)},
+	"charset":     {"a", newCollationName(true)},
 }
 
-// getResultType returns the type of a string made from operands.
-func getResultType(operands ...*Expression) Type {
-	resultType, _ := getStringType(ListTypes(operands)...)
+// adoptFirstCollation converts the other strings among operands, in place, to the type of the first.
+func (c Compiler) adoptFirstCollation(operands []*Expression) Type {
+	resultType := c.getResultType(operands[0])
+	for index, operand := range operands {
+		operands[index] = convertCharacterSet(operand, resultType)
+	}
 	return resultType
 }
 
@@ -120,15 +107,15 @@ func (t Type) joinTexts(values []Value, separator string) (Value, error) {
 	return t.newText(strings.Join(texts, separator))
 }
 
-func newConcat(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments...)
+func newConcat(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.unifyStrings(arguments)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
 		return resultType.joinTexts(values, "")
 	}).withOperator(expression.Concat)
 }
 
-func newConcatWithSeparator(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments...)
+func newConcatWithSeparator(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.unifyStrings(arguments)
 	return newFunction(resultType, arguments, func(values []Value) (Value, error) {
 		if values[0].IsNull() {
 			return Value{}, nil
@@ -137,16 +124,18 @@ func newConcatWithSeparator(_ Compiler, arguments []*Expression) *Expression {
 	})
 }
 
-func newLength(operand *Expression, unit Type) *Expression {
-	return newUnaryFunction(integerType, operand, func(value Value) (Value, error) {
-		return rowcodec.NewInt(unit.countCharacters(getText(value))), nil
-	})
+func newLength(unitsPerCharacter int64) callBuilder {
+	return func(_ Compiler, arguments []*Expression) *Expression {
+		return newUnaryFunction(integerType, arguments[0], func(value Value) (Value, error) {
+			return rowcodec.NewInt(unitsPerCharacter * arguments[0].countCharacters(value.Text())), nil
+		})
+	}
 }
 
-func newSubstring(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments[0])
+func newSubstring(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.adoptFirstCollation(arguments)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-		text, position := getText(values[0]), toInteger(values[1])
+		text, position := getText(values[0]), values[1].Int()
 		if position < 0 {
 			position += resultType.countCharacters(text) + 1
 		}
@@ -154,16 +143,16 @@ func newSubstring(_ Compiler, arguments []*Expression) *Expression {
 			return resultType.newText("")
 		}
 		if _, text = resultType.cutCharacters(text, position-1); len(values) > 2 {
-			text, _ = resultType.cutCharacters(text, toInteger(values[2]))
+			text, _ = resultType.cutCharacters(text, values[2].Int())
 		}
 		return resultType.newText(text)
 	})
 }
 
-func newSubstringIndex(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments[0])
+func newSubstringIndex(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.adoptFirstCollation(arguments)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-		text, delimiter, count := getText(values[0]), getText(values[1]), toInteger(values[2])
+		text, delimiter, count := getText(values[0]), getText(values[1]), values[2].Int()
 		if delimiter == "" || count == 0 {
 			return resultType.newText("")
 		}
@@ -186,27 +175,29 @@ func newSubstringIndex(_ Compiler, arguments []*Expression) *Expression {
 	})
 }
 
-func newRight(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments[0])
+func newRight(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.adoptFirstCollation(arguments)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
 		text := getText(values[0])
-		_, text = resultType.cutCharacters(text, resultType.countCharacters(text)-max(toInteger(values[1]), 0))
+		_, text = resultType.cutCharacters(text, resultType.countCharacters(text)-max(values[1].Int(), 0))
 		return resultType.newText(text)
 	})
 }
 
 func newPadding(isLeft bool) callBuilder {
-	return func(_ Compiler, arguments []*Expression) *Expression {
-		resultType := getResultType(arguments[0], arguments[2])
+	return func(c Compiler, arguments []*Expression) *Expression {
+		resultType := c.adoptFirstCollation(arguments)
 		return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-			length, unit := toInteger(values[1]), getText(values[2])
+			length, unit := values[1].Int(), getText(values[2])
 			text, _ := resultType.cutCharacters(getText(values[0]), length)
 			missingCount := length - resultType.countCharacters(text)
 			switch {
 			case length > MaxStringBytes:
 				return Value{}, errStringTooLong
-			case length < 0 || missingCount > 0 && unit == "":
+			case length < 0:
 				return Value{}, nil
+			case missingCount > 0 && unit == "":
+				return resultType.newText("")
 			case missingCount == 0:
 				return resultType.newText(text)
 			}
@@ -219,10 +210,10 @@ func newPadding(isLeft bool) callBuilder {
 	}
 }
 
-func newRepeat(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments[0])
+func newRepeat(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.adoptFirstCollation(arguments)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-		text, count := getText(values[0]), int(min(max(toInteger(values[1]), 0), MaxStringBytes+1))
+		text, count := getText(values[0]), int(min(max(values[1].Int(), 0), MaxStringBytes+1))
 		if len(text)*count > MaxStringBytes {
 			return Value{}, errStringTooLong
 		}
@@ -230,8 +221,8 @@ func newRepeat(_ Compiler, arguments []*Expression) *Expression {
 	})
 }
 
-func newReplace(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getResultType(arguments...)
+func newReplace(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.adoptFirstCollation(arguments)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
 		text, search, replacement := getText(values[0]), getText(values[1]), getText(values[2])
 		switch {
@@ -244,9 +235,16 @@ func newReplace(_ Compiler, arguments []*Expression) *Expression {
 	})
 }
 
-func newTrim(operand, pattern *Expression, direction string) *Expression {
-	resultType := getResultType(operand)
-	return newStrictFunction(resultType, []*Expression{operand, pattern}, func(values []Value) (Value, error) {
+func newSpaceTrim(direction string) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		return c.newTrim(arguments[0], NewConstant(rowcodec.NewString(" ")), direction)
+	}
+}
+
+func (c Compiler) newTrim(operand, pattern *Expression, direction string) *Expression {
+	operands := []*Expression{operand, pattern}
+	resultType := c.adoptFirstCollation(operands)
+	return newStrictFunction(resultType, operands, func(values []Value) (Value, error) {
 		text, removed := getText(values[0]), getText(values[1])
 		for found := removed != "" && direction != ast.Trailing; found; {
 			text, found = strings.CutPrefix(text, removed)
@@ -258,31 +256,26 @@ func newTrim(operand, pattern *Expression, direction string) *Expression {
 	})
 }
 
-func newStringOrder(c Compiler, arguments []*Expression) *Expression {
-	collation := c.resolveCollation(arguments...)
-	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
-		return rowcodec.NewInt(int64(min(max(collation.Compare(getText(values[0]), getText(values[1])), -1), 1))), nil
-	})
-}
-
-func newFindInSet(c Compiler, arguments []*Expression) *Expression {
-	collation := c.resolveCollation(arguments...)
-	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
-		if getText(values[1]) == "" {
-			return rowcodec.NewInt(0), nil
+func newReverse(c Compiler, arguments []*Expression) *Expression {
+	return newUnaryFunction(c.getResultType(arguments[0]), arguments[0], func(value Value) (Value, error) {
+		if value.Kind() == rowcodec.KindBytes {
+			data := []byte(value.Text())
+			slices.Reverse(data)
+			return rowcodec.NewBytes(data), nil
 		}
-		return rowcodec.NewInt(1 + int64(slices.IndexFunc(strings.Split(getText(values[1]), ","), func(item string) bool {
-			return collation.Compare(item, getText(values[0])) == 0
-		}))), nil
+		characters := []rune(value.Text())
+		slices.Reverse(characters)
+		return rowcodec.NewString(string(characters)), nil
 	})
 }
 
-func describeCollation(collation *rowcodec.Collation, selectsCharacterSet bool) *Expression {
-	if collation == nil {
-		collation = rowcodec.BinaryCollation
-	}
-	if selectsCharacterSet {
-		return NewConstant(rowcodec.NewString(collation.CharacterSet))
-	}
-	return NewConstant(rowcodec.NewString(collation.Name))
+// newElement builds ELT.
+func newElement(c Compiler, arguments []*Expression) *Expression {
+	resultType := c.unifyStrings(arguments[1:])
+	return newFunction(resultType, arguments, func(values []Value) (Value, error) {
+		if index := values[0].Int(); index >= 1 && index < int64(len(values)) {
+			return resultType.Cast(values[index])
+		}
+		return Value{}, nil
+	})
 }

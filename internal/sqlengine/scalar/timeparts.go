@@ -1,128 +1,113 @@
 package scalar
 
 import (
+	"math"
 	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/temporal"
 )
 
-// The library reads the parts of a time only from datetimes, and computes
-// differences as a time.Duration, which saturates at 292 years.
+var datePartFunctions = map[string]builtin{
+	"year":           {"p", newDatePart(time.Time.Year)},
+	"quarter":        {"p", newDatePart(func(date time.Time) int { return (int(date.Month()) + 2) / 3 })},
+	"month":          {"p", newDatePart(func(date time.Time) int { return int(date.Month()) })},
+	"day dayofmonth": {"p", newDatePart(time.Time.Day)},
+	"dayofyear":      {"d", newDatePart(temporal.GetDayOfYear)},
+	"to_days":        {"d", newDatePart(temporal.GetDayNumber)},
+	"dayofweek":      {"d", newDatePart(func(date time.Time) int { return int(temporal.GetWeekday(date)) + 1 })},
+	"weekday":        {"d", newDatePart(countDaysSinceMonday)},
+	"weekofyear":     {"d", newWeek(temporal.GetWeek, temporal.ISOWeekMode)},
+	"week":           {"d?u", newWeek(temporal.GetWeek, 0)},
+	"yearweek":       {"d?u", newWeek(getYearWeekNumber, 0)},
+	"dayname":        {"d", newDayName},
+	"monthname":      {"p", newDateName("%M")},
+	"last_day":       {"p", newLastDay},
+	"hour":           {"t", newUnsignedClockPart("hour")},
+	"minute":         {"t", newUnsignedClockPart("minute")},
+	"second":         {"t", newUnsignedClockPart("second")},
+	"microsecond":    {"t", newUnsignedClockPart("microsecond")},
+	"time_to_sec":    {"t", clockPart{time.Second, math.MaxInt64}.newCall},
+}
 
-var (
-	fullTimeType     = Type{Kind: rowcodec.KindTime, Scale: maxTemporalScale}
-	fullDateTimeType = Type{Kind: rowcodec.KindDateTime, Scale: maxTemporalScale}
-)
-
-// newClockPart builds HOUR, MINUTE, SECOND or MICROSECOND, which count units within period.
-func newClockPart(unit, period time.Duration) callBuilder {
-	return func(c Compiler, arguments []*Expression) *Expression {
-		return newUnaryFunction(integerType, c.newTemporalCast(arguments[0], fullTimeType), func(value Value) (Value, error) {
-			return rowcodec.NewInt(int64(value.Duration().Abs() % period / unit)), nil
+func newDatePart(getPart func(time.Time) int) callBuilder {
+	return func(_ Compiler, arguments []*Expression) *Expression {
+		return newUnaryFunction(integerType, arguments[0], func(value Value) (Value, error) {
+			return rowcodec.NewInt(int64(getPart(value.Time()))), nil
 		})
 	}
 }
 
-func newTimeToSeconds(c Compiler, arguments []*Expression) *Expression {
-	return newUnaryFunction(integerType, c.newTemporalCast(arguments[0], fullTimeType), func(value Value) (Value, error) {
-		return rowcodec.NewInt(int64(value.Duration() / time.Second)), nil
+func getYearWeekNumber(date time.Time, mode int) int {
+	year, week := temporal.GetYearWeek(date, mode)
+	return year*100 + week
+}
+
+// newWeek takes defaultMode for a mode that is absent or NULL.
+func newWeek(getWeek func(date time.Time, mode int) int, defaultMode int) callBuilder {
+	return func(_ Compiler, arguments []*Expression) *Expression {
+		return newFunction(integerType, append(arguments, NewNull()), func(values []Value) (Value, error) {
+			if values[0].IsNull() {
+				return Value{}, nil
+			}
+			return rowcodec.NewInt(int64(uint32(getWeek(values[0].Time(), defaultMode|int(values[1].Int()))))), nil
+		})
+	}
+}
+
+func newDateName(format string) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		return newDateFormat(c, append(arguments, NewConstant(rowcodec.NewString(format))))
+	}
+}
+
+func countDaysSinceMonday(date time.Time) int { return (int(temporal.GetWeekday(date)) + 6) % 7 }
+
+// newDayName builds DAYNAME, which as a number is WEEKDAY.
+func newDayName(c Compiler, arguments []*Expression) *Expression {
+	name := newDateName("%W")(c, arguments)
+	name.uncast = newDatePart(countDaysSinceMonday)(c, arguments)
+	return name
+}
+
+func newLastDay(_ Compiler, arguments []*Expression) *Expression {
+	return newUnaryFunction(dateType, arguments[0], func(value Value) (Value, error) {
+		year, month, day := value.Time().Date()
+		return rowcodec.NewDate(value.Time().AddDate(0, 0, temporal.CountDaysInMonth(year, month)-day)), nil
 	})
 }
 
-func newDateDifference(c Compiler, arguments []*Expression) *Expression {
-	dateType := Type{Kind: rowcodec.KindDate}
-	return c.newTimestampDifference("day", c.newTemporalCast(arguments[1], dateType), c.newTemporalCast(arguments[0], dateType))
+// clockPart counts the units within period of a time, with its sign.
+type clockPart struct{ unit, period time.Duration }
+
+var clockParts = map[string]clockPart{
+	"hour": {time.Hour, math.MaxInt64}, "minute": {time.Minute, time.Hour},
+	"second": {time.Second, time.Minute}, "microsecond": {time.Microsecond, time.Second},
 }
 
-// newTimestampDifference counts the whole units from start to end.
-func (c Compiler) newTimestampDifference(unitName string, start, end *Expression) *Expression {
-	unit, ok := intervalUnits[strings.ToLower(unitName)]
-	if !ok {
-		return c.Fail(syntax.NewUnsupportedError("TIMESTAMPDIFF with unit %s", unitName))
-	}
-	operands := []*Expression{c.newTemporalCast(start, fullDateTimeType), c.newTemporalCast(end, fullDateTimeType)}
-	return newStrictFunction(integerType, operands, func(values []Value) (Value, error) {
-		if unit.months == 0 {
-			return rowcodec.NewInt((values[1].Int() - values[0].Int()) / unit.microseconds), nil
-		}
-		// With all months equally long, an incomplete month truncates away.
-		const monthLength = 32 * 24 * time.Hour / time.Microsecond
-		getPosition := func(instant time.Time) int64 {
-			year, month, _ := instant.Date()
-			return int64(year*12+int(month))*int64(monthLength) + instant.Sub(time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)).Microseconds()
-		}
-		return rowcodec.NewInt((getPosition(values[1].Time()) - getPosition(values[0].Time())) / (unit.months * int64(monthLength))), nil
+func (p clockPart) newCall(_ Compiler, arguments []*Expression) *Expression {
+	return newUnaryFunction(integerType, arguments[0], func(value Value) (Value, error) {
+		return rowcodec.NewInt(int64(value.Duration() % p.period / p.unit)), nil
 	})
 }
 
-// newTimeDifference builds TIMEDIFF, which is NULL for a datetime and a time.
-func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
-	const maxTime = 839*time.Hour - time.Second
-	// Text such as 10:11:12 is a time, although it could be a date.
-	parse := func(value Value) Value {
-		if converted, ok := rowcodec.ParseTime(getText(value)); ok {
-			return converted
-		}
-		if converted, ok := value.ToDateTime(); ok {
-			return rowcodec.NewDateTime(converted.Time(), converted.Scale())
-		}
-		return Value{}
+func newUnsignedClockPart(unitName string) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		return newAbsoluteValue(c, []*Expression{clockParts[unitName].newCall(c, arguments)})
 	}
-	resultType := Type{Kind: rowcodec.KindTime}
-	for _, argument := range arguments {
-		scale := c.inferTemporalType(argument).Scale
-		if c.err == nil && argument.IsConstant() {
-			value, _ := argument.Evaluate()
-			scale = parse(value).Scale()
-		}
-		resultType.Scale = max(resultType.Scale, scale)
-	}
-	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-		end, start := parse(values[0]), parse(values[1])
-		if end.IsNull() || end.Kind() != start.Kind() {
-			return Value{}, nil
-		}
-		microseconds := min(max(end.Int()-start.Int(), -maxTime.Microseconds()), maxTime.Microseconds())
-		return rowcodec.NewTime(time.Duration(microseconds)*time.Microsecond, resultType.Scale), nil
-	})
-}
-
-// newDateNumber returns the number that DATE_FORMAT writes for format.
-func (c Compiler) newDateNumber(operand *Expression, format string) *Expression {
-	return c.convertArgument(c.newLibraryCall("date_format", []*Expression{operand, NewConstant(rowcodec.NewString(format))}), 'i')
-}
-
-func newWeek(c Compiler, arguments []*Expression) *Expression {
-	formats := []string{"%U", "%u", "%V", "%v"}
-	mode, isConstant := int64(0), true
-	if len(arguments) > 1 {
-		mode, isConstant = c.evaluateConstant(arguments[1])
-	}
-	if !isConstant || mode < 0 || mode >= int64(len(formats)) {
-		return c.Fail(syntax.NewUnsupportedError("WEEK with a mode other than a constant from 0 to 3"))
-	}
-	return c.newDateNumber(arguments[0], formats[mode])
 }
 
 func (c Compiler) newExtract(unitName string, operand *Expression) *Expression {
 	switch unitName = strings.ToLower(unitName); unitName {
 	case "year_month":
-		return c.newDateNumber(operand, "%Y%m")
-	case "year", "quarter", "month", "day":
-		return c.newLibraryCall(unitName, []*Expression{operand})
-	case "week":
-		return newWeek(c, []*Expression{operand})
+		getPart := func(date time.Time) int { return date.Year()*100 + int(date.Month()) }
+		return c.newCall(builtin{"p", newDatePart(getPart)}, operand)
+	case "year", "quarter", "month", "week", "day":
+		return c.newCall(builtin{"p", builtins[unitName].build}, operand)
 	case "hour", "minute", "second", "microsecond":
-		part, _ := lookupTemporalFunction(unitName)
-		operands := []*Expression{part.build(c, []*Expression{operand}), c.newTemporalCast(operand, fullTimeType)}
-		return newStrictFunction(integerType, operands, func(values []Value) (Value, error) {
-			if values[1].Duration() < 0 {
-				return rowcodec.Negate(values[0])
-			}
-			return values[0], nil
-		})
+		return c.newCall(builtin{"t", clockParts[unitName].newCall}, operand)
 	}
 	return c.Fail(syntax.NewUnsupportedError("EXTRACT with unit %s", unitName))
 }

@@ -2,37 +2,30 @@ package scalar
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"strings"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
-)
-
-const maxTemporalScale = 6
-
-// A higher coercibility decides the collation of an operation. MySQL's
-// COERCIBILITY function counts in the opposite direction.
-const (
-	coercibilityNumber = iota
-	coercibilityLiteral
-	coercibilityColumn
-	coercibilityExplicit
 )
 
 // Type is the static type of an expression.
 type Type struct {
 	Kind rowcodec.Kind
-	// Scale is the number of fractional digits of a decimal, datetime or time.
+	// Scale is the number of fractional digits of a decimal, datetime or time. A
+	// double has one only if it derives from PI(), which MySQL shows with six digits.
 	Scale int
 	// Collation is set for the string kinds.
 	Collation    *rowcodec.Collation
 	coercibility int
 	IsJSON       bool
+	opaqueTypes  opaqueTypes
+	// location is set for a TIMESTAMP that is read in a time zone other than UTC.
+	location *time.Location
 	// isBoolean marks an integer that is a truth value.
 	isBoolean bool
 	// Schema, if set, has the column whose unchanged values these are.
@@ -88,41 +81,10 @@ func ListTypes(expressions []*Expression) []Type {
 	return types
 }
 
-// getStringType returns the type of a string computed from values of types. ok
-// is false if two of them have different collations with equal claims.
-func getStringType(types ...Type) (result Type, ok bool) {
-	result, ok = Type{Kind: rowcodec.KindString, Collation: defaultCollation}, true
-	for _, other := range types {
-		switch {
-		case other.Collation == nil:
-		case other.coercibility > result.coercibility:
-			result.Collation, result.coercibility, ok = other.Collation, other.coercibility, true
-		case other.coercibility == result.coercibility && other.Collation != result.Collation:
-			order := cmp.Compare(getCollationRank(other.Collation), getCollationRank(result.Collation))
-			if ok = ok && order != 0 && other.coercibility != coercibilityExplicit; order > 0 {
-				result.Collation = other.Collation
-			}
-		}
-	}
-	if result.Collation == rowcodec.BinaryCollation {
-		result.Kind = rowcodec.KindBytes
-	}
-	return result, ok
-}
-
-// getCollationRank prefers binary, then the larger character set, then _bin.
-func getCollationRank(collation *rowcodec.Collation) int {
-	rank := map[string]int{"ascii": 0, "latin1": 2, "utf8mb3": 4, "utf8mb4": 6, "binary": 8}[collation.CharacterSet]
-	if strings.HasSuffix(collation.Name, "_bin") {
-		rank++
-	}
-	return rank
-}
-
 // getNumericType returns the type of rowcodec.Value.ToNumber.
 func (t Type) getNumericType() Type {
 	switch {
-	case t.Kind.IsExact():
+	case t.Kind.IsExact() || t.Kind == rowcodec.KindDouble:
 		return Type{Kind: t.Kind, Scale: t.Scale}
 	case t.Kind == rowcodec.KindHex:
 		return unsignedType
@@ -136,73 +98,120 @@ func (t Type) getNumericType() Type {
 
 func (t Type) isTemporal() bool { return t.Kind.HasDate() || t.Kind == rowcodec.KindTime }
 
+// isFloating reports whether t is a number without a fixed count of fractional digits.
+func (t Type) isFloating() bool { return t.Kind.IsNumber() && !t.Kind.IsExact() && t.Scale == 0 }
+
 // MergeTypes returns the type that holds values of all types, as for CASE or UNION.
 func MergeTypes(types ...Type) Type {
 	var result Type
-	isJSON := true
+	isJSON, isFloat, isFloating := true, true, false
 	for _, other := range types {
 		if other.Kind == rowcodec.KindNull {
 			continue
 		}
-		isJSON = isJSON && other.IsJSON
-		result.Scale = max(result.Scale, other.Scale)
-		switch {
-		case other.Kind.IsString():
-			result.Kind = rowcodec.KindString
-		case result.Kind == rowcodec.KindNull || result.Kind == other.Kind:
-			result.Kind = other.Kind
-		case result.Kind.IsExact() && other.Kind.IsExact():
-			result.Kind = rowcodec.KindDecimal
-		case result.Kind.IsNumber() && other.Kind.IsNumber():
-			result.Kind = rowcodec.KindDouble
-		case result.Kind.HasDate() && other.Kind.HasDate():
-			result.Kind = rowcodec.KindDateTime
-		default:
-			result.Kind = rowcodec.KindString
+		isJSON, isFloat, isFloating = isJSON && other.IsJSON, isFloat && other.mergesToFloat(), isFloating || other.isFloating()
+		if result.Kind == rowcodec.KindNull || other.location == nil {
+			result.location = other.location
 		}
+		result.Kind, result.Scale = mergeKinds(result.Kind, other.Kind), max(result.Scale, other.Scale)
+		result.opaqueTypes |= other.opaqueTypes
 	}
-	if result.Kind == rowcodec.KindString {
-		result, _ = getStringType(types...)
-		result.IsJSON = isJSON
+	switch {
+	case result.Kind == rowcodec.KindString:
+		stringType, _ := getStringType(types...)
+		stringType.IsJSON, stringType.opaqueTypes = isJSON, result.opaqueTypes
+		return stringType
+	case isFloating && isFloat:
+		return Type{Kind: rowcodec.KindFloat}
+	case isFloating:
+		return doubleType
 	}
 	return result
+}
+
+func mergeKinds(merged, other rowcodec.Kind) rowcodec.Kind {
+	switch {
+	case other.IsString():
+	case merged == rowcodec.KindNull || merged == other:
+		return other
+	case merged.IsExact() && other.IsExact():
+		return rowcodec.KindDecimal
+	case merged.IsNumber() && other.IsNumber():
+		return rowcodec.KindDouble
+	case Type{Kind: merged}.isTemporal() && Type{Kind: other}.isTemporal():
+		return rowcodec.KindDateTime
+	}
+	return rowcodec.KindString
+}
+
+// mergesToFloat reports whether MySQL merges t and FLOAT to FLOAT. It does so for every integer but an INT column.
+func (t Type) mergesToFloat() bool {
+	isIntColumn := t.Schema != nil && t.Schema.Columns[t.SchemaColumnIndex].Kind == protocol.TypeKind_TYPE_INT
+	return t.Kind == rowcodec.KindFloat || t.Kind.IsInteger() && !isIntColumn
 }
 
 // Cast widens a value of one of the types that MergeTypes merged into t.
 func (t Type) Cast(value Value) (Value, error) {
 	switch {
 	case value.IsNull():
-	case t.Kind == rowcodec.KindString && value.Kind() != t.Kind:
+	case t.IsJSON:
+		return rowcodec.NewJSON(value.Text()), nil
+	case t.Kind == rowcodec.KindString:
 		return rowcodec.NewString(getText(value)), nil
 	case t.Kind == rowcodec.KindBytes && value.Kind() != t.Kind:
-		return rowcodec.NewBytes([]byte(getText(value))), nil
+		return rowcodec.NewBytes(rowcodec.NewString(getText(value)).Bytes()), nil
 	case t.Kind == rowcodec.KindDouble:
-		return rowcodec.NewDouble(value.ToDouble()), nil
+		return rowcodec.NewFixedDouble(value.ToDouble(), t.Scale), nil
+	case t.Kind == rowcodec.KindFloat:
+		return rowcodec.NewFloat(float32(value.ToDouble())), nil
 	case t.Kind == rowcodec.KindDecimal:
 		decimal, ok := value.ToDecimal()
-		if !ok {
+		if decimal = decimal.Rescale(t.Scale); !ok || decimal.CountDigits() > rowcodec.MaxDecimalPrecision {
 			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range in '%s'", value)
 		}
-		return decimal.Rescale(t.Scale), nil
-	case t.Kind == rowcodec.KindDateTime:
-		return rowcodec.NewDateTime(value.Time(), t.Scale), nil
-	case t.Kind == rowcodec.KindTime:
-		return rowcodec.NewTime(value.Duration(), t.Scale), nil
+		return decimal, nil
+	case t.Kind == rowcodec.KindDateTime && value.Kind() == rowcodec.KindTime:
+		return Value{}, syntax.NewUnsupportedError("times and dates in one result column")
+	case t.isTemporal():
+		return t.truncateTemporal(value), nil
 	}
 	return value, nil
 }
 
+// The most characters that MySQL spends on a FLOAT or DOUBLE in string context.
+const floatWidth, doubleWidth = 12, 22
+
 // getText returns a non-NULL value in string context.
 func getText(value Value) string {
-	if value.Kind().IsString() {
+	switch kind := value.Kind(); {
+	case kind.IsString():
 		return value.Text()
+	case kind == rowcodec.KindFloat:
+		return value.FormatWithin(floatWidth)
+	case kind == rowcodec.KindDouble:
+		return value.FormatWithin(doubleWidth)
 	}
 	return value.String()
 }
 
 // Compare orders two values of type t as ORDER BY does: NULL first, enums by ordinal.
 func (t *Type) Compare(left, right Value) int {
+	if t.IsJSON && !left.IsNull() && !right.IsNull() {
+		return compareJSONForSort(left, right)
+	}
+	if t.location != nil {
+		left, right = t.toUTC(left), t.toUTC(right)
+	}
 	return (&rowcodec.Type{Collation: t.Collation}).Compare(left, right)
+}
+
+// toUTC returns a TIMESTAMP as it is stored, so that a repeated hour sorts and groups by instant.
+func (t *Type) toUTC(value Value) Value {
+	if t.location == nil || value.IsNull() {
+		return value
+	}
+	instant, _ := value.ToInstant(t.location)
+	return rowcodec.NewDateTime(instant, value.Scale())
 }
 
 // GetHashType returns a type whose hash keys are equal exactly if a value of
@@ -213,9 +222,14 @@ func GetHashType(left, right Type) (hashType Type, ok bool) {
 		left.Kind == rowcodec.KindTime && right.Kind == rowcodec.KindTime:
 		return Type{Kind: left.Kind}, true
 	case left.Kind.IsNumber() && right.Kind.IsNumber():
-		return doubleType, true
-	case left.Kind.IsString() && right.Kind.IsString() && !left.IsJSON && !right.IsJSON:
-		return getStringType(left, right)
+		return doubleType, left.isFloating() || right.isFloating()
+	case left.IsJSON || right.IsJSON:
+		return jsonType, left.IsJSON && right.IsJSON
+	case left.Kind.IsString() && right.Kind.IsString():
+		hashType, ok = getStringType(left, right)
+		hasLatin1 := left.Collation.CharacterSet == "latin1" || right.Collation.CharacterSet == "latin1"
+		hasBinary := left.Collation == rowcodec.BinaryCollation || right.Collation == rowcodec.BinaryCollation
+		return hashType, ok && (!hasLatin1 || !hasBinary)
 	}
 	return Type{}, false
 }
@@ -228,6 +242,9 @@ func (t *Type) AppendHashKey(key []byte, value Value) []byte {
 	}
 	key = append(key, 1)
 	switch {
+	case t.IsJSON:
+		document := getJSONNode(value)
+		return document.AppendHashKey(key)
 	case t.Kind.IsString():
 		return t.Collation.AppendKey(key, value.Text())
 	case t.Kind.IsExact():
@@ -239,7 +256,7 @@ func (t *Type) AppendHashKey(key []byte, value Value) []byte {
 		// Adding zero turns -0 into 0.
 		return binary.BigEndian.AppendUint64(key, math.Float64bits(value.ToDouble()+0))
 	}
-	return binary.BigEndian.AppendUint64(key, value.Uint())
+	return binary.BigEndian.AppendUint64(key, t.toUTC(value).Uint())
 }
 
 // AppendRowHashKey appends the hash keys of the first len(types) values of row.

@@ -1,0 +1,220 @@
+package scalar
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+var numberFunctions = map[string]builtin{
+	"abs":          {"a", newAbsoluteValue},
+	"sign":         {"f", newSign},
+	"round":        {"a?i", roundToNearest.newCall},
+	"truncate":     {"ai", roundToZero.newCall},
+	"floor":        {"a", roundDown.newCall},
+	"ceil ceiling": {"a", roundUp.newCall},
+	"mod": {"nn", func(c Compiler, arguments []*Expression) *Expression {
+		return c.newArithmetic(ast.ModStr, arguments[0], arguments[1])
+	}},
+	"pi":         {"", func(Compiler, []*Expression) *Expression { return NewConstant(rowcodec.NewFixedDouble(math.Pi, 6)) }},
+	"sqrt":       {"f", newMathFunction(math.Sqrt)},
+	"exp":        {"f", newMathFunction(math.Exp)},
+	"sin":        {"f", newMathFunction(math.Sin)},
+	"cos":        {"f", newMathFunction(math.Cos)},
+	"tan":        {"f", newMathFunction(math.Tan)},
+	"asin":       {"f", newMathFunction(math.Asin)},
+	"acos":       {"f", newMathFunction(math.Acos)},
+	"cot":        {"f", newMathFunction(func(angle float64) float64 { return 1 / math.Tan(angle) })},
+	"degrees":    {"f", newMathFunction(func(angle float64) float64 { return angle*(180/math.Pi) + 0 })},
+	"radians":    {"f", newMathFunction(func(angle float64) float64 { return angle*(math.Pi/180) + 0 })},
+	"atan atan2": {"f?f", newArcTangent},
+	"pow power":  {"ff", newPower},
+	"ln":         {"f", newLogarithm(computeLog)},
+	"log":        {"f?f", newLogarithm(computeLog)},
+	"log2":       {"f", newLogarithm(math.Log2)},
+	"log10":      {"f", newLogarithm(computeLog10)},
+	"rand":       {"?i", newRandom},
+	"format":     {"ni?s", newNumberFormat},
+	"conv":       {"aii", newRadixConversion},
+	"bin":        {"a", newRadixFormat(2)},
+	"oct":        {"a", newRadixFormat(8)},
+	"bit_count":  {"a", newBitCount},
+}
+
+// newFiniteDouble returns NULL for NaN, and an error for an infinity.
+func newFiniteDouble(number float64) (Value, error) {
+	switch {
+	case math.IsNaN(number):
+		return Value{}, nil
+	case math.IsInf(number, 0):
+		return Value{}, errDoubleOverflow
+	}
+	return rowcodec.NewDouble(number), nil
+}
+
+var errDoubleOverflow = sqlerror.New(sqlerror.ArithmeticOverflow, "DOUBLE value is out of range")
+
+func newMathFunction(compute func(float64) float64) callBuilder {
+	return func(_ Compiler, arguments []*Expression) *Expression {
+		return newUnaryFunction(doubleType, arguments[0], func(value Value) (Value, error) {
+			return newFiniteDouble(compute(value.Float()))
+		})
+	}
+}
+
+func newArcTangent(c Compiler, arguments []*Expression) *Expression {
+	if len(arguments) == 1 {
+		return newMathFunction(math.Atan)(c, arguments)
+	}
+	return newStrictFunction(doubleType, arguments, func(values []Value) (Value, error) {
+		return newFiniteDouble(math.Atan2(values[0].Float(), values[1].Float()))
+	})
+}
+
+func newPower(_ Compiler, arguments []*Expression) *Expression {
+	return newStrictFunction(doubleType, arguments, func(values []Value) (Value, error) {
+		if power := math.Pow(values[0].Float(), values[1].Float()); !math.IsNaN(power) {
+			return newFiniteDouble(power)
+		}
+		return Value{}, errDoubleOverflow
+	})
+}
+
+// computeLog handles the subnormal numbers, for which math.Log is wrong on amd64.
+func computeLog(number float64) float64 {
+	if number < 0x1p-1022 {
+		return math.Log2(number) * math.Ln2
+	}
+	return math.Log(number)
+}
+
+// computeLog10 is exact for the powers of ten, unlike math.Log10.
+func computeLog10(number float64) float64 {
+	logarithm := computeLog(number) / math.Ln10
+	if exponent := math.Round(logarithm); math.Pow10(int(exponent)) == number {
+		return exponent
+	}
+	return logarithm
+}
+
+// newLogarithm builds a logarithm, whose base is the first argument if there are two.
+func newLogarithm(compute func(float64) float64) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		return newStrictFunction(doubleType, arguments, func(values []Value) (Value, error) {
+			number, divisor := values[len(values)-1].Float(), 1.0
+			if len(values) == 2 {
+				divisor = compute(values[0].Float())
+			}
+			if number <= 0 || values[0].Float() <= 0 || divisor == 0 {
+				return Value{}, c.warn(sqlerror.InvalidLogarithm, "Invalid argument for logarithm")
+			}
+			return newFiniteDouble(compute(number) / divisor)
+		})
+	}
+}
+
+func newAbsoluteValue(c Compiler, arguments []*Expression) *Expression {
+	operand := c.toUnaryOperand(arguments[0])
+	absolute := newUnaryFunction(operand.getNumericType(), operand.GetUnrounded(), func(value Value) (Value, error) {
+		switch {
+		case !value.Kind().IsExact():
+			return rowcodec.NewFixedDouble(math.Abs(value.Float()), value.Scale()), nil
+		case value.ToDouble() < 0:
+			return rowcodec.Negate(value)
+		}
+		return value, nil
+	})
+	return newRoundedIf(operand.Kind == rowcodec.KindDecimal, absolute)
+}
+
+func newSign(_ Compiler, arguments []*Expression) *Expression {
+	return newUnaryFunction(integerType, arguments[0], func(value Value) (Value, error) {
+		return rowcodec.NewInt(int64(cmp.Compare(value.Float(), 0))), nil
+	})
+}
+
+// newRandom builds RAND. A seed gives MySQL's sequence, which restarts for each row unless the seed is a constant.
+func newRandom(_ Compiler, arguments []*Expression) *Expression {
+	const modulus = 1<<30 - 1
+	var first, second uint64
+	isSeeded := false
+	return newFunction(doubleType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
+		if len(arguments) == 0 {
+			return rowcodec.NewDouble(rand.Float64()), nil
+		}
+		if seed := uint32(values[0].Int()); !isSeeded {
+			first, second = uint64(seed*0x10001+55555555)%modulus, uint64(seed*0x10000001)%modulus
+			isSeeded = arguments[0].IsConstant()
+		}
+		first = (first*3 + second) % modulus
+		second = (first + second + 33) % modulus
+		return rowcodec.NewDouble(float64(first) / modulus), nil
+	})
+}
+
+// newNumberFormat builds FORMAT.
+func newNumberFormat(c Compiler, arguments []*Expression) *Expression {
+	if len(arguments) > 2 {
+		return c.Fail(syntax.NewUnsupportedError("FORMAT with a locale"))
+	}
+	arguments[0] = arguments[0].GetUnrounded()
+	return newStrictFunction(c.getTextType(), arguments, func(values []Value) (Value, error) {
+		var text string
+		switch number, scale := values[0], int(min(max(int32(values[1].Int()), 0), rowcodec.MaxDecimalScale)); {
+		case number.Kind().IsExact():
+			text = number.Rescale(scale).String()
+		case scale == 0:
+			text = strconv.FormatFloat(math.RoundToEven(number.Float()), 'f', -1, 64)
+		default:
+			text = rowcodec.NewFixedDouble(roundToNearest.applyToDouble(number.Float(), scale), scale).String()
+		}
+		integer, _, _ := strings.Cut(text, ".")
+		for offset := len(integer) - 3; offset > 0 && text[offset-1] != '-'; offset -= 3 {
+			text = text[:offset] + "," + text[offset:]
+		}
+		return rowcodec.NewString(text), nil
+	})
+}
+
+// newRadixFormat builds BIN or OCT.
+func newRadixFormat(base int64) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		bases := []*Expression{NewConstant(rowcodec.NewInt(10)), NewConstant(rowcodec.NewInt(base))}
+		return newRadixConversion(c, append(arguments, bases...))
+	}
+}
+
+// newRadixConversion builds CONV. A negative base stands for signed numbers.
+func newRadixConversion(c Compiler, arguments []*Expression) *Expression {
+	isBase := func(base int64) bool { return max(base, -base) >= 2 && max(base, -base) <= 36 }
+	return newStrictFunction(c.getTextType(), arguments, func(values []Value) (Value, error) {
+		text, from, to := getText(values[0]), values[1].Int(), values[2].Int()
+		if text == "" || !isBase(from) || !isBase(to) {
+			return Value{}, nil
+		}
+		bits, _ := parseIntegerPrefix(text, int(max(from, -from)))
+		switch isNegative := strings.HasPrefix(strings.TrimLeft(text, whitespace), "-"); {
+		case values[0].Kind() == rowcodec.KindHex:
+			number, err := c.readNumber(values[0])
+			if bits = number.Uint(); err != nil {
+				return Value{}, err
+			}
+		case from < 0 && !isNegative:
+			bits = min(bits, math.MaxInt64)
+		case from > 0 && isNegative && bits == 1<<63:
+			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in '%.70s'", text)
+		}
+		if to < 0 {
+			return rowcodec.NewString(strings.ToUpper(strconv.FormatInt(int64(bits), int(-to)))), nil
+		}
+		return rowcodec.NewString(strings.ToUpper(strconv.FormatUint(bits, int(to)))), nil
+	})
+}
