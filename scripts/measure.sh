@@ -5,6 +5,7 @@
 #   scripts/measure.sh SCENARIO RATE [further flags of "bench flash-sale"]
 #
 # The scenarios with 12 stores use CPUs 0-31; the others use those of run-sale.sh.
+# CLUSTER_FLAGS holds further flags of "cluster start", such as "--spread-size 0".
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scenario=${1:?expected a scenario} rate=${2:?expected a rate in requests/s}
@@ -21,6 +22,10 @@ use_step() {
 	export STEP_SECOND=5
 	use_twelve_stores --ramp 1s --hold 15s "$@"
 }
+# A 1 s step over uniform traffic, with a short check of the data.
+use_short_step() {
+	use_twelve_stores --warmup 3s --ramp 1s --hold 9s --zipf 0 --no-full-scan --timeout 3s "$@"
+}
 use_large_data() {
 	export MOVE_PARTITIONS=1
 	cluster=(--stores 4 --memory 256MiB --max-partition-size 256MiB)
@@ -33,6 +38,14 @@ uniform) use_twelve_stores --hot-share 0 --zipf 0 --hot-preload 0 --preload 4000
 step) use_step ;;
 small-seller) use_step --hot-preload 1000 ;;
 large-seller) use_step --hot-preload 450000 --note-bytes 2000 ;;
+flat) use_short_step --hot-share 0 --hot-preload 0 ;;
+step-1mib) use_short_step --hot-preload 4000 ;;
+step-60mib) use_short_step --hot-preload 240000 ;;
+step-1gib) use_short_step --hot-preload 4200000 ;;
+fivefold) use_short_step --surge 5 ;;
+eight-warm) use_short_step --hot-sellers 8 --hot-preload 25000 ;;
+fast-changing) use_short_step --change-every 3s --hot-preload 50000 ;;
+step-rebalance) use_short_step && export MOVE_PARTITIONS=1 ;;
 several) use_twelve_stores --hot-sellers 4 --hot-preload 50000 ;;
 changing) use_twelve_stores --ramp 5s --hold 20s --change-every 8s ;;
 read-hot) use_twelve_stores --read-hot ;;
@@ -53,7 +66,8 @@ esac
 
 mkdir -p "${RESULT_DIRECTORY:=.cache/results}"
 result=$(mktemp "$RESULT_DIRECTORY/$scenario-$rate-XXX")
-scripts/run-sale.sh "${cluster[@]}" -- "${load[@]}" --rate "$rate" --output "$result.json" "$@" >"$result" 2>&1 || {
+read -ra cluster_flags <<<"${CLUSTER_FLAGS:-}"
+scripts/run-sale.sh "${cluster[@]}" "${cluster_flags[@]}" -- "${load[@]}" --rate "$rate" --output "$result.json" "$@" >"$result" 2>&1 || {
 	tail -n 5 "$result" >&2
 	exit 1
 }
@@ -61,5 +75,7 @@ jq -j --arg scenario "$scenario" '.summary as $s
 	| def worst($name): [$s.gates[] | select(.name == $name) | .worst] | max * 10 | round / 10;
 	"\($scenario) \(.workload.rate)/s \(if $s.held then "held" else "missed" end), \($s.writes_per_second | round) writes/s,"
 	+ " p99 read \(worst("point-read p99")) write \(worst("write p99")) max \(worst("longest request")) ms,"
-	+ " \($s.server_cpu_us_per_request | round) us, \(.events | length) events, \(.spread_after.partitions) hot parts,"' "$result.json"
+	+ " \($s.server_cpu_us_per_request | round) us, "
+	+ (.events | map(.kind) - ["settings"] | group_by(.) | map("\(length) \(.[0]), ") | add // "")
+	+ "\(.spread_after.partitions) hot parts,"' "$result.json"
 awk '/^balance / { $1 = ""; printf "%s,", $0 } /^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"
