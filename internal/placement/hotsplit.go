@@ -122,10 +122,10 @@ func (r *round) getGrowthFactor(v *value) float64 {
 
 // getPieceCount returns the number of pieces for a whole value with the given divisible cost.
 func (r *round) getPieceCount(v *value, cost float64) int {
-	storeCount, replicaCount := len(r.activeStores), v.partitions[0].group.ReplicaCount
+	storeCount, replicaCount := max(1, len(r.activeStores)), v.partitions[0].group.ReplicaCount
 	count := int(math.Ceil(cost / (pieceFraction * max(minBalancedLoad, r.meanCurrentLoad))))
 	// Each layerSize pieces give every store one replica, which keeps the stores even at any load.
-	layerSize := max(1, storeCount/replicaCount)
+	layerSize := storeCount / replicaCount
 	if storeCount < 2*replicaCount {
 		layerSize = storeCount // Only the leaders can be spread.
 	}
