@@ -19,10 +19,11 @@ type routerFlags struct {
 	nodeFlags
 	maxConnectionCount int
 	isPlaintextAllowed bool
+	memoryBytes        byteSize
 }
 
 func newRouterCommand() *cobra.Command {
-	f := &routerFlags{}
+	f := &routerFlags{memoryBytes: defaultRouterMemory}
 	command := &cobra.Command{
 		Use:   "router",
 		Short: "Run a router, which serves the MySQL protocol",
@@ -35,11 +36,15 @@ TLS, unless --insecure is set: then anyone can log in as a root without a passwo
 	}
 	f.addFlags(command, fmt.Sprintf("127.0.0.1:%d", cluster.DefaultSQLPort))
 	command.Flags().Var((*positiveCount)(&f.maxConnectionCount), "max-connections", "limit on SQL clients")
+	command.Flags().Var(&f.memoryBytes, "memory", "memory budget of the process")
 	command.Flags().BoolVar(&f.isPlaintextAllowed, "allow-plaintext-sql", false, "accept SQL clients without TLS off loopback")
 	return command
 }
 
 func (f *routerFlags) runRouter(command *cobra.Command) error {
+	if f.memoryBytes < minRouterMemory {
+		return fmt.Errorf("invalid --memory %s: expected at least %dMiB", &f.memoryBytes, minRouterMemory>>20)
+	}
 	n, err := f.startNode("")
 	if err != nil {
 		return err
@@ -59,7 +64,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
 		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed, RequiresRootPassword: isProtected,
 		RootPassword: rootPassword, AllowsRemoteRoot: f.isInsecure, MaxConnections: f.maxConnectionCount,
-		Logger: n.logger, Metrics: n.metrics,
+		MemoryBytes: limitRouterMemory(int64(f.memoryBytes)), Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return ignoreCancellation(ctx, err)

@@ -2,13 +2,18 @@ package main
 
 import (
 	"context"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
 const (
+	defaultRouterMemory = 2 << 30
+	minRouterMemory     = 256 << 20
+
 	minRouterProcessorCount = 2
 	// routerReleaseDelay is how long the load must be lower before a processor or memory goes.
 	routerReleaseDelay = time.Second
@@ -35,4 +40,15 @@ func adaptRouterRuntime(ctx context.Context) {
 			osutil.SetMinHeapGrowth(0)
 		}
 	})
+}
+
+// limitRouterMemory sets the Go runtime's limit, unless GOMEMLIMIT does, and returns the part of
+// memoryBytes that connections may reserve. The rest is for garbage, routes and cached plans.
+func limitRouterMemory(memoryBytes int64) int64 {
+	heapBudget := getHeapBudget(memoryBytes)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		// The limit is soft, and large statements allocate in bursts.
+		debug.SetMemoryLimit(heapBudget * 4 / 5)
+	}
+	return heapBudget / 2
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
@@ -34,6 +35,10 @@ type execution struct {
 	// heldRows are the encoded rows of a SELECT that await validation.
 	heldRows [][]byte
 
+	memory *memorybudget.Account
+	// heldCharge covers heldRows, and charge everything else.
+	charge, heldCharge memorybudget.Charge
+
 	lexer lexer
 	shape []byte
 	// buffer holds encoded keys, rows and expressions until the statement ends.
@@ -50,11 +55,13 @@ const (
 	maxPooledValueCount  = 8192
 )
 
-func (c *Cache) acquireExecution() *execution {
-	if e, isPooled := c.executions.Get().(*execution); isPooled {
-		return e
+func (s *Session) acquireExecution() *execution {
+	e, isPooled := s.cache.executions.Get().(*execution)
+	if !isPooled {
+		e = &execution{Cache: s.cache}
 	}
-	return &execution{Cache: c}
+	e.memory = s.memory
+	return e
 }
 
 func (e *execution) bind(s *Session, plan *plan, writer *mysqlserver.ResultWriter) {
@@ -62,6 +69,7 @@ func (e *execution) bind(s *Session, plan *plan, writer *mysqlserver.ResultWrite
 }
 
 func (e *execution) release() {
+	e.memory.Release(&e.charge)
 	if cap(e.buffer)+cap(e.shape)+cap(e.lexer.unescaped) > maxPooledBufferBytes || max(cap(e.values), cap(e.heldRows)) > maxPooledValueCount {
 		return
 	}
@@ -71,6 +79,7 @@ func (e *execution) release() {
 }
 
 func (e *execution) dropHeldRows() {
+	e.memory.Release(&e.heldCharge)
 	clear(e.heldRows)
 	e.heldRows = e.heldRows[:0]
 }
@@ -125,6 +134,9 @@ func (e *execution) keepAppended(buffer []byte) []byte {
 // keepEncoded is keepAppended for encoders that can fail. The engine repeats the
 // failed step and reports it.
 func (e *execution) keepEncoded(buffer []byte, err error) ([]byte, error) {
+	if err == nil && len(buffer) > minChargedBytes {
+		err = e.reserveMemory(bufferCopyCount * (len(buffer) - len(e.buffer)))
+	}
 	if err != nil {
 		return nil, ErrUnsupported
 	}

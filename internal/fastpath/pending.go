@@ -22,7 +22,7 @@ type pendingStatement struct {
 
 // Resume finishes the statement that returned mysqlserver.ErrPending, or returns ErrUnsupported.
 func (s *Session) Resume(ctx context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	e, plan := s.cache.acquireExecution(), s.pending.plan
+	e, plan := s.acquireExecution(), s.pending.plan
 	defer e.release()
 	e.bind(s, plan, writer)
 	result, err := plan.operation.resume(ctx, e)

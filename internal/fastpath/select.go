@@ -238,6 +238,8 @@ func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, 
 			if err := s.writeHeldRows(e); err != nil {
 				return err
 			}
+		} else if err := e.memory.Set(&e.heldCharge, int(e.heldCharge)+len(row.Key)+len(row.Value)); err != nil {
+			return err
 		}
 	}
 	return scanner.Err()

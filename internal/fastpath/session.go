@@ -1,10 +1,13 @@
 package fastpath
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
@@ -16,6 +19,7 @@ type Session struct {
 	cache           *Cache
 	session         *sqlengine.Session
 	countsFoundRows bool
+	memory          *memorybudget.Account
 
 	// Invariant: grants holds only privileges that the engine confirmed at
 	// catalog version grantsVersion or later. Each GRANT, REVOKE or DROP USER
@@ -35,6 +39,7 @@ type tableGrant struct {
 // Initialize makes a zero Session the fast path of session.
 func (s *Session) Initialize(cache *Cache, session *sqlengine.Session, client mysqlserver.Client) {
 	s.cache, s.session, s.countsFoundRows = cache, session, client.CountsFoundRows
+	s.memory = client.Memory
 	s.pending.call.Initialize(cache.kv, client.Wake)
 }
 
@@ -43,8 +48,11 @@ func (s *Session) Query(ctx context.Context, statement []byte, writer *mysqlserv
 	if !s.session.AllowsFastPath() {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	e := s.cache.acquireExecution()
+	e := s.acquireExecution()
 	defer e.release()
+	if len(statement) > minChargedBytes && e.reserveValues(bytes.Count(statement, []byte(","))) != nil {
+		return mysqlserver.Result{}, ErrUnsupported
+	}
 	database := s.session.GetDatabase()
 	var isSupported bool
 	e.shape, e.values, isSupported = e.lexer.normalizeStatement(statement, appendKeyPrefix(e.shape, tokenLiteral, database), e.values)
@@ -86,6 +94,9 @@ func (s *Statement) getPlan() *plan {
 
 // Describe returns the statement's metadata or ErrUnsupported.
 func (s *Statement) Describe() (parameterCount int, columns []mysqlserver.Column, err error) {
+	if len(s.text) > maxPlanBytes {
+		return 0, nil, ErrUnsupported // The plan would not be kept, and its memory is not reserved.
+	}
 	plan := s.getPlan()
 	if !s.session.session.AllowsFastPath() || plan.operation == nil || !s.session.isAuthorized(plan) {
 		return 0, nil, ErrUnsupported
@@ -98,8 +109,11 @@ func (s *Statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 	if !s.session.session.AllowsFastPath() {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	e := s.session.cache.acquireExecution()
+	e := s.session.acquireExecution()
 	defer e.release()
+	if len(s.text) > minChargedBytes && e.reserveValues(strings.Count(s.text, ",")) != nil {
+		return mysqlserver.Result{}, ErrUnsupported
+	}
 	e.values = append(e.values, parameters...)
 	return s.session.runPlan(ctx, s.getPlan(), e, writer)
 }

@@ -108,6 +108,9 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 			return sqlerror.New(sqlerror.Unknown, "store returned %d rows for %d keys", response.RowCount, len(group))
 		}
 		packed := response.Rows
+		if err := meterRows(ctx, len(packed)); err != nil {
+			return err
+		}
 		for _, index := range group[:response.RowCount] {
 			var row protocol.PackedRow
 			if row, packed, err = protocol.ReadPackedRow(packed); err != nil {

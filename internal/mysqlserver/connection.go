@@ -67,7 +67,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 			c.socket, c.tcpSocket, c.polled = polled, polled, polled
 		}
 	}
-	c.writer.connection = c
+	c.writer.connection, c.memory = c, server.config.Memory.NewAccount()
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -83,7 +83,7 @@ func (c *connection) interruptRead() {
 }
 
 func (c *connection) closeSession() {
-	c.statements = statementTable{}
+	c.closeAllStatements()
 	if c.session != nil {
 		c.session.Close()
 		c.session = nil
@@ -94,6 +94,7 @@ func (c *connection) closeSession() {
 func (c *connection) Run() {
 	if isSuspended := c.serve(); !isSuspended {
 		c.closeSession()
+		c.memory.Close()
 		c.server.removeConnection(c)
 	}
 }
@@ -143,7 +144,9 @@ func (c *connection) serveCommand() error {
 	}
 	c.sequence = 0
 	payload, err := c.readPacket()
-	if err != nil {
+	if err != nil && c.err == nil && len(payload) > 0 {
+		return c.refuseCommand(payload, err)
+	} else if err != nil {
 		return err
 	}
 	if len(payload) == 0 {
@@ -157,6 +160,17 @@ func (c *connection) serveCommand() error {
 		return c.suspendCommand(payload)
 	}
 	return c.sendResponse(err)
+}
+
+// refuseCommand answers a command that was skipped for lack of memory, of which start remains.
+func (c *connection) refuseCommand(start []byte, refusal error) error {
+	if start[0] != commandSendLongData {
+		return c.sendResponse(refusal)
+	}
+	if prepared, _ := c.statements.findStatement(&decoder{rest: start[1:]}); prepared != nil {
+		prepared.longDataErr = refusal
+	}
+	return c.sendResponse(nil)
 }
 
 // waitForCommand is waitForInput, but suspends a polled connection instead of blocking.
@@ -209,7 +223,7 @@ func (c *connection) runCommand(command byte, payload []byte) error {
 	case commandInitDatabase:
 		return c.acknowledgeCommand(c.session.UseDatabase(c.ctx, string(payload)))
 	case commandResetConnection:
-		c.statements = statementTable{lastID: c.statements.lastID}
+		c.closeAllStatements()
 		return c.acknowledgeCommand(c.session.Reset(c.ctx))
 	case commandChangeUser:
 		return c.changeUser(payload)

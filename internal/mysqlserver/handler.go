@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
@@ -27,6 +28,8 @@ type Client struct {
 	// CountsFoundRows is CLIENT_FOUND_ROWS: UPDATE reports matched rows instead
 	// of changed rows.
 	CountsFoundRows bool
+	// Memory is the connection's account, which the Session shares.
+	Memory *memorybudget.Account
 	// OpenLocalFile requests a file of the client for LOAD DATA LOCAL. Only the
 	// running statement may call it, before it writes a result.
 	OpenLocalFile func(name string) (io.ReadCloser, error)

@@ -186,6 +186,7 @@ func (c *connection) logIn(request loginRequest) (err error) {
 		CollationID:     request.collationID,
 		CountsFoundRows: c.capabilities&clientFoundRows != 0,
 		OpenLocalFile:   c.openLocalFile,
+		Memory:          c.memory,
 		Wake:            c.wake,
 		Disconnect:      c.close,
 

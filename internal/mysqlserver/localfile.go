@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // localFile reads the file that a client sends for LOAD DATA LOCAL: packets of
@@ -37,6 +39,8 @@ func (f *localFile) Read(buffer []byte) (int, error) {
 			f.err = io.ErrUnexpectedEOF
 		} else if f.err == nil && len(f.unread) == 0 {
 			f.err = io.EOF
+		} else if f.err != nil {
+			f.unread = nil
 		}
 	}
 	byteCount := copy(buffer, f.unread)
@@ -47,6 +51,12 @@ func (f *localFile) Read(buffer []byte) (int, error) {
 // Close discards the rest of the file, because the client sends all of it
 // before it reads a response.
 func (f *localFile) Close() error {
-	_, err := io.Copy(io.Discard, f)
-	return err
+	for f.err == nil || sqlerror.HasCode(f.err, sqlerror.CapacityExceeded) {
+		f.unread, f.err = nil, nil
+		_, _ = f.Read(nil) // It sets f.err.
+	}
+	if errors.Is(f.err, io.EOF) {
+		return nil
+	}
+	return f.err
 }

@@ -1,6 +1,7 @@
 package mysqlserver
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
@@ -57,6 +59,9 @@ type packetStream struct {
 	// parameters holds the values of the running COM_STMT_EXECUTE.
 	parameters []rowcodec.Value
 	flushCount uint64
+
+	memory                    *memorybudget.Account
+	inputCharge, outputCharge memorybudget.Charge
 	// err is the first failure to read or write. The stream is unusable after it.
 	err error
 }
@@ -118,36 +123,67 @@ func (s *packetStream) fail(err error) error {
 	return s.err
 }
 
-// readPacket returns the next payload, which is valid until the next read.
-func (s *packetStream) readPacket() ([]byte, error) {
-	var joined []byte
-	for {
-		if err := s.fillInput(headerLength); err != nil {
+// readPacket returns the next payload, which is valid until the next read. If the memory budget
+// does not cover the packet, it returns its first bytes with the refusal, and the stream stays usable.
+func (s *packetStream) readPacket() (joined []byte, refusal error) {
+	for totalLength := 0; ; {
+		length, err := s.readHeader(totalLength)
+		if err != nil {
 			return nil, err
 		}
-		header := s.input[s.inputOffset:]
-		length := int(header[0]) | int(header[1])<<8 | int(header[2])<<16
-		if header[3] != s.sequence {
-			return nil, s.refusePacket(newOutOfOrderError(header[3], s.sequence))
+		if totalLength += length; totalLength > maxIdleBufferBytes && refusal == nil {
+			// The buffer is copied as it grows.
+			refusal = s.memory.TrySet(&s.inputCharge, 2*totalLength)
 		}
-		s.sequence++
-		if len(joined)+length > s.maxPacketBytes {
-			return nil, s.refusePacket(newPacketTooLargeError(s.maxPacketBytes))
+		if refusal != nil {
+			joined, err = s.skipFrame(joined, length)
+		} else if err = s.fillInput(length); err == nil {
+			frame := s.input[s.inputOffset:][:length:length]
+			if s.inputOffset += length; length == totalLength && length < maxFrameLength {
+				return frame, nil
+			}
+			joined = append(joined, frame...)
 		}
-		if err := s.fillInput(headerLength + length); err != nil {
+		if err != nil {
 			return nil, err
-		}
-		start := s.inputOffset + headerLength
-		s.inputOffset = start + length
-		frame := s.input[start:s.inputOffset:s.inputOffset]
-		if joined == nil && length < maxFrameLength {
-			return frame, nil
-		}
-		joined = append(joined, frame...)
-		if length < maxFrameLength {
-			return joined, nil
+		} else if length < maxFrameLength {
+			return joined, refusal
 		}
 	}
+}
+
+// readHeader consumes the header of a frame that follows previousLength bytes of its packet.
+func (s *packetStream) readHeader(previousLength int) (length int, err error) {
+	if err := s.fillInput(headerLength); err != nil {
+		return 0, err
+	}
+	header := s.input[s.inputOffset:]
+	length = int(header[0]) | int(header[1])<<8 | int(header[2])<<16
+	if header[3] != s.sequence {
+		return 0, s.refusePacket(newOutOfOrderError(header[3], s.sequence))
+	}
+	s.sequence++
+	if previousLength+length > s.maxPacketBytes {
+		return 0, s.refusePacket(newPacketTooLargeError(s.maxPacketBytes))
+	}
+	s.inputOffset += headerLength
+	return length, nil
+}
+
+// skipFrame consumes length bytes in bounded memory. It extends start to a command's fixed fields.
+func (s *packetStream) skipFrame(start []byte, length int) ([]byte, error) {
+	const keptLength = 16
+	for length > 0 {
+		partLength := min(length, maxIdleBufferBytes)
+		if err := s.fillInput(partLength); err != nil {
+			return nil, err
+		}
+		if len(start) == 0 {
+			start = bytes.Clone(s.input[s.inputOffset:][:min(partLength, keptLength)])
+		}
+		s.inputOffset, length = s.inputOffset+partLength, length-partLength
+	}
+	return start, nil
 }
 
 // refusePacket sends err and fails the stream, whose framing is now lost.
@@ -213,6 +249,8 @@ func (s *packetStream) flush() error {
 
 // releaseLargeBuffers bounds the memory of an idle connection.
 func (s *packetStream) releaseLargeBuffers() {
+	s.memory.Release(&s.inputCharge)
+	s.memory.Release(&s.outputCharge)
 	if cap(s.output) > maxIdleBufferBytes {
 		s.output = nil
 	}

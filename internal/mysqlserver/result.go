@@ -69,6 +69,8 @@ func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
 		}
 		if len(output)-offset > c.maxPacketBytes {
 			err = newRowTooLargeError(c.maxPacketBytes)
+		} else if cap(output) > max(maxIdleBufferBytes, int(c.outputCharge)) && err == nil {
+			err = c.memory.Set(&c.outputCharge, cap(output))
 		}
 		if err != nil {
 			c.output = c.output[:offset]

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/poller"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	// NewConnectionID is called until it returns an id that is not in use. By default ids count from 1.
 	NewConnectionID func() uint32
 
+	// Memory, if not nil, limits the buffers and prepared statements of all connections.
+	Memory         *memorybudget.Budget
 	MaxConnections int
 	// MaxPacketBytes limits one command or result row. It also limits, per connection, the
 	// pending long data and the total text of the prepared statements.

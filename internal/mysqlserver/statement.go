@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 )
 
 // statementTable holds the prepared statements of a connection.
@@ -15,6 +17,9 @@ type statementTable struct {
 	// Totals over byID, each limited by Config.MaxPacketBytes.
 	textBytes     int
 	longDataBytes int
+	// metadataBytes estimates the rest of the statements' memory. charge covers all three totals.
+	metadataBytes int
+	charge        memorybudget.Charge
 }
 
 type preparedStatement struct {
@@ -47,6 +52,10 @@ func (c *connection) prepareStatement(payload []byte) error {
 		return errTooManyParameters
 	}
 	id := table.addStatement(&preparedStatement{statement: statement, textBytes: len(text), binder: parameterBinder{parameterCount: parameterCount}})
+	if err := c.chargeStatements(); err != nil {
+		c.removeStatement(id)
+		return err
+	}
 
 	response := binary.LittleEndian.AppendUint32([]byte{markerOK}, id)
 	response = binary.LittleEndian.AppendUint16(response, uint16(len(columns)))
@@ -66,6 +75,7 @@ func (t *statementTable) addStatement(prepared *preparedStatement) uint32 {
 	}
 	prepared.id, t.byID[t.lastID] = t.lastID, prepared
 	t.textBytes += prepared.textBytes
+	t.metadataBytes += prepared.getMetadataBytes()
 	return t.lastID
 }
 
@@ -85,13 +95,24 @@ func (t *statementTable) getRecentEntry(id uint32) **preparedStatement {
 	return &t.recent[id%uint32(len(t.recent))]
 }
 
-func (t *statementTable) clearLongData(prepared *preparedStatement) {
+func (c *connection) clearLongData(prepared *preparedStatement) {
 	if prepared.binder.longData != nil {
 		for _, data := range prepared.binder.longData {
-			t.longDataBytes -= len(data)
+			c.statements.longDataBytes -= len(data)
 		}
+		_ = c.chargeStatements() // A decrease cannot fail.
 	}
 	prepared.binder.longData, prepared.longDataErr = nil, nil
+}
+
+func (p *preparedStatement) getMetadataBytes() int {
+	const statementBytes, columnBytes = 384, 96
+	return statementBytes + columnBytes*len(p.statement.GetColumns())
+}
+
+func (c *connection) chargeStatements() error {
+	t := &c.statements
+	return c.memory.Set(&t.charge, t.textBytes+t.longDataBytes+t.metadataBytes)
 }
 
 // executeStatement runs COM_STMT_EXECUTE. A request for a cursor is declined,
@@ -102,7 +123,7 @@ func (c *connection) executeStatement(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	defer c.statements.clearLongData(prepared)
+	defer c.clearLongData(prepared)
 	fields.readBytes(5) // Cursor flags and the iteration count.
 	parameters, isValid := prepared.binder.decodeParameters(c.parameters[:0], &fields)
 	c.parameters = parameters
@@ -137,24 +158,38 @@ func (c *connection) receiveLongData(payload []byte) {
 		}
 		prepared.binder.longData[index] = append(prepared.binder.longData[index], fields.rest...)
 		c.statements.longDataBytes += len(fields.rest)
+		if err := c.chargeStatements(); err != nil {
+			c.clearLongData(prepared)
+			prepared.longDataErr = err
+		}
 	}
 }
 
 func (c *connection) resetStatement(payload []byte) error {
 	prepared, err := c.statements.findStatement(&decoder{rest: payload})
 	if err == nil {
-		c.statements.clearLongData(prepared)
+		c.clearLongData(prepared)
 	}
 	return err
 }
 
 func (c *connection) closeStatement(payload []byte) {
 	fields := decoder{rest: payload}
-	id := uint32(fields.readUint(4))
+	c.removeStatement(uint32(fields.readUint(4)))
+}
+
+func (c *connection) removeStatement(id uint32) {
 	if prepared := c.statements.byID[id]; prepared != nil {
-		c.statements.clearLongData(prepared)
+		c.clearLongData(prepared)
 		c.statements.textBytes -= prepared.textBytes
+		c.statements.metadataBytes -= prepared.getMetadataBytes()
 		delete(c.statements.byID, id)
 		*c.statements.getRecentEntry(id) = nil
+		_ = c.chargeStatements() // A decrease cannot fail.
 	}
+}
+
+func (c *connection) closeAllStatements() {
+	c.memory.Release(&c.statements.charge)
+	c.statements = statementTable{lastID: c.statements.lastID}
 }

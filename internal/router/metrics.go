@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -91,12 +92,16 @@ func (m *metrics) close() {
 	m.running.Wait()
 }
 
-func (m *metrics) register(registerer prometheus.Registerer, getConnectionCount, getPlanCount func() int) {
+func (m *metrics) register(
+	registerer prometheus.Registerer, getConnectionCount, getPlanCount func() int, memory *memorybudget.Budget,
+) {
 	newGauge := func(name, help string, getCount func() int) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getCount()) })
 	}
 	registerer.MustRegister(m.durations, m.errors,
 		newGauge("hotsplit_router_connections", "Open SQL connections.", getConnectionCount),
+		newGauge("hotsplit_router_reserved_memory_bytes", "Memory of large statements, results and transactions.",
+			func() int { return int(memory.GetReservedBytes()) }),
 		newGauge("hotsplit_router_cached_plans", "Statement shapes in the plan cache.", getPlanCount))
 }
 

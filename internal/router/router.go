@@ -20,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/fastpath"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlengine"
@@ -47,6 +48,8 @@ type Config struct {
 	RequiresRootPassword bool
 	// MaxConnections limits SQL clients; zero means mysqlserver.DefaultMaxConnections.
 	MaxConnections int
+	// MemoryBytes limits what statements, results and open transactions hold together; zero means 1 GiB.
+	MemoryBytes int64
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -104,6 +107,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	plans := fastpath.NewCache(engine, kv, watcher)
 	r.metrics = startMetrics()
 	r.closers = append(r.closers, r.metrics.close)
+	memory := memorybudget.New(cmp.Or(config.MemoryBytes, 1<<30))
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
 		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},
 		ServerVersion:  sqlengine.ServerVersion,
@@ -111,13 +115,14 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 		TLS:            config.TLS,
 		RequireTLS:     config.RequireTLS,
 		MaxConnections: config.MaxConnections,
+		Memory:         memory,
 		MaxPacketBytes: sqlengine.MaxPacketBytes,
 
 		NewConnectionID: kills.newConnectionID,
 	})
 	r.closers = append(r.closers, r.server.Close)
 	if config.Metrics != nil {
-		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount)
+		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount, memory)
 	}
 	return r, nil
 }

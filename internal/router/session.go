@@ -30,6 +30,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		Host:            client.Host,
 		CollationID:     client.CollationID,
 		FoundRows:       client.CountsFoundRows,
+		Memory:          client.Memory,
 		OpenLocalFile:   client.OpenLocalFile,
 		CloseConnection: client.Disconnect,
 
@@ -94,8 +95,7 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 		path = pathEngine
 		result, err = s.runOnEngine(ctx, s.engine.BindStatement(string(text)), nil, writer)
 	}
-	s.recordStatement(path, err)
-	return result, err
+	return result, s.finishStatement(path, err)
 }
 
 func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
@@ -103,15 +103,19 @@ func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (m
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		return result, mysqlserver.ErrRestart // The engine needs the text and the parameters.
 	}
-	s.recordStatement(pathCached, err)
-	return result, err
+	return result, s.finishStatement(pathCached, err)
 }
 
-// recordStatement counts the running statement, unless it is pending.
-func (s *session) recordStatement(path executionPath, err error) {
-	if !errors.Is(err, mysqlserver.ErrPending) {
-		s.metrics.recordStatement(s.kind, path, time.Since(s.startTime), err)
+// finishStatement counts the running statement, unless it is pending, and returns its error.
+func (s *session) finishStatement(path executionPath, err error) error {
+	if errors.Is(err, mysqlserver.ErrPending) {
+		return err
 	}
+	if refusal := s.engine.ChargeTransaction(); refusal != nil {
+		err = refusal
+	}
+	s.metrics.recordStatement(s.kind, path, time.Since(s.startTime), err)
+	return err
 }
 
 func (s *session) runOnEngine(
@@ -189,8 +193,7 @@ func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 		path = pathEngine
 		result, err = s.runOnEngine(ctx, parameters, writer)
 	}
-	s.session.recordStatement(path, err)
-	return result, err
+	return result, s.session.finishStatement(path, err)
 }
 
 func (s *statement) runOnEngine(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {

@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"context"
-	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -135,7 +134,7 @@ func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Sta
 			}
 		}
 		statement.Context, heldRows, isRetry = ctx, nil, true
-		heldBytes := 0
+		heldBytes, reservation := 0, statement.NewReservation("the result")
 		return relation.Run(func(row []rowcodec.Value) error {
 			if len(heldRows) == maxHeldRowCount || heldBytes > maxHeldBytes {
 				reads.Abandon()
@@ -143,14 +142,15 @@ func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Sta
 			if reads.IsAbandoned() {
 				released := append(heldRows, row) //nolint:gocritic // heldRows is dropped.
 				heldRows = nil
+				defer reservation.Release()
 				return scalar.EmitRows(released, emit)
 			}
-			held := slices.Clone(row[:len(relation.Fields)])
-			for index, value := range held {
-				held[index], heldBytes = scalar.CloneValue(value), heldBytes+len(value.Text())+8
+			held, err := reservation.RetainRow(row[:len(relation.Fields)], 0)
+			for _, value := range held {
+				heldBytes += len(value.Text()) + 8
 			}
 			heldRows = append(heldRows, held)
-			return nil
+			return err
 		})
 	})
 	if err != nil {

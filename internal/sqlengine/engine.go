@@ -34,8 +34,6 @@ const (
 	// sorts, joins, groups and pending writes.
 	DefaultStatementMemoryBytes = 256 << 20
 
-	// All statements together may hold this many times the limit of one.
-	totalMemoryFactor = 4
 	// controllerTimeout limits the controller calls that change nothing.
 	controllerTimeout = 10 * time.Second
 	// optionalRefreshTimeout limits a refresh whose failure is tolerated.
@@ -76,7 +74,7 @@ type Engine struct {
 	watcher              *controlclient.Watcher
 	logger               *slog.Logger
 	startTime            time.Time
-	memory               scalar.MemoryBudget
+	statementMemoryBytes int
 	accounts             atomic.Pointer[accountsVersion]
 	requiresRootPassword bool
 	// sessions maps connection ids to *Session.
@@ -88,8 +86,7 @@ type Engine struct {
 // New returns an Engine. In a new cluster it creates the root account.
 func New(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{kv: config.KV, controller: config.Controller, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
-	e.memory.StatementBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
-	e.memory.TotalBytes = totalMemoryFactor * e.memory.StatementBytes
+	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
 	e.requiresRootPassword = config.RequiresRootPassword
 	if err := e.initializeAccounts(ctx, config); err != nil {
 		return nil, err

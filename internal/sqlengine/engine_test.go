@@ -39,7 +39,7 @@ func TestEngine(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, f, f.connectToNewDatabase(t, "Test"+test.name)) })
 	}
-	if reservedBytes := f.engines[0].memory.GetUsedBytes(); reservedBytes != 0 {
+	if reservedBytes := f.memory.GetReservedBytes(); reservedBytes != 0 {
 		t.Errorf("%d bytes are still reserved after all statements", reservedBytes)
 	}
 }

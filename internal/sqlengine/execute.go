@@ -110,7 +110,7 @@ func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int,
 func (s *Session) startExecution(ctx context.Context, text string, err *error) (x *execution, finish func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	x = &execution{Session: s, ctx: ctx, startTime: time.Now(), snapshot: s.engine.watcher.Get()}
-	x.treeMemory.Memory = &s.engine.memory
+	x.treeMemory.Memory = &s.memory
 	s.SetRunningText(&text)
 	return x, func() {
 		if recovered := recover(); recovered != nil {
@@ -137,15 +137,19 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 	}
 }
 
-// parse first reserves memory for the syntax tree of a long statement.
+// parse first reserves memory for the copies of a long statement's text and for its syntax tree.
 func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, error) {
-	const minReservedLength, treeBytesPerTextByte = 64 << 10, 12
-	if len(text) >= minReservedLength {
-		if err := x.treeMemory.NewReservation("the statement's size").AddEntry(treeBytesPerTextByte * len(text)); err != nil {
-			return nil, err
-		}
+	const minReservedLength, copyCount, treeBytesPerToken = 4 << 10, 5, 48
+	if len(text) < minReservedLength {
+		return syntax.Parse(text, mode)
 	}
-	return syntax.Parse(text, mode)
+	reservation := x.treeMemory.NewReservation("the statement's size")
+	if err := reservation.AddEntry(copyCount * len(text)); err != nil {
+		return nil, err
+	}
+	return syntax.ParseIfAdmitted(text, mode, func(tokenCount int) error {
+		return reservation.AddEntry(treeBytesPerToken * tokenCount)
+	})
 }
 
 func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
@@ -279,7 +283,7 @@ func (x *execution) newStatement() *query.Statement {
 	statement := &query.Statement{
 		Environment: &scalar.Environment{
 			Context: x.ctx, Session: expressionSession{x}, Parameters: x.parameters, Now: x.startTime,
-			Location: x.settings.location, Collation: x.settings.collation, Memory: &x.engine.memory,
+			Location: x.settings.location, Collation: x.settings.collation, Memory: &x.memory,
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
 		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
 	"github.com/hotsplit/hotsplit/internal/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/transport"
@@ -25,12 +26,13 @@ const testStatementMemoryBytes = 4 << 20
 type fixture struct {
 	processes    *clustertest.Cluster
 	engines      [2]*Engine
+	memory       *memorybudget.Budget
 	connectionID atomic.Uint32
 }
 
 func startFixture(t *testing.T) *fixture {
 	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
-	f := &fixture{processes: processes}
+	f := &fixture{processes: processes, memory: memorybudget.New(1 << 30)}
 	for index := range f.engines {
 		f.engines[index] = f.startEngine(t)
 	}
@@ -75,7 +77,7 @@ func (f *fixture) connectToEngine(t *testing.T, engine *Engine, user string) *cl
 		t.Fatalf("user %q has no account", user)
 	}
 	session, err := engine.NewSession(SessionOptions{
-		ConnectionID: f.connectionID.Add(1), User: user, Host: "127.0.0.1",
+		ConnectionID: f.connectionID.Add(1), User: user, Host: "127.0.0.1", Memory: f.memory.NewAccount(),
 		OpenLocalFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.fileContent)), nil },
 	})
 	if err != nil {

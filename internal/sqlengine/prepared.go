@@ -51,6 +51,9 @@ func (x *execution) prepareNamed(node *ast.Prepare) error {
 	if _, _, err := x.prepare(text); err != nil {
 		return err
 	}
+	if err := x.chargeNamedStatements(len(name) + len(text)); err != nil {
+		return err
+	}
 	if x.namedStatements == nil {
 		x.namedStatements = map[string]PreparedStatement{}
 	}
@@ -82,7 +85,15 @@ func (x *execution) deallocateNamed(name string) error {
 		return newUnknownStatementError(name)
 	}
 	delete(x.namedStatements, strings.ToLower(name))
-	return nil
+	return x.chargeNamedStatements(0)
+}
+
+// chargeNamedStatements charges the existing statements, and byteCount for a new one.
+func (s *Session) chargeNamedStatements(byteCount int) error {
+	for name, statement := range s.namedStatements {
+		byteCount += len(name) + len(statement.text)
+	}
+	return s.memory.TrySet(&s.charges.namedStatements, byteCount)
 }
 
 func newUnknownStatementError(name string) error {

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -24,6 +26,8 @@ type SessionOptions struct {
 	CollationID uint16
 	// FoundRows is the CLIENT_FOUND_ROWS capability.
 	FoundRows bool
+	// Memory is required.
+	Memory *memorybudget.Account
 	// OpenLocalFile requests a file from the client. Nil disables LOAD DATA LOCAL.
 	OpenLocalFile func(name string) (io.ReadCloser, error)
 	// CloseConnection serves KILL. Any goroutine may call it.
@@ -44,6 +48,7 @@ type Session struct {
 	loginCollation *rowcodec.Collation
 	activity       activity
 	backoff        conflictBackoff
+	memory         scalar.MemoryBudget
 	sessionState
 }
 
@@ -69,6 +74,7 @@ type sessionState struct {
 	// open transaction inserts.
 	generatedKeys []query.GeneratedKey
 
+	charges             sessionCharges
 	lastInsertID        uint64
 	rowCount, foundRows int64
 	diagnostics         diagnostics
@@ -81,6 +87,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{engine: e, options: options, loginCollation: collation}
+	s.memory = scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, Account: options.Memory}
 	s.activity.setStartTime(time.Now())
 	s.account, _, _ = e.getAccounts().FindLogin(options.User, options.Host)
 	s.Reset()
@@ -90,6 +97,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 
 // Reset rolls back and restores every setting but the current database.
 func (s *Session) Reset() {
+	s.releaseSessionMemory()
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
 	s.reportCharacterSet()
 }
@@ -97,6 +105,7 @@ func (s *Session) Reset() {
 // Close rolls back and ends the session.
 func (s *Session) Close() {
 	s.Rollback()
+	s.releaseSessionMemory()
 	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
 }
 

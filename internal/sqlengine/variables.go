@@ -138,6 +138,9 @@ func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
 		return sqlerror.New(sqlerror.CapacityExceeded, "a session can have %d user variables with %d MiB in total and names of %d bytes",
 			maxUserVariableCount, maxUserVariableBytes>>20, maxVariableNameLength)
 	}
+	if err := s.memory.TrySet(&s.charges.userVariables, byteCount); err != nil {
+		return err
+	}
 	if s.userVariables == nil {
 		s.userVariables = map[string]rowcodec.Value{}
 	}

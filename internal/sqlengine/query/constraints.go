@@ -35,6 +35,9 @@ func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative
 		if len(result) > 1 && len(factor) > 1 && len(result)*len(factor) > maxAlternativeCount {
 			continue
 		}
+		if err := t.reserveAlternatives(len(result) * len(factor)); err != nil {
+			return nil, err
+		}
 		product := make([]alternative, 0, len(result)*len(factor))
 		for _, left := range result {
 			for _, right := range factor {
@@ -44,6 +47,17 @@ func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative
 		result = product
 	}
 	return result, nil
+}
+
+// reserveAlternatives charges the table's largest list of alternatives, with their key ranges.
+func (t *table) reserveAlternatives(count int) error {
+	const freeCount, alternativeBytes = 16, 768
+	growth := count - freeCount - t.reservedAlternativeCount
+	if growth <= 0 {
+		return nil
+	}
+	t.reservedAlternativeCount += growth
+	return t.NewReservation("the list of keys to read").AddEntry(growth * alternativeBytes)
 }
 
 func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, error) {

@@ -9,6 +9,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
@@ -70,7 +71,7 @@ func checkSelect(t *testing.T, text string) {
 	collation, _ := rowcodec.LookupCollation("")
 	statement := &Statement{Tables: memorySession{}, MaxRecursionDepth: 100, Environment: &scalar.Environment{
 		Context: ctx, Session: memorySession{}, Now: time.Unix(1e9, 0), Location: time.UTC, Collation: collation,
-		Memory: &scalar.MemoryBudget{StatementBytes: 1 << 20, TotalBytes: 1 << 20},
+		Memory: &scalar.MemoryBudget{StatementBytes: 1 << 20, Account: memorybudget.New(1 << 20).NewAccount()},
 	}}
 	relation, err := statement.CompileSelect(node)
 	if err != nil {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,7 @@ func (m *joinMember) runInBatches(outerTables []*table, runOuter func(emit func(
 	inner := m.getLookupTable()
 	reservation := inner.NewReservation("join")
 	defer reservation.Release()
+	ctx := kvclient.WithRowMeter(inner.Context, reservation.AddEntry)
 	// Each element of batch holds the row of every outer table.
 	var batch [][][]rowcodec.Value
 	restoreRows := func(index int) {
@@ -50,7 +52,7 @@ func (m *joinMember) runInBatches(outerTables []*table, runOuter func(emit func(
 	}
 	// flush ends on the newest rows, so that runOuter can continue.
 	flush := func() error {
-		results, err := inner.prefetchRows(len(batch), restoreRows)
+		results, err := inner.prefetchRows(ctx, len(batch), restoreRows)
 		for index := 0; err == nil && index < len(batch); index++ {
 			restoreRows(index)
 			inner.prefetched = results[index]
@@ -82,7 +84,9 @@ func (m *joinMember) runInBatches(outerTables []*table, runOuter func(emit func(
 
 // prefetchRows runs the table's lookup for each outer row that selectOuterRow
 // makes current. The result is nil for a lookup that is left to table.run.
-func (t *table) prefetchRows(outerRowCount int, selectOuterRow func(index int)) ([]*prefetchedRows, error) {
+func (t *table) prefetchRows(
+	ctx context.Context, outerRowCount int, selectOuterRow func(index int),
+) ([]*prefetchedRows, error) {
 	results := make([]*prefetchedRows, outerRowCount)
 	if t.cache != nil || outerRowCount < 2 {
 		return results, nil
@@ -113,7 +117,7 @@ func (t *table) prefetchRows(outerRowCount int, selectOuterRow func(index int)) 
 			})
 		}
 	}
-	rows, err := t.getExecutor().GetMany(t.Context, t.schema, keys)
+	rows, err := t.getExecutor().GetMany(ctx, t.schema, keys)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 )
 
-// lookupBatchSize bounds the rows that one multi-key read holds in memory.
-const lookupBatchSize = 256
+// A multi-key read holds one batch of rows in memory. Batches grow while their rows are small.
+const (
+	minLookupBatchSize = 256
+	maxLookupBatchSize = 4096
+	smallBatchBytes    = 1 << 20
+)
 
 // compileFilter returns the code of the conditions that stores can evaluate
 // exactly, and the remaining conditions.
@@ -114,17 +118,24 @@ func (t *table) scanRange(scan kvclient.Scan, consume func([]byte) error) error 
 }
 
 func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
-	for batch := range slices.Chunk(path.ranges, lookupBatchSize) {
+	reservation := t.NewReservation("a read by key")
+	defer reservation.Release()
+	ctx := kvclient.WithRowMeter(t.Context, reservation.AddEntry)
+	for rest, batchSize := path.ranges, minLookupBatchSize; len(rest) > 0; reservation.Release() {
+		batch := rest[:min(len(rest), batchSize)]
 		keys := make([][]byte, len(batch))
 		for index, current := range batch {
 			keys[index] = current.rowKey
 		}
-		rows, err := t.getExecutor().GetMany(t.Context, t.schema, keys)
+		rows, err := t.getExecutor().GetMany(ctx, t.schema, keys)
 		if err != nil {
 			return err
 		}
 		if err := consumeRows(rows, consume); err != nil {
 			return err
+		}
+		if rest = rest[len(batch):]; reservation.GetByteCount() < smallBatchBytes {
+			batchSize = min(4*batchSize, maxLookupBatchSize)
 		}
 	}
 	return nil

@@ -44,6 +44,8 @@ type table struct {
 	cache    *rowCache
 	// prefetched, if set, holds the rows of the next run.
 	prefetched *prefetchedRows
+
+	reservedAlternativeCount int
 }
 
 // rowCache holds the rows that satisfy a table's local conditions, hashed by

@@ -167,7 +167,7 @@ func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
 	}
 	candidates := make([][]*Expression, len(list))
 	for index, item := range list {
-		if candidates[index] = c.compileRow(item); len(candidates[index]) != len(left) {
+		if candidates[index] = c.compileRow(item); len(candidates[index]) != len(left) || c.err != nil {
 			return c.failColumnCount(len(left))
 		}
 	}

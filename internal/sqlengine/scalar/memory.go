@@ -3,9 +3,9 @@ package scalar
 import (
 	"bytes"
 	"strings"
-	"sync/atomic"
 	"unsafe"
 
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -13,16 +13,13 @@ import (
 // entryOverheadBytes estimates the bookkeeping of one map or slice entry.
 const entryOverheadBytes = 48
 
-// MemoryBudget bounds the rows that statements hold in sorts, joins, groups and
-// pending writes. It is safe for concurrent use.
+// MemoryBudget bounds the rows that a session's statements hold in sorts, joins, groups and
+// pending writes.
 type MemoryBudget struct {
-	// StatementBytes limits one statement, TotalBytes all of them together.
-	StatementBytes, TotalBytes int
-	usedBytes                  atomic.Int64
+	// StatementBytes limits one statement.
+	StatementBytes int
+	*memorybudget.Account
 }
-
-// GetUsedBytes returns the memory that running statements hold.
-func (b *MemoryBudget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 
 // Reservation is the memory of one operator.
 type Reservation struct {
@@ -38,7 +35,7 @@ func (e *Environment) NewReservation(operation string) *Reservation {
 
 // ReleaseMemory ends all reservations of the statement.
 func (e *Environment) ReleaseMemory() {
-	e.Memory.usedBytes.Add(-int64(e.reservedBytes))
+	_ = e.Memory.Add(-e.reservedBytes)
 	e.reservedBytes = 0
 }
 
@@ -46,16 +43,12 @@ func (r *Reservation) addBytes(byteCount int) error {
 	environment, budget := r.environment, r.environment.Memory
 	r.byteCount += byteCount
 	environment.reservedBytes += byteCount
-	totalBytes := budget.usedBytes.Add(int64(byteCount))
-	switch {
-	case environment.reservedBytes > budget.StatementBytes:
-		return sqlerror.New(sqlerror.CapacityExceeded, "%s exceeds the limit of %d MiB of router memory for one statement; not applied, select fewer rows or add a LIMIT",
-			r.operation, budget.StatementBytes>>20)
-	case totalBytes > int64(budget.TotalBytes):
-		return sqlerror.New(sqlerror.CapacityExceeded, "%s exceeds the limit of %d MiB of router memory for all statements; not applied, retry later",
-			r.operation, budget.TotalBytes>>20)
+	if err := budget.Add(byteCount); environment.reservedBytes <= budget.StatementBytes {
+		return err
 	}
-	return nil
+	return sqlerror.New(sqlerror.CapacityExceeded,
+		"%s exceeds the limit of %d MiB of router memory for one statement; "+
+			"not applied, select fewer rows or add a LIMIT", r.operation, budget.StatementBytes>>20)
 }
 
 // AddEntry reserves one map entry with a key of keyBytes.

@@ -34,8 +34,16 @@ type Statement struct {
 
 // Parse parses exactly one statement.
 func Parse(query string, mode Mode) (*Statement, error) {
+	return ParseIfAdmitted(query, mode, func(int) error { return nil })
+}
+
+// ParseIfAdmitted is Parse, but lets admit refuse the statement before its syntax tree is built.
+func ParseIfAdmitted(query string, mode Mode, admit func(tokenCount int) error) (*Statement, error) {
 	scanner := lexer{input: query, mode: mode}
 	if err := scanner.normalize(); err != nil {
+		return nil, err
+	}
+	if err := admit(scanner.tokenCount); err != nil {
 		return nil, err
 	}
 	statement := &Statement{

@@ -1,0 +1,23 @@
+package fastpath
+
+// Estimates of the memory of a statement, from the plan to the requests for the stores.
+const (
+	// A shorter statement is not charged.
+	minChargedBytes = 4 << 10
+	bytesPerValue   = 384
+	// bufferCopyCount copies of the encoded rows exist at once.
+	bufferCopyCount = 3
+)
+
+// reserveMemory adds byteCount to the statement's charge, which release ends.
+func (e *execution) reserveMemory(byteCount int) error {
+	return e.memory.Set(&e.charge, int(e.charge)+byteCount)
+}
+
+// reserveValues precedes the planning of a statement with about valueCount values.
+func (e *execution) reserveValues(valueCount int) error {
+	if valueCount > maxValueCount || e.reserveMemory(valueCount*bytesPerValue) != nil {
+		return ErrUnsupported // The engine accounts for each step, and may need less.
+	}
+	return nil
+}

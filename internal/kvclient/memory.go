@@ -1,0 +1,34 @@
+package kvclient
+
+import (
+	"context"
+	"sync"
+)
+
+// entryMemoryBytes estimates the structures around one written or read key, those of the commit included.
+const entryMemoryBytes = 400
+
+// GetMemoryBytes estimates the memory that the transaction holds now, plus the encoded requests of its commit.
+func (t *Transaction) GetMemoryBytes() int {
+	return 2*t.size.byteCount + t.cachedBytes + entryMemoryBytes*(len(t.writes.Writes)+len(t.reads))
+}
+
+type rowMeterKey struct{}
+
+// WithRowMeter makes GetMany pass the size of each response to meter, whose error ends the
+// call. The calls of meter never overlap.
+func WithRowMeter(ctx context.Context, meter func(byteCount int) error) context.Context {
+	var mu sync.Mutex
+	return context.WithValue(ctx, rowMeterKey{}, func(byteCount int) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return meter(byteCount)
+	})
+}
+
+func meterRows(ctx context.Context, byteCount int) error {
+	if meter, ok := ctx.Value(rowMeterKey{}).(func(int) error); ok {
+		return meter(byteCount)
+	}
+	return nil
+}
