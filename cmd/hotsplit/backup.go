@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hotsplit/hotsplit/internal/backup"
-	"github.com/hotsplit/hotsplit/internal/statemachine"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
 const maxBackupParallelism = 1024
@@ -21,13 +21,13 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy all tables and users, as of one instant, to a new directory",
 		Long: `Copy the catalog, the users and all rows, as of one instant, to DIRECTORY, which
 must be empty or absent. The cluster keeps serving. Writes wait for about two Raft
-rounds while the replicas pin a snapshot, and never longer than --max-pause.`,
+rounds while the stores pin a snapshot, and never longer than --max-pause.`,
 		Example: "  hotsplit backup --dir data backups/monday",
 	}
-	command.Flags().DurationVar(&config.MaxPause, "max-pause", backup.DefaultMaxPause, "longest time for which a partition holds its writes")
+	command.Flags().DurationVar(&config.MaxPause, "max-pause", backup.DefaultMaxPause, "longest time for which a store pauses its writes")
 	return newBackupAdminCommand(command, &config, "backed up", func(ctx context.Context) (backup.Summary, error) {
-		if config.MaxPause <= 0 || config.MaxPause > statemachine.MaxBarrierDuration {
-			return backup.Summary{}, fmt.Errorf("invalid --max-pause %v: expected a positive duration of at most %v", config.MaxPause, statemachine.MaxBarrierDuration)
+		if config.MaxPause <= 0 || config.MaxPause > protocol.MaxBackupPause {
+			return backup.Summary{}, fmt.Errorf("invalid --max-pause %v: expected a positive duration of at most %v", config.MaxPause, protocol.MaxBackupPause)
 		}
 		return backup.Create(ctx, config)
 	})

@@ -1,9 +1,9 @@
 // Package backup copies a running cluster's catalog, users and rows to a
 // directory as of one instant, and restores them into a cluster of any size.
 //
-// The instant comes from a barrier: every partition holds its writes for about
-// two Raft rounds while its replicas pin a snapshot. The barrier expires by
-// itself, so a backup that dies blocks nothing.
+// The instant comes from a pause: every store delays its writes for about two Raft
+// rounds and pins one snapshot of all its replicas. That takes four requests to each store
+// and no log entry. The pause ends by itself, so a backup that dies blocks nothing.
 package backup
 
 import (
@@ -40,7 +40,7 @@ type Config struct {
 	Pool       *transport.Pool
 	Controller *controlclient.Client
 	Directory  string
-	// MaxPause is how long a partition may hold its writes for a backup.
+	// MaxPause is how long a store may pause its writes for a backup.
 	MaxPause time.Duration
 	// Parallelism is the number of files that are processed at once.
 	Parallelism int
@@ -116,7 +116,7 @@ func Create(ctx context.Context, config Config) (Summary, error) {
 	return summary, writeManifest(config.Directory, manifest)
 }
 
-// readAutoIncrements runs after the barrier, so each value is above all of the backup's rows.
+// readAutoIncrements runs after the pause, so each value is above all of the backup's rows.
 func (s *session) readAutoIncrements(ctx context.Context, manifest *protocol.BackupManifest) error {
 	manifest.NextAutoIncrements = map[uint32]uint64{}
 	for _, table := range manifest.Catalog.Tables {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/wait"
@@ -25,7 +24,7 @@ const (
 
 // pieceCopy copies one piece of a snapshot to one file.
 type pieceCopy struct {
-	piece        kvclient.BarrierPiece
+	piece        *piece
 	request      *protocol.ExportRequest
 	file         *protocol.BackupFile
 	rowCounts    map[uint32]uint64
@@ -54,7 +53,7 @@ func (s *session) copyRows(ctx context.Context, pinned *snapshot, manifest *prot
 func planCopies(pinned *snapshot) (copies []*pieceCopy) {
 	isCommitted, tableIDs := map[string]bool{}, map[uint32][]uint32{}
 	for _, piece := range pinned.pieces {
-		for _, id := range piece.CommittedIds {
+		for _, id := range piece.Transactions.GetCommittedIds() {
 			isCommitted[string(id)] = true
 		}
 	}
@@ -62,19 +61,19 @@ func planCopies(pinned *snapshot) (copies []*pieceCopy) {
 		tableIDs[table.GroupId] = append(tableIDs[table.GroupId], table.Id)
 	}
 	for index, piece := range pinned.pieces {
-		groupID := hashvector.GetGroupID(piece.Span.Start)
+		groupID := hashvector.GetGroupID(piece.Partition.Start)
 		request := &protocol.ExportRequest{
-			BackupId: pinned.backupID, PartitionId: piece.Partition.PartitionId, Generation: piece.Partition.Generation,
-			Start: piece.Span.Start, End: piece.Span.End, TableIds: tableIDs[groupID],
+			BackupId: pinned.backupID, PartitionId: piece.Partition.PartitionId,
+			Start: piece.Partition.Start, End: piece.Partition.End, TableIds: tableIDs[groupID],
 		}
-		for _, id := range piece.PreparedIds {
+		for _, id := range piece.Transactions.GetPreparedIds() {
 			if isCommitted[string(id)] {
 				request.CommittedIds = append(request.CommittedIds, id)
 			}
 		}
 		copies = append(copies, &pieceCopy{
 			piece: piece, request: request, file: &protocol.BackupFile{Name: fmt.Sprintf("%06d.rows", index), GroupId: groupID},
-			rowCounts: map[uint32]uint64{}, replicaIndex: rand.IntN(len(piece.Partition.Replicas)),
+			rowCounts: map[uint32]uint64{}, replicaIndex: rand.IntN(len(piece.addresses)),
 		})
 	}
 	return copies
@@ -121,13 +120,13 @@ func (c *pieceCopy) writePage(w *fileWriter, response *protocol.ExportResponse, 
 
 // readPage asks the replicas in turn. Their pins hold the same rows, so any of them can continue.
 func (s *session) readPage(ctx context.Context, c *pieceCopy) (*protocol.ExportResponse, error) {
-	replicas := c.piece.Partition.Replicas
+	replicas := c.piece.addresses
 	errs := make([]error, len(replicas))
 	for range maxPageRounds {
 		for range replicas {
 			response := &protocol.ExportResponse{}
 			callContext, cancel := context.WithTimeout(ctx, pageTimeout)
-			err := s.Pool.Call(callContext, replicas[c.replicaIndex].Address, protocol.MethodExport, c.request, response)
+			err := s.Pool.Call(callContext, replicas[c.replicaIndex], protocol.MethodExport, c.request, response)
 			if cancel(); err == nil {
 				return response, nil
 			}

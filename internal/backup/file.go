@@ -152,7 +152,8 @@ func readRecords(compressed io.Reader, maxRecordBytes uint64, visit func(tag uin
 	}
 }
 
-func readDataFile(directory string, file *protocol.BackupFile, visit func(tableID uint32, row []byte) error) error {
+// ReadDataFile verifies a file of the backup in directory, and then calls visit, unless it is nil, for each row.
+func ReadDataFile(directory string, file *protocol.BackupFile, visit func(tableID uint32, row []byte) error) error {
 	return readFile(filepath.Join(directory, file.Name), file.Sha256, rowcodec.MaxRowBytes, visit)
 }
 
@@ -191,6 +192,6 @@ func Verify(ctx context.Context, directory string) (*protocol.BackupManifest, er
 		if !filepath.IsLocal(file.Name) {
 			return fmt.Errorf("the manifest names the file %q outside %s", file.Name, directory)
 		}
-		return readDataFile(directory, file, nil)
+		return ReadDataFile(directory, file, nil)
 	})
 }

@@ -45,7 +45,7 @@ func readBatches(directory string, file *protocol.BackupFile, tables map[uint32]
 	var batch []kvclient.Mutation
 	var values []rowcodec.Value
 	byteCount := 0
-	err := readDataFile(directory, file, func(tableID uint32, row []byte) (err error) {
+	err := ReadDataFile(directory, file, func(tableID uint32, row []byte) (err error) {
 		table, ok := tables[tableID]
 		if !ok {
 			return fmt.Errorf("a row belongs to table %d, which is not in the manifest", tableID)

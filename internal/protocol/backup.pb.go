@@ -21,6 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PinRequest_Step int32
+
+const (
+	// Does nothing.
+	PinRequest_PROBE PinRequest_Step = 0
+	// Keeps new writes out of the logs, and waits for the earlier ones.
+	PinRequest_PAUSE PinRequest_Step = 1
+	// Waits until the replicas have applied their logs, and pins their state.
+	PinRequest_PIN PinRequest_Step = 2
+	// Fails if the pause has ended. Returns unverified_partition_ids.
+	PinRequest_VERIFY PinRequest_Step = 3
+	PinRequest_RESUME PinRequest_Step = 4
+	// Returns the pinned replicas.
+	PinRequest_DESCRIBE PinRequest_Step = 5
+)
+
+// Enum value maps for PinRequest_Step.
+var (
+	PinRequest_Step_name = map[int32]string{
+		0: "PROBE",
+		1: "PAUSE",
+		2: "PIN",
+		3: "VERIFY",
+		4: "RESUME",
+		5: "DESCRIBE",
+	}
+	PinRequest_Step_value = map[string]int32{
+		"PROBE":    0,
+		"PAUSE":    1,
+		"PIN":      2,
+		"VERIFY":   3,
+		"RESUME":   4,
+		"DESCRIBE": 5,
+	}
+)
+
+func (x PinRequest_Step) Enum() *PinRequest_Step {
+	p := new(PinRequest_Step)
+	*p = x
+	return p
+}
+
+func (x PinRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PinRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (PinRequest_Step) Type() protoreflect.EnumType {
+	return &file_backup_proto_enumTypes[0]
+}
+
+func (x PinRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PinRequest_Step.Descriptor instead.
+func (PinRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{0, 0}
+}
+
 type BarrierState_Phase int32
 
 const (
@@ -56,11 +119,11 @@ func (x BarrierState_Phase) String() string {
 }
 
 func (BarrierState_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_backup_proto_enumTypes[0].Descriptor()
+	return file_backup_proto_enumTypes[1].Descriptor()
 }
 
 func (BarrierState_Phase) Type() protoreflect.EnumType {
-	return &file_backup_proto_enumTypes[0]
+	return &file_backup_proto_enumTypes[1]
 }
 
 func (x BarrierState_Phase) Number() protoreflect.EnumNumber {
@@ -69,11 +132,285 @@ func (x BarrierState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BarrierState_Phase.Descriptor instead.
 func (BarrierState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1, 0}
+	return file_backup_proto_rawDescGZIP(), []int{5, 0}
 }
 
-// BarrierStep holds or releases all writes of a partition for a backup. Both
-// are safe to repeat. A backup id of zero only describes the partition.
+// PinRequest is one step of a backup on one store.
+type PinRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId uint64                 `protobuf:"fixed64,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	StoreId  uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Step     PinRequest_Step        `protobuf:"varint,3,opt,name=step,proto3,enum=hotsplit.PinRequest_Step" json:"step,omitempty"`
+	// The store ends the pause by itself after this time.
+	MaxPauseNanoseconds int64 `protobuf:"varint,4,opt,name=max_pause_nanoseconds,json=maxPauseNanoseconds,proto3" json:"max_pause_nanoseconds,omitempty"`
+	// All stores that take part, in ascending order.
+	PausedStoreIds []uint64 `protobuf:"varint,5,rep,packed,name=paused_store_ids,json=pausedStoreIds,proto3" json:"paused_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PinRequest) Reset() {
+	*x = PinRequest{}
+	mi := &file_backup_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinRequest) ProtoMessage() {}
+
+func (x *PinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
+func (*PinRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PinRequest) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *PinRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *PinRequest) GetStep() PinRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return PinRequest_PROBE
+}
+
+func (x *PinRequest) GetMaxPauseNanoseconds() int64 {
+	if x != nil {
+		return x.MaxPauseNanoseconds
+	}
+	return 0
+}
+
+func (x *PinRequest) GetPausedStoreIds() []uint64 {
+	if x != nil {
+		return x.PausedStoreIds
+	}
+	return nil
+}
+
+type PinResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those whose logs have grown since the pin, and that have a replica on a store that is not paused.
+	UnverifiedPartitionIds []uint64 `protobuf:"varint,1,rep,packed,name=unverified_partition_ids,json=unverifiedPartitionIds,proto3" json:"unverified_partition_ids,omitempty"`
+	// In key order.
+	Replicas      []*PinnedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinResponse) Reset() {
+	*x = PinResponse{}
+	mi := &file_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinResponse) ProtoMessage() {}
+
+func (x *PinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
+func (*PinResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PinResponse) GetUnverifiedPartitionIds() []uint64 {
+	if x != nil {
+		return x.UnverifiedPartitionIds
+	}
+	return nil
+}
+
+func (x *PinResponse) GetReplicas() []*PinnedReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type PinnedReplica struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Partition    *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The last entry that may have changed the rows.
+	ChangeIndex uint64 `protobuf:"varint,3,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	// The pin has every entry that the replica has ever acknowledged.
+	HasAppliedLog bool `protobuf:"varint,4,opt,name=has_applied_log,json=hasAppliedLog,proto3" json:"has_applied_log,omitempty"`
+	// Absent if there are none.
+	Transactions  *PartitionTransactions `protobuf:"bytes,5,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedReplica) Reset() {
+	*x = PinnedReplica{}
+	mi := &file_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedReplica) ProtoMessage() {}
+
+func (x *PinnedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedReplica.ProtoReflect.Descriptor instead.
+func (*PinnedReplica) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PinnedReplica) GetPartition() *Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *PinnedReplica) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *PinnedReplica) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
+func (x *PinnedReplica) GetHasAppliedLog() bool {
+	if x != nil {
+		return x.HasAppliedLog
+	}
+	return false
+}
+
+func (x *PinnedReplica) GetTransactions() *PartitionTransactions {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+type PartitionTransactions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ids of the transactions that have prepared writes here, and of those that have a commit record here.
+	PreparedIds  [][]byte `protobuf:"bytes,1,rep,name=prepared_ids,json=preparedIds,proto3" json:"prepared_ids,omitempty"`
+	CommittedIds [][]byte `protobuf:"bytes,2,rep,name=committed_ids,json=committedIds,proto3" json:"committed_ids,omitempty"`
+	// The table groups that hold the records of the prepared transactions.
+	PrimaryGroupIds []uint32 `protobuf:"varint,3,rep,packed,name=primary_group_ids,json=primaryGroupIds,proto3" json:"primary_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PartitionTransactions) Reset() {
+	*x = PartitionTransactions{}
+	mi := &file_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionTransactions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionTransactions) ProtoMessage() {}
+
+func (x *PartitionTransactions) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionTransactions.ProtoReflect.Descriptor instead.
+func (*PartitionTransactions) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PartitionTransactions) GetPreparedIds() [][]byte {
+	if x != nil {
+		return x.PreparedIds
+	}
+	return nil
+}
+
+func (x *PartitionTransactions) GetCommittedIds() [][]byte {
+	if x != nil {
+		return x.CommittedIds
+	}
+	return nil
+}
+
+func (x *PartitionTransactions) GetPrimaryGroupIds() []uint32 {
+	if x != nil {
+		return x.PrimaryGroupIds
+	}
+	return nil
+}
+
+// BarrierStep holds or releases all writes of a partition. The backups of cluster
+// version 1 sent it, and every replica must apply such an entry alike.
 type BarrierStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A barrier supersedes those with lower ids.
@@ -86,7 +423,7 @@ type BarrierStep struct {
 
 func (x *BarrierStep) Reset() {
 	*x = BarrierStep{}
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +435,7 @@ func (x *BarrierStep) String() string {
 func (*BarrierStep) ProtoMessage() {}
 
 func (x *BarrierStep) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +448,7 @@ func (x *BarrierStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierStep.ProtoReflect.Descriptor instead.
 func (*BarrierStep) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{0}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BarrierStep) GetBackupId() uint64 {
@@ -142,7 +479,7 @@ type BarrierState struct {
 
 func (x *BarrierState) Reset() {
 	*x = BarrierState{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +491,7 @@ func (x *BarrierState) String() string {
 func (*BarrierState) ProtoMessage() {}
 
 func (x *BarrierState) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +504,7 @@ func (x *BarrierState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierState.ProtoReflect.Descriptor instead.
 func (*BarrierState) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BarrierState) GetBackupId() uint64 {
@@ -214,7 +551,7 @@ type BarrierResult struct {
 
 func (x *BarrierResult) Reset() {
 	*x = BarrierResult{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +563,7 @@ func (x *BarrierResult) String() string {
 func (*BarrierResult) ProtoMessage() {}
 
 func (x *BarrierResult) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +576,7 @@ func (x *BarrierResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierResult.ProtoReflect.Descriptor instead.
 func (*BarrierResult) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BarrierResult) GetState() *BarrierState {
@@ -277,20 +614,18 @@ func (x *BarrierResult) GetPrimaryGroupIds() []uint32 {
 	return nil
 }
 
-// ExportRequest reads a page of the rows that a replica pinned under a barrier.
-// It goes to any replica, and keeps all of the store's pins of the backup alive.
+// ExportRequest reads a page of the rows that a store has pinned, and keeps that pin alive.
 type ExportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId uint64                 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// Zero reads nothing.
 	PartitionId uint64   `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Generation  uint64   `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Start       []byte   `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	End         []byte   `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	TableIds    []uint32 `protobuf:"varint,6,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
 	// The prepared transactions whose writes are included.
 	CommittedIds [][]byte `protobuf:"bytes,7,rep,name=committed_ids,json=committedIds,proto3" json:"committed_ids,omitempty"`
-	// Drops all of the store's pins of the backup.
+	// Drops the pin.
 	IsFinished    bool `protobuf:"varint,8,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -298,7 +633,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +645,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +658,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportRequest) GetBackupId() uint64 {
@@ -336,13 +671,6 @@ func (x *ExportRequest) GetBackupId() uint64 {
 func (x *ExportRequest) GetPartitionId() uint64 {
 	if x != nil {
 		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *ExportRequest) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
 	}
 	return 0
 }
@@ -393,7 +721,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +733,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +746,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportResponse) GetRows() []byte {
@@ -451,7 +779,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +791,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +804,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupManifest) GetUnixNanoseconds() int64 {
@@ -528,7 +856,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +868,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +881,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupFile) GetName() string {
@@ -588,7 +916,36 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\"U\n" +
+	"\fbackup.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\"\x9e\x02\n" +
+	"\n" +
+	"PinRequest\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12-\n" +
+	"\x04step\x18\x03 \x01(\x0e2\x19.hotsplit.PinRequest.StepR\x04step\x122\n" +
+	"\x15max_pause_nanoseconds\x18\x04 \x01(\x03R\x13maxPauseNanoseconds\x12(\n" +
+	"\x10paused_store_ids\x18\x05 \x03(\x04R\x0epausedStoreIds\"K\n" +
+	"\x04Step\x12\t\n" +
+	"\x05PROBE\x10\x00\x12\t\n" +
+	"\x05PAUSE\x10\x01\x12\a\n" +
+	"\x03PIN\x10\x02\x12\n" +
+	"\n" +
+	"\x06VERIFY\x10\x03\x12\n" +
+	"\n" +
+	"\x06RESUME\x10\x04\x12\f\n" +
+	"\bDESCRIBE\x10\x05\"|\n" +
+	"\vPinResponse\x128\n" +
+	"\x18unverified_partition_ids\x18\x01 \x03(\x04R\x16unverifiedPartitionIds\x123\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.hotsplit.PinnedReplicaR\breplicas\"\xf8\x01\n" +
+	"\rPinnedReplica\x122\n" +
+	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fchange_index\x18\x03 \x01(\x04R\vchangeIndex\x12&\n" +
+	"\x0fhas_applied_log\x18\x04 \x01(\bR\rhasAppliedLog\x12C\n" +
+	"\ftransactions\x18\x05 \x01(\v2\x1f.hotsplit.PartitionTransactionsR\ftransactions\"\x8b\x01\n" +
+	"\x15PartitionTransactions\x12!\n" +
+	"\fprepared_ids\x18\x01 \x03(\fR\vpreparedIds\x12#\n" +
+	"\rcommitted_ids\x18\x02 \x03(\fR\fcommittedIds\x12*\n" +
+	"\x11primary_group_ids\x18\x03 \x03(\rR\x0fprimaryGroupIds\"U\n" +
 	"\vBarrierStep\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12)\n" +
 	"\x10hold_nanoseconds\x18\x02 \x01(\x03R\x0fholdNanoseconds\"\xc4\x01\n" +
@@ -608,19 +965,16 @@ const file_backup_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12!\n" +
 	"\fprepared_ids\x18\x03 \x03(\fR\vpreparedIds\x12#\n" +
 	"\rcommitted_ids\x18\x04 \x03(\fR\fcommittedIds\x12*\n" +
-	"\x11primary_group_ids\x18\x05 \x03(\rR\x0fprimaryGroupIds\"\xfa\x01\n" +
+	"\x11primary_group_ids\x18\x05 \x03(\rR\x0fprimaryGroupIds\"\xe0\x01\n" +
 	"\rExportRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12!\n" +
-	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
+	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\fR\x03end\x12\x1b\n" +
 	"\ttable_ids\x18\x06 \x03(\rR\btableIds\x12#\n" +
 	"\rcommitted_ids\x18\a \x03(\fR\fcommittedIds\x12\x1f\n" +
 	"\vis_finished\x18\b \x01(\bR\n" +
-	"isFinished\"C\n" +
+	"isFinishedJ\x04\b\x03\x10\x04\"C\n" +
 	"\x0eExportResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1d\n" +
 	"\n" +
@@ -658,35 +1012,44 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_backup_proto_goTypes = []any{
-	(BarrierState_Phase)(0), // 0: hotsplit.BarrierState.Phase
-	(*BarrierStep)(nil),     // 1: hotsplit.BarrierStep
-	(*BarrierState)(nil),    // 2: hotsplit.BarrierState
-	(*BarrierResult)(nil),   // 3: hotsplit.BarrierResult
-	(*ExportRequest)(nil),   // 4: hotsplit.ExportRequest
-	(*ExportResponse)(nil),  // 5: hotsplit.ExportResponse
-	(*BackupManifest)(nil),  // 6: hotsplit.BackupManifest
-	(*BackupFile)(nil),      // 7: hotsplit.BackupFile
-	nil,                     // 8: hotsplit.BackupManifest.RowCountsEntry
-	nil,                     // 9: hotsplit.BackupManifest.NextAutoIncrementsEntry
-	(*Descriptor)(nil),      // 10: hotsplit.Descriptor
-	(*Catalog)(nil),         // 11: hotsplit.Catalog
+	(PinRequest_Step)(0),          // 0: hotsplit.PinRequest.Step
+	(BarrierState_Phase)(0),       // 1: hotsplit.BarrierState.Phase
+	(*PinRequest)(nil),            // 2: hotsplit.PinRequest
+	(*PinResponse)(nil),           // 3: hotsplit.PinResponse
+	(*PinnedReplica)(nil),         // 4: hotsplit.PinnedReplica
+	(*PartitionTransactions)(nil), // 5: hotsplit.PartitionTransactions
+	(*BarrierStep)(nil),           // 6: hotsplit.BarrierStep
+	(*BarrierState)(nil),          // 7: hotsplit.BarrierState
+	(*BarrierResult)(nil),         // 8: hotsplit.BarrierResult
+	(*ExportRequest)(nil),         // 9: hotsplit.ExportRequest
+	(*ExportResponse)(nil),        // 10: hotsplit.ExportResponse
+	(*BackupManifest)(nil),        // 11: hotsplit.BackupManifest
+	(*BackupFile)(nil),            // 12: hotsplit.BackupFile
+	nil,                           // 13: hotsplit.BackupManifest.RowCountsEntry
+	nil,                           // 14: hotsplit.BackupManifest.NextAutoIncrementsEntry
+	(*Descriptor)(nil),            // 15: hotsplit.Descriptor
+	(*Catalog)(nil),               // 16: hotsplit.Catalog
 }
 var file_backup_proto_depIdxs = []int32{
-	0,  // 0: hotsplit.BarrierState.phase:type_name -> hotsplit.BarrierState.Phase
-	2,  // 1: hotsplit.BarrierResult.state:type_name -> hotsplit.BarrierState
-	10, // 2: hotsplit.BarrierResult.partition:type_name -> hotsplit.Descriptor
-	11, // 3: hotsplit.BackupManifest.catalog:type_name -> hotsplit.Catalog
-	8,  // 4: hotsplit.BackupManifest.row_counts:type_name -> hotsplit.BackupManifest.RowCountsEntry
-	9,  // 5: hotsplit.BackupManifest.next_auto_increments:type_name -> hotsplit.BackupManifest.NextAutoIncrementsEntry
-	7,  // 6: hotsplit.BackupManifest.files:type_name -> hotsplit.BackupFile
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	0,  // 0: hotsplit.PinRequest.step:type_name -> hotsplit.PinRequest.Step
+	4,  // 1: hotsplit.PinResponse.replicas:type_name -> hotsplit.PinnedReplica
+	15, // 2: hotsplit.PinnedReplica.partition:type_name -> hotsplit.Descriptor
+	5,  // 3: hotsplit.PinnedReplica.transactions:type_name -> hotsplit.PartitionTransactions
+	1,  // 4: hotsplit.BarrierState.phase:type_name -> hotsplit.BarrierState.Phase
+	7,  // 5: hotsplit.BarrierResult.state:type_name -> hotsplit.BarrierState
+	15, // 6: hotsplit.BarrierResult.partition:type_name -> hotsplit.Descriptor
+	16, // 7: hotsplit.BackupManifest.catalog:type_name -> hotsplit.Catalog
+	13, // 8: hotsplit.BackupManifest.row_counts:type_name -> hotsplit.BackupManifest.RowCountsEntry
+	14, // 9: hotsplit.BackupManifest.next_auto_increments:type_name -> hotsplit.BackupManifest.NextAutoIncrementsEntry
+	12, // 10: hotsplit.BackupManifest.files:type_name -> hotsplit.BackupFile
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -701,8 +1064,8 @@ func file_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   9,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,27 +1,9 @@
 package statemachine
 
-import (
-	"bytes"
-	"errors"
-	"slices"
-	"time"
+import "github.com/hotsplit/hotsplit/internal/protocol"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/rowcodec"
-)
-
-// MaxBarrierDuration limits how long a backup can hold a partition's writes.
-const MaxBarrierDuration = 10 * time.Second
-
-// Invariant: a barrier becomes RELEASED only if no other write was applied to
-// any of the partition's keys since it became HELD.
-//
-// A backup releases only after all partitions are held, so there is an instant
-// at which all were, and the pinned rows are the cluster's state at that
-// instant. Clocks decide only whether a barrier breaks, which the backup learns.
+// No backup sends a BarrierStep any more. A log of cluster version 1 can still hold one, and it
+// decides whether the following writes are applied, so its effect must stay the same.
 
 // putBarrier retains barrier, which must not change afterwards. Nil does nothing.
 func (a *Applier) putBarrier(state *State, barrier *protocol.BarrierState) {
@@ -48,27 +30,15 @@ func (a *Applier) evaluateBarrier(step *protocol.BarrierStep) *protocol.BarrierR
 	state, now := a.current.state, a.current.timestamp
 	switch current := state.barrier; {
 	case step.HoldNanoseconds > 0 && step.BackupId > current.GetBackupId():
-		expiresAt := now + min(step.HoldNanoseconds, int64(MaxBarrierDuration))
+		expiresAt := now + min(step.HoldNanoseconds, int64(protocol.MaxBackupPause))
 		a.putBarrier(state, &protocol.BarrierState{BackupId: step.BackupId, Phase: protocol.BarrierState_HELD, HeldAt: now, ExpiresAt: expiresAt})
 	case step.HoldNanoseconds == 0 && step.BackupId == state.GetHeldBackupID() && step.BackupId != 0:
 		a.putBarrier(state, &protocol.BarrierState{BackupId: step.BackupId, Phase: protocol.BarrierState_RELEASED})
 	}
 	result := &protocol.BarrierResult{State: state.barrier, Partition: a.current.partition}
-	if state.GetHeldBackupID() == 0 {
-		return result
+	if held := state.DescribeTransactions(); held != nil && state.GetHeldBackupID() != 0 {
+		result.PreparedIds, result.CommittedIds, result.PrimaryGroupIds = held.PreparedIds, held.CommittedIds, held.PrimaryGroupIds
 	}
-	for _, fragment := range state.prepared {
-		if len(fragment.Writes) > 0 {
-			result.PreparedIds = append(result.PreparedIds, fragment.Transaction.Id)
-			result.PrimaryGroupIds = append(result.PrimaryGroupIds, hashvector.GetGroupID(fragment.Transaction.PrimaryKey))
-		}
-	}
-	for _, record := range state.records {
-		if record.Committed {
-			result.CommittedIds = append(result.CommittedIds, record.Transaction.Id)
-		}
-	}
-	slices.SortFunc(result.CommittedIds, bytes.Compare)
 	return result
 }
 
@@ -91,67 +61,4 @@ func (s *State) GetHeldBackupID() uint64 {
 		return 0
 	}
 	return s.barrier.BackupId
-}
-
-// ExportPlan is the part of a held partition's state that is not in its rows. It is immutable.
-type ExportPlan struct {
-	partition *protocol.Descriptor
-	prepared  []*protocol.PreparedFragment
-}
-
-// PlanExport returns the plan that goes with a snapshot of the current rows.
-func (s *State) PlanExport(partition *protocol.Descriptor) ExportPlan {
-	return ExportPlan{partition: partition, prepared: slices.Clone(s.prepared)}
-}
-
-// ReadPage returns the next rows of the requested tables, as they are once the
-// committed transactions are resolved.
-func (p ExportPlan) ReadPage(snapshot pebble.Reader, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
-	if !p.partition.ContainsKey(request.Start) || p.partition.Layout == nil ||
-		bytes.Compare(request.Start, request.End) >= 0 || bytes.Compare(request.End, p.partition.End) > 0 {
-		return nil, newInvalidRequest("span [%x, %x) is not inside partition %d", request.Start, request.End, p.partition.PartitionId)
-	}
-	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: request.Start, UpperBound: request.End})
-	if err != nil {
-		return nil, err
-	}
-	writes := p.listCommittedWrites(request)
-	response := &protocol.ExportResponse{ResumeKey: request.End}
-	for valid, byteCount := iterator.First(), 0; (valid || len(writes) > 0) && err == nil; {
-		var row protocol.PackedRow
-		if len(writes) > 0 && (!valid || bytes.Compare(writes[0].Key, iterator.Key()) <= 0) {
-			if row.Key = writes[0].Key; !writes[0].Deleted {
-				row.Value = writes[0].Value
-			}
-			writes = writes[1:]
-		} else {
-			row.Key = iterator.Key()
-			row.Value, err = getValue(iterator)
-		}
-		if byteCount >= 4*maxPageBytes {
-			response.ResumeKey = bytes.Clone(row.Key)
-			break
-		}
-		byteCount += len(row.Key) + len(row.Value)
-		if id, _ := rowcodec.GetIndexID(p.partition.Layout, row.Key); row.Value != nil && slices.Contains(request.TableIds, id) {
-			response.Rows = protocol.AppendPackedRow(response.Rows, row)
-		}
-		if valid && bytes.Equal(row.Key, iterator.Key()) {
-			valid = iterator.NextPrefix()
-		}
-	}
-	return response, errors.Join(err, iterator.Close())
-}
-
-// listCommittedWrites returns the writes inside the request's span, sorted by key.
-func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes []*protocol.PreparedWrite) {
-	for _, fragment := range p.prepared {
-		if slices.ContainsFunc(request.CommittedIds, func(id []byte) bool { return bytes.Equal(id, fragment.Transaction.Id) }) {
-			first, _ := slices.BinarySearchFunc(fragment.Writes, request.Start, compareWriteKey)
-			last, _ := slices.BinarySearchFunc(fragment.Writes, request.End, compareWriteKey)
-			writes = append(writes, fragment.Writes[first:last]...)
-		}
-	}
-	slices.SortFunc(writes, func(left, right *protocol.PreparedWrite) int { return bytes.Compare(left.Key, right.Key) })
-	return writes
 }

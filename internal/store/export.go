@@ -13,29 +13,26 @@ import (
 	"github.com/hotsplit/hotsplit/internal/statemachine"
 )
 
-// exportIdleTimeout frees the pins of a backup whose client has died. They keep
+// exportIdleTimeout frees the pin of a backup whose client has died. It keeps
 // obsolete tables on disk.
 const exportIdleTimeout = time.Minute
 
-// exports holds the rows that replicas have pinned for backups. Pins are not
+// exports holds the rows that the store has pinned for backups. Pins are not
 // persisted: a backup falls back on the other replicas after a restart.
 type exports struct {
-	mu      sync.Mutex
-	backups map[uint64]*pinnedBackup // By backup id. Guarded by mu, with their fields.
+	pause writePause
+
+	mu   sync.Mutex
+	pins map[uint64]*pin // By backup id. Guarded by mu.
 }
 
-type pinnedBackup struct {
-	lastUse time.Time
-	pins    map[pinID]*pin
-}
-
-type pinID struct{ partitionID, generation uint64 }
-
-// pin is a replica's state under a barrier.
+// pin is the state of all replicas of the store at one moment.
 type pin struct {
 	snapshot       *pebble.EventuallyFileOnlySnapshot
-	plan           statemachine.ExportPlan
+	replicas       []*protocol.PinnedReplica          // In key order.
+	plans          map[uint64]statemachine.ExportPlan // By partition id.
 	referenceCount atomic.Int64
+	lastUse        time.Time // Guarded by exports.mu.
 }
 
 func (p *pin) release() {
@@ -44,80 +41,65 @@ func (p *pin) release() {
 	}
 }
 
-// pinForBackup pins the replica's rows if a barrier holds its writes. It runs on
-// the applier after a commit.
-func (r *replica) pinForBackup() {
-	backupID := r.machine.GetHeldBackupID()
-	if backupID == 0 {
-		return
-	}
-	partition, e := r.getPartition(), &r.store.exports
-	id := pinID{partition.PartitionId, partition.Generation}
-	if existing := e.acquirePin(backupID, id); existing != nil {
-		existing.release()
-		return
-	}
-	added := &pin{snapshot: r.store.db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{getRowSpan(partition)}), plan: r.machine.PlanExport(partition)}
+// addPin replaces any pin of the backup.
+func (e *exports) addPin(backupID uint64, added *pin) {
+	added.lastUse = time.Now()
 	added.referenceCount.Store(1)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.backups == nil {
-		e.backups = map[uint64]*pinnedBackup{}
+	if e.pins == nil {
+		e.pins = map[uint64]*pin{}
 	}
-	if e.backups[backupID] == nil {
-		e.backups[backupID] = &pinnedBackup{lastUse: time.Now(), pins: map[pinID]*pin{}}
+	if replaced := e.pins[backupID]; replaced != nil {
+		replaced.release()
 	}
-	e.backups[backupID].pins[id] = added
+	e.pins[backupID] = added
 }
 
-// acquirePin keeps the backup alive and returns its pin, or nil. The caller releases the pin.
-func (e *exports) acquirePin(backupID uint64, id pinID) *pin {
+// acquirePin keeps the backup's pin alive and returns it, or nil. The caller releases the pin.
+func (e *exports) acquirePin(backupID uint64) *pin {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	backup := e.backups[backupID]
-	if backup == nil {
-		return nil
-	}
-	backup.lastUse = time.Now()
-	found := backup.pins[id]
+	found := e.pins[backupID]
 	if found != nil {
+		found.lastUse = time.Now()
 		found.referenceCount.Add(1)
 	}
 	return found
 }
 
 func (e *exports) closeIdle(timeout time.Duration) {
-	e.closeBackups(func(_ uint64, backup *pinnedBackup) bool { return time.Since(backup.lastUse) >= timeout })
+	e.closePins(func(_ uint64, p *pin) bool { return time.Since(p.lastUse) >= timeout })
 }
 
-func (e *exports) closeBackups(isSelected func(id uint64, backup *pinnedBackup) bool) {
-	var closed []*pinnedBackup
+func (e *exports) closePins(isSelected func(backupID uint64, p *pin) bool) {
+	var closed []*pin
 	e.mu.Lock()
-	for id, backup := range e.backups {
-		if isSelected(id, backup) {
-			closed = append(closed, backup)
-			delete(e.backups, id)
+	for id, p := range e.pins {
+		if isSelected(id, p) {
+			closed = append(closed, p)
+			delete(e.pins, id)
 		}
 	}
 	e.mu.Unlock()
-	for _, backup := range closed {
-		for _, p := range backup.pins {
-			p.release()
-		}
+	for _, p := range closed {
+		p.release()
 	}
 }
 
 func (s *Store) serveExport(_ context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
 	if request.IsFinished {
-		s.exports.closeBackups(func(id uint64, _ *pinnedBackup) bool { return id == request.BackupId })
+		s.exports.closePins(func(id uint64, _ *pin) bool { return id == request.BackupId })
 	}
-	found := s.exports.acquirePin(request.BackupId, pinID{request.PartitionId, request.Generation})
-	if found != nil {
+	if found := s.exports.acquirePin(request.BackupId); found != nil {
 		defer found.release()
-		return found.plan.ReadPage(found.snapshot, request)
+		if plan, isPinned := found.plans[request.PartitionId]; isPinned {
+			return plan.ReadPage(found.snapshot, request)
+		}
 	}
 	if request.PartitionId != 0 {
-		return nil, fmt.Errorf("store %d has no snapshot of partition %d for backup %d", s.config.Identity.StoreId, request.PartitionId, request.BackupId)
+		return nil, fmt.Errorf("store %d has no snapshot of partition %d for backup %d",
+			s.config.Identity.StoreId, request.PartitionId, request.BackupId)
 	}
 	return &protocol.ExportResponse{}, nil
 }

@@ -184,6 +184,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	})
 	handleTask(s, server, protocol.MethodInspect, s.inspect)
 	handleTask(s, server, protocol.MethodExport, s.serveExport)
+	handleTask(s, server, protocol.MethodPin, s.servePin)
 	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)
 	handleTask(s, server, protocol.MethodMergeStep, s.serveMergeStep)
 }

@@ -18,6 +18,8 @@ type write struct {
 	proposal   multiraft.Proposal
 	call       transport.Call
 	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
+
+	hasPassedPause bool
 }
 
 // Write executes request like the network handler.
@@ -78,6 +80,9 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 }
 
 func (w *write) propose() {
+	if !w.store.exports.pause.admitWrite(w) {
+		return
+	}
 	// The partition may have split while the write waited for admission.
 	if r := w.replica; !r.getPartition().ContainsKey(w.request.Key) {
 		w.finish(&protocol.WriteResponse{Failure: w.store.newNotOwnerFailure(w.request.Key)})
@@ -93,6 +98,7 @@ func (w *write) Refuse(wasProposed bool) {
 
 func (w *write) finish(response *protocol.WriteResponse) {
 	w.release()
+	w.store.exports.pause.finishWrite(w)
 	if response.Failure != nil {
 		// The state machine may keep the response for deduplication.
 		response = response.CloneVT()

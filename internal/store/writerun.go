@@ -41,12 +41,11 @@ func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
 }
 
 // prepare decodes the requests of the first entries, loads the rows that no earlier prefetch has, and
-// returns the count of those entries. It holds no lock while it waits for the disk. A backup's barrier
-// ends a run, so that a follower pins the rows before it applies the release.
+// returns the count of those entries. It holds no lock while it waits for the disk.
 func (run *writeRun) prepare(entries []multiraft.Entry) (count int, err error) {
 	r := run.replica
 	var misses []statemachine.CacheMiss
-	for hasBarrier := false; !hasBarrier && count < len(entries) && entries[count].Control == nil; count++ {
+	for ; count < len(entries) && entries[count].Control == nil; count++ {
 		entry := &entries[count]
 		if err := entry.CheckKnown(); err != nil {
 			return 0, err
@@ -57,7 +56,6 @@ func (run *writeRun) prepare(entries []multiraft.Entry) (count int, err error) {
 			if err != nil {
 				return 0, err
 			}
-			hasBarrier = hasBarrier || request.GetBarrier() != nil
 			misses = r.machine.AppendCacheMisses(misses, request, checksDuplicates)
 		}
 	}
@@ -80,9 +78,6 @@ func (run *writeRun) commit(entries []multiraft.Entry) (count int, err error) {
 			requests = requests[len(entry.Writes):]
 		}
 	})
-	if err == nil {
-		run.replica.pinForBackup()
-	}
 	return count, err
 }
 
