@@ -37,6 +37,7 @@ type statusView struct {
 	Jobs                 []string         `json:"jobs"`
 
 	UnavailablePartitions []unavailableView `json:"unavailable_partitions"`
+	Waits                 []waitView        `json:"missing_nodes"`
 }
 
 type unavailableView struct {
@@ -88,11 +89,12 @@ func newStatusCommand() *cobra.Command {
 		Short:   "Show the controllers, the stores and the moves in progress",
 		Example: "  hotsplit status --dir data\n  hotsplit status --controllers db1:7000 --cert-dir certs/admin --json",
 	}, func(ctx context.Context, session *adminSession, _ []string) error {
-		status, err := session.getSettledStatus(ctx)
+		status, err := session.getStatusOrWaits(ctx)
 		if err != nil {
 			return err
 		}
 		view := newStatusView(status)
+		view.Waits = session.listStoreWaits(ctx, status)
 		for index, member := range status.Controllers {
 			probe, err := session.controller.ProbeController(ctx, member.Address, &protocol.ProbeControllerRequest{})
 			view.Controllers[index].IsUp = err == nil && probe.Identity.GetStoreId() == member.ControllerId
@@ -196,6 +198,7 @@ func (v *statusView) printTables(output io.Writer) error {
 			fmt.Fprintf(output, "and %d more\n", omittedCount)
 		}
 	}
+	printWaits(output, v.Waits)
 	if len(v.Operators) > 0 {
 		fmt.Fprintln(output)
 		err = errors.Join(err, printTable(output, "OPERATOR ELAPSED PROGRESS REASON", v.Operators, func(operator operatorView) []any {

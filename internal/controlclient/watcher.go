@@ -55,7 +55,7 @@ func (c *Client) StartWatcher(ctx context.Context, config WatcherConfig) (*Watch
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	request := &protocol.GetCatalogRequest{BinaryVersion: binaryVersion}
+	request := &protocol.GetCatalogRequest{BinaryVersion: binaryVersion, AcceptsCopy: true}
 	response, err := callLeader[protocol.GetCatalogResponse](ctx, c, protocol.MethodGetCatalog, requestTimeout, request)
 	if err != nil {
 		return nil, err

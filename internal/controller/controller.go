@@ -65,15 +65,14 @@ type Controller struct {
 	pool    *transport.Pool
 	client  *controlclient.Client
 	metrics *metrics
+	standby standby
 
 	identity atomic.Pointer[protocol.StoreIdentity] // Nil while the directory is empty.
 	store    atomic.Pointer[store.Store]            // Nil until identity is set.
 	service  atomic.Pointer[service]                // Nil unless this controller leads.
 	// hasJoined is set once a leader has confirmed that this controller votes. Until
 	// then the local descriptor may be from before a demotion.
-	hasJoined atomic.Bool
-	// silentWitnesses holds the addresses for which getOwnWitness last waited.
-	silentWitnesses atomic.Pointer[[]string]
+	hasJoined       atomic.Bool
 	witnessWarnings rate.Sometimes
 
 	failed    chan error
@@ -97,6 +96,8 @@ func Open(config Config) (*Controller, error) {
 	}
 	c := &Controller{config: config, failed: make(chan error, 1), pool: transport.NewPool(config.Network)}
 	c.client = controlclient.New(c.pool, config.InitialAddresses)
+	c.standby = standby{controller: c, lock: make(semaphore, 1)}
+	c.standby.restartDelay()
 	c.witnessWarnings.Interval = bootstrapLogInterval
 	if identity != nil {
 		if !IsController(identity) {
@@ -162,8 +163,12 @@ func (c *Controller) runMember(ctx context.Context) error {
 		}
 	})
 	for wait.Sleep(ctx, leadershipPollInterval) == nil {
-		if route, isLeader := c.getLeadership(); isLeader {
+		route, isLeader := c.getLeadership()
+		if isLeader {
 			c.serveTerm(ctx, route.LeaderTerm)
+		}
+		if route.GetLeaderStoreId() != 0 {
+			c.standby.restartDelay()
 		}
 	}
 	return nil

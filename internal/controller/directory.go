@@ -73,6 +73,14 @@ func (d *directory) listSpan(start, end []byte) []*directoryEntry {
 	return entries
 }
 
+func (d *directory) listRoutes(start, end []byte, limit int) (routes []*protocol.Route) {
+	d.visitSpan(start, end, func(entry *directoryEntry) bool {
+		routes = append(routes, entry.route)
+		return len(routes) < limit
+	})
+	return routes
+}
+
 // findOwner returns the entry that contains key, or nil.
 func (d *directory) findOwner(key []byte) (owner *directoryEntry) {
 	d.byStart.DescendLessOrEqual(&directoryEntry{start: key}, func(entry *directoryEntry) bool {

@@ -31,11 +31,11 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodGetWitnesses, (*service).getWitnesses)
 	handleOnLeader(c, protocol.MethodListRoutes, (*service).listRoutes)
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
-	handleOnLeader(c, protocol.MethodSetPrivileges, (*service).setPrivileges)
+	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy((*service).setPrivileges))
 	handleOnLeader(c, protocol.MethodKill, (*service).relayKill)
 	handleOnLeader(c, protocol.MethodPollKills, (*service).pollKills)
 	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
-	handleOnLeader(c, protocol.MethodChangeSchema, (*service).changeSchema)
+	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy((*service).changeSchema))
 	handleOnLeader(c, protocol.MethodChangePartitions, (*service).changePartitions)
 	handleOnLeader(c, protocol.MethodChangeStore, (*service).changeStore)
 	handleOnLeader(c, protocol.MethodGetStatus, (*service).getStatus)
@@ -68,7 +68,9 @@ func handleOnLeader[Request any, P interface {
 		// Refusals precede decoding: after a failover every store repeats a full report,
 		// and decoding those kept the new leader from loading its state.
 		s, err := c.getService(method)
-		if err != nil {
+		if errors.Is(err, errNotLeader) {
+			return c.newReply(c.standby.answer(ctx, method, *encoded)), nil
+		} else if err != nil {
 			return c.newReply(nil, err), nil
 		}
 		if len(*encoded) > largeRequestBytes {

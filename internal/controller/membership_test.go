@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/controlclient"
+	"github.com/hotsplit/hotsplit/internal/controller"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -390,4 +391,30 @@ func TestReplicationFactorChangesOnline(t *testing.T) {
 			c.assertKeyCount(sellerCount * ordersPerSeller)
 		}
 	})
+}
+
+func TestSoleControllerAdmitsOnlyMembersThatItWouldAskAfterARestart(t *testing.T) {
+	runEmptyCluster(t, func(c *testCluster) {
+		first, second, addresses := c.controllers[0], c.controllers[1], c.addresses
+		c.addresses = addresses[:1]
+		c.startController(first)
+		c.startController(second)
+		require.ErrorContains(c.t, <-second.controller.Failed(), "restart it with --join")
+		second.kill()
+		first.kill()
+		c.addresses = addresses[:2]
+		c.startController(first)
+		c.assertUnavailable()
+		c.startController(second)
+		c.waitForVoters(first, second)
+	})
+}
+
+func TestCorruptSoleControllerCreatesNoNewCluster(t *testing.T) {
+	disk := simdisk.New()
+	require.NoError(t, disk.MkdirAll(dataDirectory, 0o700))
+	_, err := disk.Create(dataDirectory+"/CORRUPT", "")
+	require.NoError(t, err)
+	_, err = controller.Open(controller.Config{FS: disk, Directory: dataDirectory, Address: "controller0:1"})
+	require.ErrorContains(t, err, "no other controller to rebuild it from")
 }

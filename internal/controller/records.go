@@ -29,6 +29,7 @@ const (
 	pinTag           = 'p' // Start and end key: KeySpan.
 	routeTag         = 'r' // Start key: Route.
 	storeTag         = 's' // Store id: StoreRecord.
+	sharedStoreTag   = 'w' // NodeAddress with catalogCopier.sharedStoreID.
 )
 
 const (
@@ -160,6 +161,8 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 				s.directory.unsaved[string(route.Partition.Start)] = nil
 			}
 		})
+	case sharedStoreTag:
+		return decodeRecord(value, func(node *protocol.NodeAddress) { s.copier.sharedStoreID = node.StoreId })
 	case storeTag:
 		return decodeRecord(value, func(record *protocol.StoreRecord) { s.stores[record.StoreId] = &storeState{record: record} })
 	}

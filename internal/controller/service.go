@@ -37,6 +37,7 @@ type service struct {
 	watchers  *watchHub
 	kills     killRelay
 	upgrade   upgradeState
+	copier    catalogCopier
 
 	updateLock     semaphore // Held by commitUpdate.
 	membershipLock semaphore // Held while the controller group changes.
@@ -80,6 +81,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		valueTexts: map[string]*valueText{}, events: eventLog{appended: make(chan struct{})},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.copier.lock = make(semaphore, 1)
 	s.watchers = newWatchHub(s.clusterID, term, s.listControllerAddresses)
 	s.directory = newDirectory(s.watchers.queueRoute)
 	s.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: s, Now: c.config.Now})
@@ -113,6 +115,7 @@ func (s *service) startServing() {
 	s.startGoroutine(s.runPlanner)
 	s.startGoroutine(s.superviseMembers)
 	s.startGoroutine(s.runUpgrade)
+	s.startGoroutine(s.runCatalogCopies)
 	for _, saved := range s.operators {
 		s.launchOperator(saved)
 	}

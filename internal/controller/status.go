@@ -27,12 +27,7 @@ const (
 func (s *service) ListRoutes(_ context.Context, start, end []byte, limit int) ([]*protocol.Route, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var routes []*protocol.Route
-	s.directory.visitSpan(start, end, func(entry *directoryEntry) bool {
-		routes = append(routes, entry.route)
-		return len(routes) < limit
-	})
-	return routes, nil
+	return s.directory.listRoutes(start, end, limit), nil
 }
 
 // GetCatalog implements kvclient.Directory.

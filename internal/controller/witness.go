@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -12,6 +13,11 @@ import (
 func (s *service) getWitnesses(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
 	if err := s.checkClusterID(&protocol.StoreIdentity{ClusterId: request.ClusterId}); err != nil {
 		return nil, err
+	}
+	// A clone of a sole voter would lead beside its original. Only one of them has the address.
+	survey := s.controller.client.SurveyNode(ctx, request.Node, &protocol.SurveyRequest{ClusterId: s.clusterID})
+	if survey.GetBootId() != request.BootId {
+		return nil, fmt.Errorf("the sender does not answer at its address %s", request.Node.GetAddress())
 	}
 	if err := s.confirmLeadership(ctx); err != nil {
 		return nil, err
@@ -83,7 +89,7 @@ func (c *Controller) getOwnWitness(ctx context.Context, request *protocol.Witnes
 		if witness.Partition.FindSoleVoter(nil) == nil {
 			silentAddresses = nil
 		}
-		if c.silentWitnesses.Store(&silentAddresses); len(silentAddresses) == 0 {
+		if len(silentAddresses) == 0 {
 			response.Witnesses = append(response.Witnesses, witness)
 			continue
 		}

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -203,4 +205,27 @@ func (g *Group) admitHeartbeat(heartbeat *protocol.RaftMessage) bool {
 		"partition", g.id, "last_index", g.lastQueued.index, "acknowledged_index", heartbeat.Commit)
 	g.raiseTerm(heartbeat.Term + 1)
 	return true
+}
+
+// ListWaits returns, in id order, the stores whose reports waiting replicas have not received.
+func (n *Node) ListWaits() []*protocol.RecoveryWait {
+	n.mu.Lock()
+	defer n.unlock()
+	waits := map[uint64]*protocol.RecoveryWait{}
+	for _, g := range n.groups {
+		if !g.recovery.waiting {
+			continue
+		}
+		for _, replica := range g.recovery.listProbeTargets(g.getLocalState()) {
+			if g.recovery.isSilent(replica) {
+				waits[replica.StoreId] = &protocol.RecoveryWait{
+					Node:         &protocol.NodeAddress{StoreId: replica.StoreId, Address: replica.Address},
+					ReplicaCount: waits[replica.StoreId].GetReplicaCount() + 1,
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(waits), func(a, b *protocol.RecoveryWait) int {
+		return cmp.Compare(a.Node.StoreId, b.Node.StoreId)
+	})
 }

@@ -571,6 +571,9 @@ func (x *RoutePage) GetStores() []*Replica {
 type GetCatalogRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	KnownVersion uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// Without a leader, a controller may answer from the catalog copies. They hold
+	// every acknowledged change, but may lack the steps of one in progress.
+	AcceptsCopy bool `protobuf:"varint,30,opt,name=accepts_copy,json=acceptsCopy,proto3" json:"accepts_copy,omitempty"`
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,15,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -612,6 +615,13 @@ func (x *GetCatalogRequest) GetKnownVersion() uint64 {
 		return x.KnownVersion
 	}
 	return 0
+}
+
+func (x *GetCatalogRequest) GetAcceptsCopy() bool {
+	if x != nil {
+		return x.AcceptsCopy
+	}
+	return false
 }
 
 func (x *GetCatalogRequest) GetBinaryVersion() uint32 {
@@ -3570,9 +3580,10 @@ const file_controller_proto_rawDesc = "" +
 	"\fleader_terms\x18\x04 \x03(\x04R\vleaderTerms\x12%\n" +
 	"\x0ereplica_counts\x18\x05 \x03(\rR\rreplicaCounts\x12#\n" +
 	"\rstore_indexes\x18\x06 \x03(\rR\fstoreIndexes\x12)\n" +
-	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"_\n" +
+	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"\x82\x01\n" +
 	"\x11GetCatalogRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12%\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12!\n" +
+	"\faccepts_copy\x18\x1e \x01(\bR\vacceptsCopy\x12%\n" +
 	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersion\"`\n" +
 	"\x12GetCatalogResponse\x12+\n" +
 	"\acatalog\x18\x01 \x01(\v2\x11.hotsplit.CatalogR\acatalog\x12\x1d\n" +

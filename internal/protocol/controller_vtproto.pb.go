@@ -207,6 +207,7 @@ func (m *GetCatalogRequest) CloneVT() *GetCatalogRequest {
 	}
 	r := new(GetCatalogRequest)
 	r.KnownVersion = m.KnownVersion
+	r.AcceptsCopy = m.AcceptsCopy
 	r.BinaryVersion = m.BinaryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1527,6 +1528,9 @@ func (this *GetCatalogRequest) EqualVT(that *GetCatalogRequest) bool {
 		return false
 	}
 	if this.BinaryVersion != that.BinaryVersion {
+		return false
+	}
+	if this.AcceptsCopy != that.AcceptsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3673,6 +3677,18 @@ func (m *GetCatalogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsCopy {
+		i--
+		if m.AcceptsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.BinaryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BinaryVersion))
@@ -6583,6 +6599,9 @@ func (m *GetCatalogRequest) SizeVT() (n int) {
 	if m.BinaryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
+	if m.AcceptsCopy {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9004,6 +9023,26 @@ func (m *GetCatalogRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16637,6 +16676,26 @@ func (m *GetCatalogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,9 +24,12 @@ const (
 // WitnessRequest lists restarted replicas whose voters cannot tell them whether
 // their descriptors are current. The controller's answer is linearizable.
 type WitnessRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Partitions    []*Descriptor          `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Partitions []*Descriptor          `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The sender, which must be the process that runs at its address.
+	Node          *NodeAddress `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	BootId        uint64       `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +76,20 @@ func (x *WitnessRequest) GetPartitions() []*Descriptor {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *WitnessRequest) GetNode() *NodeAddress {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *WitnessRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 type WitnessResponse struct {
@@ -187,13 +204,15 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\"e\n" +
+	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xa9\x01\n" +
 	"\x0eWitnessRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\n" +
-	"partitions\"L\n" +
+	"partitions\x12)\n" +
+	"\x04node\x18\x03 \x01(\v2\x15.hotsplit.NodeAddressR\x04node\x12\x17\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"L\n" +
 	"\x0fWitnessResponse\x129\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\"\x91\x01\n" +
 	"\x11MembershipWitness\x12!\n" +
@@ -219,16 +238,18 @@ var file_witness_proto_goTypes = []any{
 	(*WitnessResponse)(nil),   // 1: hotsplit.WitnessResponse
 	(*MembershipWitness)(nil), // 2: hotsplit.MembershipWitness
 	(*Descriptor)(nil),        // 3: hotsplit.Descriptor
+	(*NodeAddress)(nil),       // 4: hotsplit.NodeAddress
 }
 var file_witness_proto_depIdxs = []int32{
 	3, // 0: hotsplit.WitnessRequest.partitions:type_name -> hotsplit.Descriptor
-	2, // 1: hotsplit.WitnessResponse.witnesses:type_name -> hotsplit.MembershipWitness
-	3, // 2: hotsplit.MembershipWitness.partition:type_name -> hotsplit.Descriptor
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: hotsplit.WitnessRequest.node:type_name -> hotsplit.NodeAddress
+	2, // 2: hotsplit.WitnessResponse.witnesses:type_name -> hotsplit.MembershipWitness
+	3, // 3: hotsplit.MembershipWitness.partition:type_name -> hotsplit.Descriptor
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -237,6 +258,7 @@ func file_witness_proto_init() {
 		return
 	}
 	file_partition_proto_init()
+	file_survey_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -80,6 +80,8 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	if limit := 1 << protocol.ConnectionCounterBits; config.MaxConnections > limit {
 		return nil, fmt.Errorf("open router: a limit of %d connections exceeds %d", config.MaxConnections, limit)
 	}
+	stopRefusing := mysqlserver.RefuseClients(config.Listener, startupRefusalDelay, errStarting)
+	defer stopRefusing()
 	pool := transport.NewPool(config.Network)
 	r.closers = append(r.closers, pool.Close)
 	controller := controlclient.New(pool, config.Controllers)
@@ -108,6 +110,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	r.metrics = startMetrics()
 	r.closers = append(r.closers, r.metrics.close)
 	memory := memorybudget.New(cmp.Or(config.MemoryBytes, 1<<30))
+	stopRefusing()
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
 		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},
 		ServerVersion:  sqlengine.ServerVersion,

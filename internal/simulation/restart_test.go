@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,18 +59,20 @@ func (j *injector) killAllProcesses() {
 func requireWithin(description string, timeout time.Duration, action func()) {
 	start := time.Now()
 	action()
-	if elapsed := time.Since(start); elapsed > timeout {
+	elapsed := time.Since(start)
+	if logf("%s took %v", description, elapsed); elapsed > timeout {
 		failf("%s took %v, expected at most %v", description, elapsed, timeout)
 	}
 }
 
-func (c *cluster) createDatabase() {
+func (c *cluster) createDatabase() (name string) {
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()
 	database := &protocol.Database{Name: fmt.Sprint("database", rand.Uint32())}
 	requireSuccess("create a database", c.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{
 		Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: database},
 	}))
+	return database.Name
 }
 
 func stopProcess(n *node) { chooseOne(n.kill, n.stopGracefully)() }
@@ -98,7 +101,7 @@ func TestControllersRestartWhileAPeerIsDown(t *testing.T) {
 			stopProcess(n)
 			time.Sleep(rand.N(3 * time.Second))
 			n.start()
-			requireWithin("DDL after the restart", restartTimeout, s.createDatabase)
+			requireWithin("DDL after the restart", restartTimeout, func() { s.createDatabase() })
 		}
 	})
 }
@@ -178,5 +181,38 @@ func TestSoleCopyBehindItsMarkerStops(t *testing.T) {
 			n.kill()
 		}
 		n.replaceDisk(currentDisk)
+	})
+}
+
+// rebootWithout reboots every machine but the missing ones, which stay off until restore is called.
+func (c *cluster) rebootWithout(missing ...*node) (restore func()) {
+	var restores, missingRestores []func()
+	for _, n := range c.listNodes() {
+		if slices.Contains(missing, n) {
+			missingRestores = append(missingRestores, n.cutPower())
+		} else {
+			restores = append(restores, n.cutPower())
+		}
+	}
+	combineFunctions(restores...)()
+	return combineFunctions(missingRestores...)
+}
+
+// Only controllers 1 and 3 had the last change. The first has lost it and the third is missing.
+func TestRoutersStartAfterAPowerLossWithoutOneController(t *testing.T) {
+	runWithControllers(t, 2, func(o *clusterOptions) { o.partitionCount = 4 }, func(s *scenario) {
+		first := s.controllers[0]
+		oldDisk := first.disk.CloneAfterPowerLoss(0)
+		s.controllers[1].kill()
+		name := s.createDatabase()
+		first.restoreDisk(oldDisk)
+		restore := s.rebootWithout(s.controllers[2])
+		requireWithin("serving all rows", 10*time.Second, s.workloads.requireProgress)
+		s.router = s.routers[0].current.router
+		isCreated := func(database *protocol.Database) bool { return database.Name == name }
+		if !slices.ContainsFunc(s.router.watcher.Get().Catalog.Databases, isCreated) {
+			failf("the router's catalog lacks %s, whose creation was acknowledged", name)
+		}
+		restore()
 	})
 }

@@ -276,3 +276,19 @@ func TestSoleCopyWithOldTablesStops(t *testing.T) {
 		return func() { n.restoreTables(currentDisk) }
 	})
 }
+
+// The clone can reach the controller, but nobody reaches the clone.
+func TestCloneOfASoleVoterDoesNotLead(t *testing.T) {
+	runWithControllers(t, 1, func(o *clusterOptions) { o.settings.ReplicationFactor = 1 }, func(s *scenario) {
+		original := s.waitForVoters(1)
+		clone := s.createNode("clone", original.main)
+		clone.address = original.address
+		clone.replaceDisk(original.disk.CloneAfterPowerLoss(0))
+		clone.start()
+		time.Sleep(3 * time.Second)
+		if route, isLeader := clone.getLocalRoute(s.parentID); route == nil || isLeader {
+			failf("the clone has route %v, expected one without a leader", route)
+		}
+		clone.kill()
+	})
+}

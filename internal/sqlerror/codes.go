@@ -142,6 +142,7 @@ const (
 	InvalidJSON               Code = 3140
 	JSONInKey                 Code = 3152
 	SecureTransportRequired   Code = 3159
+	ServerUnavailable         Code = 3168
 	CapacityExceeded          Code = 3170
 	UnknownRole               Code = 3523
 	RoleNotGranted            Code = 3530

@@ -51,12 +51,7 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 		return nil, nil
 	}
 	path := fileSystem.PathJoin(directory, identityFileName)
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := readFile(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +141,15 @@ func quarantine(fileSystem vfs.FS, directory string, names ...string) error {
 		}
 	}
 	return osutil.SyncDirectory(fileSystem, directory)
+}
+
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // writeFile replaces a file atomically and durably.

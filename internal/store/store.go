@@ -71,9 +71,11 @@ type Store struct {
 	exports   exports
 	destroyer destroyer
 	witnesses *witnessQueue
-	gates     gates
-	bursts    burstSizer
-	metrics   metrics
+
+	catalogCopy catalogCopyFile
+	gates       gates
+	bursts      burstSizer
+	metrics     metrics
 
 	valueSurveys valueSurveys
 	version      savedVersion
@@ -101,6 +103,7 @@ func Open(config Config) (*Store, error) {
 		pool:              transport.NewPool(config.Network),
 		maintenanceWakeup: make(chan struct{}, 1),
 		failed:            make(chan error, 1),
+		catalogCopy:       catalogCopyFile{lock: make(chan struct{}, 1)},
 		witnesses:         newWitnessQueue(),
 		start:             time.Now(),
 		workers:           workerpool.NewScheduler(config.CPUCount),
@@ -183,6 +186,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 		return s.Admin(ctx, request), nil
 	})
 	handleTask(s, server, protocol.MethodInspect, s.inspect)
+	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
 	handleTask(s, server, protocol.MethodExport, s.serveExport)
 	handleTask(s, server, protocol.MethodPin, s.servePin)
 	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)

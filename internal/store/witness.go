@@ -64,7 +64,11 @@ func (s *Store) runWitnessRequests() {
 			return
 		case <-s.witnesses.wakeup:
 		}
-		request := &protocol.WitnessRequest{ClusterId: s.config.Identity.ClusterId, Partitions: s.witnesses.takePartitions()}
+		identity := s.config.Identity
+		request := &protocol.WitnessRequest{
+			ClusterId: identity.ClusterId, Partitions: s.witnesses.takePartitions(),
+			Node: &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}, BootId: s.node.GetBootID(),
+		}
 		ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
 		response, err := s.config.GetWitnesses(ctx, request)
 		cancel()

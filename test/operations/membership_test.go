@@ -97,8 +97,8 @@ func TestEmptyControllerRejoinsAndALostOneIsForgotten(t *testing.T) {
 	require.NoError(t, os.RemoveAll(s.Controllers[0].DataDirectory))
 	s.Restart(s.Controllers[0])
 
-	// A restart while another member is gone leaves the group without a leader.
-	cluster.KillNodes(s.Controllers[1:]...)
+	// A reboot while another member is gone leaves the group without a leader.
+	s.cutPower(s.Controllers[1:]...)
 	require.NoError(t, s.Controllers[1].Start())
 	output, err := s.tryCommand("status", "--timeout", "3s")
 	require.Error(t, err)
@@ -114,7 +114,7 @@ func TestEmptyControllerRejoinsAndALostOneIsForgotten(t *testing.T) {
 
 func TestControllerWithALostDiskIsForgottenAfterAFullRestart(t *testing.T) {
 	s := startShop(t, cluster.Options{})
-	cluster.KillNodes(s.Controllers...)
+	s.cutPower(s.Controllers...)
 	require.NoError(t, os.RemoveAll(s.Controllers[0].DataDirectory))
 	for _, controller := range s.Controllers {
 		require.NoError(t, controller.Start())
