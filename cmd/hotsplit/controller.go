@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -59,7 +58,7 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxControllerProcessorCount {
+	if !isProcessorCountFixed && runtime.GOMAXPROCS(0) > maxControllerProcessorCount {
 		runtime.GOMAXPROCS(maxControllerProcessorCount)
 	}
 	markerLocation, err := f.prepareMarkerLocation(n.logger)

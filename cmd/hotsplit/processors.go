@@ -21,6 +21,9 @@ const (
 	targetProcessorUtilization = 0.45
 )
 
+// isProcessorCountFixed is read at start, because getCPUQuota removes the variable.
+var isProcessorCountFixed = os.Getenv("GOMAXPROCS") != ""
+
 // sampleCPUUsage calls visit with the CPUs that this process used in each period, until ctx ends.
 func sampleCPUUsage(ctx context.Context, visit func(usedCPUs float64)) {
 	lastSample, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
@@ -47,7 +50,7 @@ type processorSizer struct {
 
 func (s *processorSizer) resize(usedCPUs float64) {
 	needed := min(max(int(math.Ceil(usedCPUs/targetProcessorUtilization)), s.minCount), s.maxCount)
-	if os.Getenv("GOMAXPROCS") == "" && (needed >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > s.releaseDelay) {
+	if !isProcessorCountFixed && (needed >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > s.releaseDelay) {
 		s.lastNeeded = time.Now()
 		runtime.GOMAXPROCS(needed)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -49,8 +50,10 @@ func tuneStoreRuntime(ctx context.Context, memoryBytes int64) int {
 	if maxCount > idleStoreProcessorCount {
 		sizer := &processorSizer{minCount: idleStoreProcessorCount, maxCount: maxCount, releaseDelay: storeReleaseDelay}
 		go sampleCPUUsage(ctx, sizer.resize)
-	} else if os.Getenv("GOMAXPROCS") == "" && maxCount < minStoreProcessorCount {
+	} else if !isProcessorCountFixed && maxCount < minStoreProcessorCount {
 		runtime.GOMAXPROCS(minStoreProcessorCount)
 	}
-	return min(runtime.NumCPU(), maxCount)
+	// The runtime derives its default from the quota in the same way.
+	quotaCount := max(math.Ceil(getCPUQuota()), minStoreProcessorCount)
+	return int(min(float64(runtime.NumCPU()), float64(maxCount), quotaCount))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"os"
 	"runtime"
 	"time"
 
@@ -18,6 +19,8 @@ const quotaRefreshInterval = 5 * time.Second
 
 // getCPUQuota returns the CPUs that the process's control group allows, or infinity.
 func getCPUQuota() float64 {
+	// The library reads no quota while this is set. The runtime has already applied it.
+	_ = os.Unsetenv("GOMAXPROCS")
 	quota := math.Inf(1)
 	// The callback is the library's only way to return the quota. It keeps GOMAXPROCS.
 	_, _ = maxprocs.Set(maxprocs.RoundQuotaFunc(func(cpuCount float64) int {

@@ -2,4 +2,8 @@
 
 package main
 
+import "math"
+
+func getCPUQuota() float64 { return math.Inf(1) }
+
 func newUtilizationSampler() func() float64 { return nil }
