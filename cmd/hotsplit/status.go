@@ -67,6 +67,7 @@ type storeView struct {
 	DiskUsedBytes      uint64  `json:"disk_used_bytes"`
 	DiskAvailableBytes uint64  `json:"disk_available_bytes"`
 	IsDiskFull         bool    `json:"disk_full"`
+	SlowReason         string  `json:"slow_reason"`
 	WritesPerSecond    float64 `json:"writes_per_second"`
 	ReadsPerSecond     float64 `json:"reads_per_second"`
 	CoresUsed          float64 `json:"cpu_cores_used"`
@@ -117,8 +118,10 @@ func (s *adminSession) getSettledStatus(ctx context.Context) (*protocol.ClusterS
 	isAwaited := func(store *protocol.StoreStatus) bool {
 		return store.State == protocol.StoreState_STORE_DOWN && store.HeartbeatAgeNanoseconds == 0
 	}
+	ctx, cancel := s.limitTime(ctx)
+	defer cancel()
 	for startTime := time.Now(); ; {
-		status, err := s.getStatus(ctx)
+		status, err := s.controller.GetFreshStatus(ctx)
 		if err != nil || !slices.ContainsFunc(status.Stores, isAwaited) || time.Since(startTime) > firstHeartbeatTimeout {
 			return status, err
 		}
@@ -156,6 +159,7 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, RecoveringCount: statistics.GetRecoveringCount(), SizeBytes: store.SizeBytes,
 			DiskUsedBytes: statistics.GetDiskUsedBytes(), DiskAvailableBytes: statistics.GetDiskAvailableBytes(), IsDiskFull: statistics.GetDiskFull(),
 			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(), LaggingCount: store.LaggingCount,
+			SlowReason: statistics.GetSlowReason(),
 		})
 	}
 	for _, operator := range status.Operators {
@@ -185,6 +189,11 @@ func (v *statusView) printTables(output io.Writer) error {
 			humanize.IBytes(store.DiskAvailableBytes), formatRate(store.WritesPerSecond), formatRate(store.ReadsPerSecond), fmt.Sprintf("%.2f", store.CoresUsed),
 		}
 	}))
+	for _, store := range v.Stores {
+		if store.SlowReason != "" && store.State == "up" {
+			fmt.Fprintf(output, "store %d gives up its leaderships: %s\n", store.ID, store.SlowReason)
+		}
+	}
 	if len(v.UnavailablePartitions) > 0 {
 		fmt.Fprintln(output)
 		err = errors.Join(err, printTable(output, "UNAVAILABLE VOTERS WORKING REASON", v.UnavailablePartitions, func(partition unavailableView) []any {
@@ -218,6 +227,8 @@ func (v storeView) formatState() string {
 		return v.State
 	case v.IsDiskFull:
 		return "up, disk full"
+	case v.SlowReason != "":
+		return "up, slow"
 	case v.RecoveringCount > 0:
 		return fmt.Sprintf("up, %d recovering", v.RecoveringCount)
 	case v.LaggingCount > 0:

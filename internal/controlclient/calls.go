@@ -89,6 +89,13 @@ func (c *Client) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error)
 	return callLeader[protocol.ClusterStatus](ctx, c, protocol.MethodGetStatus, requestTimeout, &protocol.GetStatusRequest{})
 }
 
+// GetFreshStatus is GetStatus from heartbeats that arrive after the call. It waits up to
+// 2.5 s for a store that has just stopped.
+func (c *Client) GetFreshStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	request := &protocol.GetStatusRequest{IsFresh: true}
+	return callLeader[protocol.ClusterStatus](ctx, c, protocol.MethodGetStatus, requestTimeout, request)
+}
+
 // ListPartitions returns the partitions of a table group, or of all groups if
 // groupID is zero, in key order. It reads in pages, so the result can have
 // overlaps or gaps where a split or merge ran meanwhile.

@@ -50,10 +50,20 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 		state.isDead = false
 		s.queueEventLocked(newStoreEvent(state.record, "is up again"))
 	}
+	// After a controller failover the boot id is unknown, and the leaders' reports are current.
+	isRestarted := state.bootID != 0 && state.bootID != request.BootId
+	if isRestarted && request.Full && len(request.Partitions)+len(request.Followers) < s.directory.replicaCounts[state.record.StoreId] {
+		state.inventory = newStartInventory(request, now)
+	}
 	if request.Full {
 		state.fullReportTime = now
 	} else if state.bootID != request.BootId {
 		state.fullReportTime = time.Time{}
+	}
+	if reason := request.Statistics.GetSlowReason(); reason != "" && state.statistics.GetSlowReason() == "" {
+		s.queueEventLocked(newStoreEvent(state.record, "gives up its leaderships: "+reason))
+	} else if reason == "" && state.statistics.GetSlowReason() != "" {
+		s.queueEventLocked(newStoreEvent(state.record, "accepts leaderships again"))
 	}
 	state.bootID, state.statistics, state.heartbeatTime = request.BootId, request.Statistics, now
 	state.version = clusterversion.Decode(request.Identity.FormatVersion)

@@ -53,7 +53,12 @@ func (s *service) listPartitions(_ context.Context, request *protocol.ListPartit
 	return response, nil
 }
 
-func (s *service) getStatus(context.Context, *protocol.GetStatusRequest) (*protocol.ClusterStatus, error) {
+func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequest) (*protocol.ClusterStatus, error) {
+	if request.GetIsFresh() {
+		if err := s.waitForHeartbeats(ctx); err != nil {
+			return nil, err
+		}
+	}
 	status := &protocol.ClusterStatus{ClusterId: s.clusterID, RouterCount: uint32(s.watchers.getRouterCount())}
 	route, _ := s.controller.getLeadership()
 	for _, member := range route.GetPartition().GetReplicas() {
@@ -139,7 +144,8 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 		}
 		if replica.IsNewVoter() && isRunning && !isRecovering {
 			workingStoreIDs = append(workingStoreIDs, replica.StoreId)
-			if slices.Contains(entry.laggingStoreIDs, replica.StoreId) {
+			isMissing := state.inventory.lacksReplica(partition.PartitionId, now)
+			if isMissing || slices.Contains(entry.laggingStoreIDs, replica.StoreId) {
 				laggingCount++
 				storeStatus.LaggingCount++
 			}

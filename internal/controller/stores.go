@@ -28,7 +28,8 @@ type storeState struct {
 	bootID           uint64
 	version          clusterversion.Version // Of its binary. Zero before the first heartbeat.
 	statistics       *protocol.StoreStatistics
-	recoveringIDs    []uint64  // Sorted partition ids.
+	recoveringIDs    []uint64 // Sorted partition ids.
+	inventory        startInventory
 	registrationTime time.Time // Zero if that was before this term.
 	heartbeatTime    time.Time // Zero before the first heartbeat.
 	fullReportTime   time.Time // Zero while a full report is required.

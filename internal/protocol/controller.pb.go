@@ -2431,7 +2431,9 @@ func (x *OperatorStatus) GetTargetStoreIds() []uint64 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// First waits until each store has sent another heartbeat or counts as down.
+	IsFresh       bool `protobuf:"varint,1,opt,name=is_fresh,json=isFresh,proto3" json:"is_fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2464,6 +2466,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_controller_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetStatusRequest) GetIsFresh() bool {
+	if x != nil {
+		return x.IsFresh
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -3723,8 +3732,9 @@ const file_controller_proto_rawDesc = "" +
 	"\bprogress\x18\b \x03(\v2\x16.hotsplit.CopyProgressR\bprogress\x12(\n" +
 	"\x10source_store_ids\x18\t \x03(\x04R\x0esourceStoreIds\x12(\n" +
 	"\x10target_store_ids\x18\n" +
-	" \x03(\x04R\x0etargetStoreIds\"\x12\n" +
-	"\x10GetStatusRequest\"\xa1\x05\n" +
+	" \x03(\x04R\x0etargetStoreIds\"-\n" +
+	"\x10GetStatusRequest\x12\x19\n" +
+	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\"\xa1\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
