@@ -50,6 +50,8 @@ Faults:
 		RunE: func(command *cobra.Command, _ []string) error { return f.runLocal(command) },
 	}
 	command.Flags().SortFlags = false
+	command.Flags().DurationVar(&f.config.Duration, "duration", 0,
+		"length of the load (default: until each fault has been injected once)")
 	f.addLoadFlags(command, bench.MaxDelay)
 	command.Flags().StringSliceVar(&f.faultNames, "faults", []string{"all"}, "`names` of the faults to inject, all or none")
 	command.Flags().BoolVar(&f.isKept, "keep", false, "keep the directory after a pass too")
@@ -74,6 +76,7 @@ The database ` + mysqlclient.DefaultDatabase + ` is dropped and created again. W
 	command.Flags().SortFlags = false
 	f.connection.addSQLFlags(command)
 	f.connection.addControllerFlags(command)
+	command.Flags().DurationVar(&f.config.Duration, "duration", 4*time.Minute, "length of the load")
 	f.addLoadFlags(command, 0)
 	addDriverFlags(command, &f.driver)
 	command.Flags().StringVar(&f.config.HistoryPath, "history", "", "write the history to this `file` as gzipped JSON")
@@ -83,7 +86,6 @@ The database ` + mysqlclient.DefaultDatabase + ` is dropped and created again. W
 func (f *chaosFlags) addLoadFlags(command *cobra.Command, maxDelay time.Duration) {
 	flags := command.Flags()
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "seed of the load and the faults")
-	flags.DurationVar(&f.config.Duration, "duration", 4*time.Minute, "length of the load")
 	flags.IntVar(&f.config.Rate, "rate", 1000, "requests per second of the flash sale")
 	flags.DurationVar(&f.config.MaxDelay, "max-delay", maxDelay, "fail if a request is refused or takes longer although its router and a quorum are up; 0 disables this check")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as JSON, and progress on standard error")

@@ -17,10 +17,19 @@ import (
 const (
 	tableInterval     = 2 * time.Second
 	ticketsPerTable   = 10
+	emptyTableName    = "no_rows"
 	createdNamePrefix = "created_"
 	createTableFormat = "CREATE TABLE %[1]s (seller_id %[2]s, order_id %[2]s, PRIMARY KEY (seller_id, order_id)) PARTITION BY KEY (seller_id, order_id) TABLEGROUP = `%[3]s`"
 	createTickets     = "CREATE TABLE tickets (id BIGINT AUTO_INCREMENT PRIMARY KEY, attempt BIGINT NOT NULL) PARTITION BY KEY (id) PARTITIONS 2"
 )
+
+// createEmptyTable adds a table to the sale's group. Its scan is a cheap read of every partition.
+func (s *session) createEmptyTable() error {
+	connection := s.driver.NewConnection(0)
+	defer connection.Close()
+	connection.SetDeadline(time.Now().Add(recoveryTimeout))
+	return connection.ExecuteText(fmt.Sprintf(createTableFormat, emptyTableName, s.driver.GetKeyType(), s.driver.Database))
+}
 
 // catalogWorkload tests what the controllers store. It creates tables in the
 // sale's table group and reads each through another router, and it inserts rows

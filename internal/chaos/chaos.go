@@ -31,10 +31,17 @@ const (
 	inconsistent    history.Category = "inconsistent cluster"
 )
 
+// The sale of a load that ends with its last fault.
+const (
+	openEndedRamp        = 20 * time.Second
+	maxOpenEndedDuration = 30 * time.Minute
+)
+
 // Config configures the load and the checks.
 type Config struct {
 	Seed uint64
-	// Duration is the length of the load, in whole seconds.
+	// Duration is the length of the load, in whole seconds. Zero ends it with the
+	// last fault, and injects each fault once.
 	Duration time.Duration
 	// Rate is the flash sale's requests per second.
 	Rate int
@@ -85,9 +92,17 @@ func newSession(config Config) *session {
 // injected by someone else. The cluster must be available at the start, and
 // within two minutes of the end.
 func RunLoad(ctx context.Context, driver *mysqlclient.Driver, config Config) (*Report, error) {
+	if config.Duration == 0 {
+		return &Report{}, errors.New("invalid --duration 0s: expected at least 1s")
+	}
+	return RunLoadDuring(ctx, driver, config, func() {})
+}
+
+// RunLoadDuring is RunLoad for a load that lasts as long as the call of injectFaults.
+func RunLoadDuring(ctx context.Context, driver *mysqlclient.Driver, config Config, injectFaults func()) (*Report, error) {
 	s := newSession(config)
 	s.driver = driver
-	return &s.report, s.run(ctx, func(context.Context) error { return nil })
+	return &s.report, s.run(ctx, func(context.Context) error { injectFaults(); return nil })
 }
 
 func (s *session) buildSaleConfig() bench.Config {
@@ -97,6 +112,9 @@ func (s *session) buildSaleConfig() bench.Config {
 	workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 1000, 10_000, 5000
 	workload.Warmup, workload.Before, workload.Ramp = 0, 0, (s.config.Duration / 4).Truncate(time.Second)
 	workload.Hold = s.config.Duration - workload.Ramp
+	if s.config.Duration == 0 {
+		workload.Ramp, workload.Hold = openEndedRamp, maxOpenEndedDuration
+	}
 	return bench.Config{
 		Workload: workload, ScanInterval: 3 * time.Second, ConnectionCount: min(max(s.config.Rate/10, 64), 1024), ObserveRequest: s.recordRequest,
 	}
@@ -114,23 +132,29 @@ func (s *session) run(ctx context.Context, injectFaults func(context.Context) er
 		return err
 	}
 	workloads, err := s.createWorkloads()
+	if err == nil {
+		err = s.createEmptyTable()
+	}
 	if err != nil {
 		return fmt.Errorf("create the tables of the transactional workloads: %w", err)
 	}
 	s.start = time.Now()
-	s.printf("load starts: %d requests/s for %s, seed %d", s.config.Rate, s.config.Duration, s.config.Seed)
+	s.printf("load starts: %d requests/s, seed %d", s.config.Rate, s.config.Seed)
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	var group sync.WaitGroup
 	var faultErr error
 	group.Go(func() {
-		if faultErr = injectFaults(loadCtx); faultErr != nil {
+		if faultErr = injectFaults(loadCtx); faultErr != nil || s.config.Duration == 0 {
 			stopLoad()
 		}
 	})
 	workloads.start(loadCtx, &group)
 	s.startRepartitioning(loadCtx, &group)
 	loadErr := sale.OfferLoad(loadCtx)
+	if errors.Is(loadErr, context.Canceled) { // By the end of the faults, or by ctx.
+		loadErr = nil
+	}
 	stopLoad()
 	group.Wait()
 	// A cluster that has not recovered cannot be scanned, but its history is still saved.

@@ -38,15 +38,7 @@ func restartWithDisk(node *cluster.Node, replacement string) error {
 
 // copyDisk stops node, by SIGKILL or gracefully, copies its disk and starts it again.
 func (i *injector) copyDisk(ctx context.Context, node *cluster.Node) (copyPath string, err error) {
-	if i.random.IntN(2) == 0 {
-		i.describef("copy the disk of %s after SIGKILL", node.Name)
-		node.Kill()
-	} else {
-		i.describef("copy the disk of %s after SIGTERM", node.Name)
-		if err := node.Stop(); err != nil {
-			i.session.addViolation(crashed, "%v; see %s", err, node.LogPath)
-		}
-	}
+	i.describef("copy the disk of %s after %s", node.Name, i.stopNode(node))
 	copyPath = node.DataDirectory + ".copy"
 	if err := errors.Join(os.CopyFS(copyPath, os.DirFS(node.DataDirectory)), node.Start()); err != nil {
 		return "", err

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,6 +36,8 @@ type injector struct {
 	random  *rand.Rand
 	network *network
 	sockets socketTable
+	// runtimeDirectory holds the restart markers of all nodes.
+	runtimeDirectory string
 	// cluster is set before the first cut.
 	cluster *cluster.Cluster
 	// expendable is a node with a damaged disk, which may exit with an error.
@@ -59,7 +63,16 @@ func RunLocal(ctx context.Context, options cluster.Options, faultNames []string,
 	i.network = newNetwork(i.identifyNode)
 	defer i.network.close()
 	options.OnExit = i.handleExit
-	options.ExtraArguments = map[cluster.Role][]string{cluster.RoleController: {"--store-dead-timeout", storeDeadTimeout.String()}}
+	temporaryDirectory, err := os.MkdirTemp("/dev/shm", "hotsplit-chaos-")
+	if err != nil {
+		return &s.report, err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	i.runtimeDirectory = filepath.Join(temporaryDirectory, "markers")
+	options.ExtraArguments = map[cluster.Role][]string{
+		cluster.RoleController: {"--runtime-dir", i.runtimeDirectory, "--store-dead-timeout", storeDeadTimeout.String()},
+		cluster.RoleStore:      {"--runtime-dir", i.runtimeDirectory},
+	}
 	// Without a proxy, a dead node refuses connections as it does in production.
 	if slices.ContainsFunc(faults, func(f fault) bool { return f.needsProxy }) {
 		options.Advertise = i.network.addProxy
@@ -91,13 +104,17 @@ func (i *injector) handleExit(node *cluster.Node, err error) {
 	i.session.addViolation(crashed, "%s exited (%v); see %s", node.Name, err, node.LogPath)
 }
 
-// injectFaults applies each fault once, in random order, and repeats that until
-// loadCtx ends. A fault that has begun is completed.
+// injectFaults applies each fault once, in random order. With a Config.Duration it
+// repeats that until loadCtx ends. A fault that has begun is completed.
 func (i *injector) injectFaults(ctx, loadCtx context.Context, faults []fault) error {
-	for len(faults) > 0 {
+	duration := i.session.config.Duration
+	for round := 0; len(faults) > 0 && (duration > 0 || round == 0); round++ {
 		for _, index := range i.random.Perm(len(faults)) {
 			isLoadOver := wait.Sleep(loadCtx, faultGap) != nil
-			if isLoadOver || i.session.getElapsed()+minFaultDuration > i.session.config.Duration {
+			if isLoadOver && duration == 0 {
+				return fmt.Errorf("the load ended before fault %s", faults[index].name)
+			}
+			if isLoadOver || duration > 0 && i.session.getElapsed()+minFaultDuration > duration {
 				return nil //nolint:nilerr // The end of the load is not a failure.
 			}
 			if err := i.injectFault(ctx, faults[index]); err != nil {
@@ -108,6 +125,7 @@ func (i *injector) injectFaults(ctx, loadCtx context.Context, faults []fault) er
 			}
 		}
 	}
+	_ = wait.Sleep(loadCtx, faultGap)
 	return nil
 }
 
@@ -116,7 +134,11 @@ func (i *injector) injectFault(ctx context.Context, f fault) error {
 	record := FaultRecord{Name: f.name, Start: s.getElapsed(), isDelayAllowed: f.isDelayAllowed}
 	i.details = nil
 	s.printf("fault %s", f.name)
+	i.network.heldCount.Store(0)
 	err := f.inject(i, ctx)
+	if err == nil && f.needsProxy && i.network.heldCount.Load() == 0 {
+		err = errors.New("the fault affected no traffic")
+	}
 	record.Healed, record.Details = s.getElapsed(), strings.Join(i.details, "; ")
 	if err == nil {
 		err = i.waitForRecovery(ctx)

@@ -1,12 +1,17 @@
 package chaos
 
 import (
+	"bytes"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-const proxyBufferBytes = 32 << 10
+const (
+	proxyBufferBytes = 32 << 10
+	maxHeldChunks    = 1024
+)
 
 // network carries the traffic between nodes through one TCP proxy in front of
 // each controller and store. A cut holds bytes back without closing connections,
@@ -15,6 +20,7 @@ type network struct {
 	// identifyNode returns the name of the node that opened a connection, or "".
 	identifyNode func(accepted net.Conn) string
 	cut          atomic.Pointer[networkCut] // Nil while the network is whole.
+	heldCount    atomic.Int64               // Reads that a cut has held back or delayed.
 	group        sync.WaitGroup
 
 	mu        sync.Mutex
@@ -25,6 +31,7 @@ type network struct {
 type networkCut struct {
 	isBlocked func(from, to string) bool
 	healed    chan struct{}
+	delay     time.Duration // If not zero, bytes are held for this long instead of until the cut heals.
 }
 
 func newNetwork(identifyNode func(net.Conn) string) *network {
@@ -71,13 +78,39 @@ func (n *network) serveConnection(accepted net.Conn, targetName, targetAddress s
 // forwardBytes closes destination when source ends. A cut holds that back too.
 func (n *network) forwardBytes(source, destination net.Conn, isBlocked func(*networkCut) bool) {
 	defer destination.Close()
-	buffer := make([]byte, proxyBufferBytes)
-	for {
-		byteCount, readErr := source.Read(buffer)
+	// Reading runs ahead, so that the delays of consecutive reads do not add up.
+	chunks, finished := make(chan chunk, maxHeldChunks), make(chan struct{})
+	defer close(finished)
+	n.group.Go(func() { readChunks(source, chunks, finished) })
+	for received := range chunks {
 		for cut := n.cut.Load(); cut != nil && isBlocked(cut); cut = n.cut.Load() {
+			if n.heldCount.Add(1); cut.delay != 0 {
+				time.Sleep(time.Until(received.time.Add(cut.delay)))
+				break
+			}
 			<-cut.healed
 		}
-		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
+		if _, err := destination.Write(received.data); err != nil || received.isLast {
+			return
+		}
+	}
+}
+
+// chunk is the result of one read.
+type chunk struct {
+	data   []byte
+	time   time.Time
+	isLast bool
+}
+
+func readChunks(source net.Conn, chunks chan<- chunk, finished <-chan struct{}) {
+	buffer := make([]byte, proxyBufferBytes)
+	for isLast := false; !isLast; {
+		byteCount, err := source.Read(buffer)
+		isLast = err != nil
+		select {
+		case chunks <- chunk{bytes.Clone(buffer[:byteCount]), time.Now(), isLast}:
+		case <-finished:
 			return
 		}
 	}
@@ -100,7 +133,12 @@ func (n *network) trackSockets(isOpen bool, sockets ...net.Conn) bool {
 // startCut blocks the directions for which isBlocked is true. Clients that are
 // not nodes have the name "".
 func (n *network) startCut(isBlocked func(from, to string) bool) {
-	n.swapCut(&networkCut{isBlocked, make(chan struct{})})
+	n.startDelay(0, isBlocked)
+}
+
+// startDelay is startCut for directions that only become slow.
+func (n *network) startDelay(delay time.Duration, isDelayed func(from, to string) bool) {
+	n.swapCut(&networkCut{isDelayed, make(chan struct{}), delay})
 }
 
 // replaceCut is startCut, but the bytes that the previous cut holds are lost.

@@ -93,10 +93,10 @@ func (s *session) writeHistory(orders *history.Orders, workloads *transactionWor
 // Print writes the faults, the totals and the violations.
 func (r *Report) Print(output io.Writer) {
 	if len(r.Faults) > 0 {
-		fmt.Fprintf(output, "\n%7s  %-22s %9s %11s %7s  %s\n", "start", "fault", "recovery", "max latency", "failed", "target")
+		fmt.Fprintf(output, "\n%7s  %-28s %9s %11s %7s  %s\n", "start", "fault", "recovery", "max latency", "failed", "target")
 	}
 	for _, fault := range r.Faults {
-		fmt.Fprintf(output, "%6.1fs  %-22s %8.1fs %10.2fs %7d  %s\n", fault.Start.Seconds(), fault.Name,
+		fmt.Fprintf(output, "%6.1fs  %-28s %8.1fs %10.2fs %7d  %s\n", fault.Start.Seconds(), fault.Name,
 			(fault.Recovered - fault.Healed).Seconds(), fault.MaxLatency.Seconds(), fault.FailedCount, fault.Details)
 	}
 	fmt.Fprintln(output)

@@ -3,10 +3,14 @@ package chaos
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/chaos"
 	"github.com/hotsplit/hotsplit/internal/cluster"
@@ -44,10 +48,28 @@ func runChaos(t *testing.T, arguments ...string) *chaos.Report {
 	return report
 }
 
+// runFaults requires that each of the named faults was injected under load.
+func runFaults(t *testing.T, names ...string) {
+	var injectedNames []string
+	for _, fault := range runChaos(t, "--stores=4", "--zones=1", "--faults="+strings.Join(names, ",")).Faults {
+		injectedNames = append(injectedNames, fault.Name)
+	}
+	require.ElementsMatch(t, names, injectedNames)
+}
+
 func TestLocalFaults(t *testing.T) {
-	report := runChaos(t, "--stores=4", "--zones=1", "--duration=40s", "--faults=kill-routers,kill-all,rollback-in-cut,cut-store-peers,drop-replies")
-	if len(report.Faults) < 2 {
-		t.Errorf("injected %d faults, expected at least 2", len(report.Faults))
+	runFaults(t, "kill-routers", "kill-all", "rollback-in-cut", "cut-store-peers", "drop-replies", "restart-store-in-outage")
+}
+
+func TestAllFaults(t *testing.T) {
+	if os.Getenv("HOTSPLIT_ALL_FAULTS") == "" {
+		t.Skip("runs four clusters for two minutes; set HOTSPLIT_ALL_FAULTS=1")
+	}
+	for names := range slices.Chunk(chaos.ListFaultNames(), (len(chaos.ListFaultNames())+3)/4) {
+		t.Run(names[0], func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, names...)
+		})
 	}
 }
 
