@@ -10,6 +10,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -113,7 +114,7 @@ func BuildBinary(t testing.TB) string {
 // stores of 256 MiB and 1 router.
 func Start(t testing.TB, options cluster.Options) *Cluster {
 	t.Helper()
-	options.Executable = BuildBinary(t)
+	options.Executable = cmp.Or(options.Executable, BuildBinary(t))
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}

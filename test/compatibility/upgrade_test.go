@@ -1,0 +1,157 @@
+package compatibility
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/chaos"
+	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/wait"
+)
+
+const (
+	// previousRelease is the last commit of the previous cluster version.
+	previousRelease = "f897b38"
+	// stageDuration is how long each mix of the two releases carries the load.
+	stageDuration = 2 * time.Second
+)
+
+// buildPreviousRelease returns $HOTSPLIT_PREVIOUS_BINARY, or builds previousRelease from git.
+func buildPreviousRelease(t *testing.T) string {
+	if path := os.Getenv("HOTSPLIT_PREVIOUS_BINARY"); path != "" {
+		return path
+	}
+	directory := t.TempDir()
+	export := exec.Command("git", "-C", "../..", "archive", "-o", filepath.Join(directory, "source.tar"), previousRelease)
+	if output, err := export.CombinedOutput(); err != nil {
+		t.Skipf("commit %s is not available; set $HOTSPLIT_PREVIOUS_BINARY: %v: %s", previousRelease, err, output)
+	}
+	build := exec.Command("sh", "-c", "tar -xf source.tar && go build -tags gms_pure_go -o hotsplit ./cmd/hotsplit")
+	build.Dir = directory
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "hotsplit")
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	oldBinary := buildPreviousRelease(t)
+	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 4, RouterCount: 2})
+	db := c.OpenDatabase(0, "shop")
+	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
+		"CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
+	stopLoad, stopInserts := startLoad(t, c), startInserts(t, db)
+
+	upgradeNodes(t, c, slices.Concat(c.Controllers, c.Stores[1:])...)
+	waitForVersion(t, c, clusterversion.V1, 2) // A store and the routers.
+	upgradeNodes(t, c, c.Stores[0])
+	waitForVersion(t, c, clusterversion.V1, 1)
+	rowCount := stopInserts() // A router's clients must reconnect.
+	upgradeNodes(t, c, c.Routers...)
+	waitForVersion(t, c, clusterversion.Latest, 0)
+	time.Sleep(stageDuration)
+	stopLoad()
+
+	reader, err := sql.Open("mysql", "reader:example@tcp("+c.Routers[1].Address+")/shop")
+	require.NoError(t, err)
+	defer reader.Close()
+	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, reader, "SELECT COUNT(*) FROM t"))
+	output, err := clustertest.RunCommand(t, "check", "--dir", c.Directory)
+	require.NoError(t, err, output)
+	verifyOldBinaryIsRefused(t, c, oldBinary)
+}
+
+func upgradeNodes(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) {
+	for _, node := range nodes {
+		require.NoError(t, node.Stop())
+		node.Command[0] = clustertest.BuildBinary(t)
+		c.Restart(node)
+		time.Sleep(stageDuration)
+	}
+}
+
+func waitForVersion(t *testing.T, c *clustertest.Cluster, expected clusterversion.Version, blockerCount int) {
+	clustertest.WaitUntil(t, time.Minute, func() error {
+		status, err := c.Control.GetStatus(t.Context())
+		if err == nil && (clusterversion.Decode(status.ClusterVersion) != expected || len(status.UpgradeBlockers) != blockerCount) {
+			err = fmt.Errorf("version %d waits for %q, expected version %d and %d blockers",
+				status.ClusterVersion, status.UpgradeBlockers, expected, blockerCount)
+		}
+		return err
+	})
+}
+
+// startLoad starts the load of package chaos. stop ends it and checks its history.
+func startLoad(t *testing.T, c *clustertest.Cluster) (stop func()) {
+	driver := &mysqlclient.Driver{Addresses: c.ListAddresses(cluster.RoleRouter), User: "root", Database: mysqlclient.DefaultDatabase}
+	started := make(chan struct{})
+	upgrading, endUpgrade := context.WithCancel(t.Context())
+	group, ctx := errgroup.WithContext(t.Context())
+	var report *chaos.Report
+	group.Go(func() (err error) {
+		report, err = chaos.RunLoadDuring(ctx, driver, chaos.Config{Seed: 1, Rate: 300, Output: t.Output()}, func() {
+			close(started)
+			<-upgrading.Done()
+		})
+		return err
+	})
+	select {
+	case <-started:
+	case <-ctx.Done():
+		require.NoError(t, group.Wait())
+	}
+	return func() {
+		endUpgrade()
+		require.NoError(t, group.Wait())
+		report.Print(t.Output())
+		require.Empty(t, report.Violations.FormatLines())
+	}
+}
+
+// startInserts inserts rows without retries. stop requires that none failed, and returns their number.
+func startInserts(t *testing.T, db *sql.DB) (stop func() int) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	rowCount := 0
+	group.Go(func() (err error) {
+		for ; err == nil && wait.Sleep(ctx, 10*time.Millisecond) == nil; rowCount++ {
+			_, err = db.Exec("INSERT INTO t VALUES (?)", rowCount)
+		}
+		return err
+	})
+	return func() int {
+		cancel()
+		require.NoError(t, group.Wait())
+		return rowCount
+	}
+}
+
+func verifyOldBinaryIsRefused(t *testing.T, c *clustertest.Cluster, oldBinary string) {
+	runOldBinary := func(node *cluster.Node, expectedError string) {
+		node.Kill()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.Error(t, exec.CommandContext(ctx, oldBinary, node.Command[1:]...).Run())
+		require.NoError(t, ctx.Err(), "%s kept running", node.Name)
+		require.Contains(t, node.ReadLogTail(1), expectedError)
+	}
+	const upgradeAdvice = "upgrade its hotsplit binary"
+	runOldBinary(c.Routers[0], upgradeAdvice)
+	for _, node := range []*cluster.Node{c.Stores[0], c.Controllers[2]} {
+		runOldBinary(node, fmt.Sprint("has format version ", clusterversion.Latest))
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		runOldBinary(node, upgradeAdvice)
+	}
+}
