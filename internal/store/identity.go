@@ -26,6 +26,9 @@ const (
 	logDirectoryName      = "log"
 	spoolDirectoryName    = "snapshots"
 	quarantineNamePattern = "corrupt-%d"
+	// The cluster version is an empty file. In the identity file it would make older releases
+	// report a syntax error instead of the format version.
+	versionNamePattern = "cluster-version-%d"
 )
 
 // Registrar assigns an id to a new store.
@@ -56,7 +59,7 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 		return nil, err
 	}
 	identity := &protocol.StoreIdentity{}
-	if err := protojson.Unmarshal(data, identity); err != nil {
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	if identity.FormatVersion > uint32(clusterversion.Latest) {
@@ -67,6 +70,11 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 		return nil, fmt.Errorf("%s has checksum %d, expected %d: restore that file or empty the directory", path, identity.Checksum, expected)
 	}
 	identity.Checksum = 0
+	for version := range uint32(clusterversion.Latest) + 1 {
+		if slices.Contains(names, fmt.Sprintf(versionNamePattern, version)) {
+			identity.ClusterVersion = version
+		}
+	}
 	if identity.FormatVersion < uint32(clusterversion.Latest) {
 		// From here on older binaries refuse the directory, before anything in it changes.
 		return identity, SaveIdentity(fileSystem, directory, identity)
@@ -82,7 +90,7 @@ func computeIdentityChecksum(identity *protocol.StoreIdentity) uint32 {
 func SaveIdentity(fileSystem vfs.FS, directory string, identity *protocol.StoreIdentity) error {
 	identity.FormatVersion = uint32(clusterversion.Latest)
 	stored := identity.CloneVT()
-	stored.Checksum = computeIdentityChecksum(identity)
+	stored.Checksum, stored.ClusterVersion = computeIdentityChecksum(identity), 0
 	data, err := protojson.Marshal(stored)
 	if err != nil {
 		return err
@@ -93,7 +101,10 @@ func SaveIdentity(fileSystem vfs.FS, directory string, identity *protocol.StoreI
 	if err := osutil.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
 		return err
 	}
-	return writeFile(fileSystem, directory, identityFileName, data)
+	if err := writeFile(fileSystem, directory, identityFileName, data); err != nil || identity.ClusterVersion == 0 {
+		return err
+	}
+	return writeFile(fileSystem, directory, fmt.Sprintf(versionNamePattern, identity.ClusterVersion), nil)
 }
 
 // Join returns the identity in directory, and registers a new store if there is none.

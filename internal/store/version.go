@@ -6,7 +6,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
 )
 
-// savedVersion is the cluster version in the store's identity file.
+// savedVersion is the cluster version in the store's data directory.
 type savedVersion struct {
 	clusterversion.Tracker
 	writeMu sync.Mutex // Orders the writes of the file.
