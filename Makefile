@@ -4,7 +4,7 @@ PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: simulate build install dist compare demo test lint generate
+.PHONY: simulate build install dist compare demo test test-race test-chaos lint generate
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
@@ -32,6 +32,15 @@ compare: build
 test:
 	scripts/install-test-dependencies.sh
 	go test -tags $(TAGS) -timeout 30m ./...
+
+# The core packages whose tests run them inside the test process.
+RACE_PACKAGES := admission controlclient controller kvclient multiraft mysqlserver partitionmap raftlog statemachine \
+	store transport workerpool
+test-race:
+	go test -tags $(TAGS) -race -timeout 15m $(addprefix ./internal/,$(RACE_PACKAGES))
+
+test-chaos:
+	HOTSPLIT_ALL_FAULTS=1 go test -tags $(TAGS) -timeout 15m -run '^TestAllFaults$$' ./test/chaos
 
 lint:
 	go vet -tags $(TAGS) ./...
