@@ -16,7 +16,6 @@ directory=$(realpath -m "${1:?expected a directory}") rate=${2:?expected a rate 
 shift 2
 mkdir -p "$directory"
 export DATA_DIRECTORY=$directory/data
-warmup_seconds=10
 
 run_sale() {
 	local cluster_flags
@@ -33,6 +32,13 @@ run_sale() {
 [ "$rate" -gt 0 ] || exit 0
 
 EVICT_PAGES=1 run_sale --rate $((3 * rate)) --uniform-keys --no-full-scan --output "$directory/result.json" \
-	--settle 5s --warmup "${warmup_seconds}s" --before 0s --ramp 0s --hold 30s --hot-share 0 "$@"
+	--settle 5s --warmup 10s --before 0s --ramp 0s --hold 30s --hot-share 0 "$@"
 mv "$directory/result.json" "$result.json"
-cat "$result"
+jq -j --argjson disk "$(awk '/^disk / { printf "[%d, %d, %d]", $2, $13, $17 }' "$result")" '.summary as $s
+	| def worst($name): [$s.gates[] | select(.name == $name) | .worst] | max * 10 | round / 10;
+	(.workload | .rate * (.warmup_ns + .before_ns + .ramp_ns + .hold_ns) / 1e9) as $count
+	| "\(.workload.rate)/s \(if $s.held then "held" else "missed" end), p99 read \(worst("point-read p99"))"
+	+ " write \(worst("write p99")) max \(worst("longest request")) ms; each request \($s.server_cpu_us_per_request | round) us,"
+	+ " \($disk[0] / $count * 100 | round / 100) disk reads, \($disk[1] * 1024 / $count | round) KiB read,"
+	+ " \($disk[2] * 1024 / $count | round) KiB written;"' "$result.json"
+awk '/^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"

@@ -49,6 +49,10 @@ move_partitions() {
 	done
 }
 
+wait_for_compactions() {
+	while sleep 2 && [ -n "$(find "$data" -ignore_readdir_race -name '*.sst' -newermt '-2 seconds')" ]; do :; done
+}
+
 evict_pages() {
 	until grep -qs '^checking' "$directory/bench.log"; do
 		# A compaction may have removed a file.
@@ -103,6 +107,7 @@ until grep -q '^connect' "$directory/cluster.log"; do
 	kill -0 "$cluster_pid"
 	sleep 0.1
 done
+[ -z "${DATA_DIRECTORY:-}" ] || wait_for_compactions
 # The preload must not split the hot seller before its sale.
 if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
 	"$hotsplit" settings --dir "$data" --auto-split=false >/dev/null
@@ -129,7 +134,7 @@ wait "${sampler_pids[@]}"
 		total[1], total[2] / 2^20, total[3] / 2^20, total[4] / 2^20 }' "$directory/disk"
 [ -z "${CPU_TIMES:-}" ] || awk '{ user[$1] += $2; kernel[$1] += $3 }
 	END { for (role in user) print "cpu seconds ", role, "user", user[role] / 100, "system", kernel[role] / 100 }' "$directory/ticks" | sort
-disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -name '*.sst' -printf '%H %s\n' |
+disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -ignore_readdir_race -name '*.sst' -printf '%H %s\n' |
 	awk '{ bytes[$1] += $2 } END { for (store in bytes) if (bytes[store] > max) max = bytes[store]; print int(max / 2^20) }')
 peak_mebibytes=$(list_nodes store '"/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')
 echo "stores       largest tables $disk_mebibytes MiB, highest resident memory $peak_mebibytes MiB"
