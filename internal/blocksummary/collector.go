@@ -11,11 +11,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
-// The limits keep a summary under about 130 bytes, so that the indexes stay cached.
 const (
-	maxSeriesCount       = 12
-	maxVectorFilterBytes = 128
-	bitsPerVector        = 10
+	// maxBodyBytes keeps the indexes small enough to stay cached.
+	maxBodyBytes   = 128
+	maxSeriesCount = 12
+	bitsPerVector  = 10
 )
 
 // Collector is a pebble.BlockPropertyCollector that summarizes the data blocks of one table file.
@@ -29,11 +29,7 @@ type Collector struct {
 	vectorHashes []uint64 // Empty if the layout is unknown.
 }
 
-type series struct {
-	prefix, indexID []byte
-	maxColumns      []byte
-	sharedLength    int // Of the columns of all its keys.
-}
+type series struct{ prefix, indexID, bound []byte }
 
 // NewCollector returns a Collector. getLayout returns nil for an unknown table group.
 func NewCollector(getLayout func(groupID uint32) *protocol.KeyLayout) *Collector {
@@ -57,17 +53,19 @@ func (c *Collector) AddPointKey(key pebble.InternalKey, _ []byte) error {
 		return nil
 	}
 	prefix, indexID, columns := c.format.splitKey(key.UserKey)
-	columns = truncateBytes(columns, maxSharedBytes+maxBoundBytes)
+	columns = truncateBytes(columns, maxBoundBytes)
 	for index := c.seriesCount - 1; index >= 0; index-- {
 		if s := &c.series[index]; bytes.Equal(s.indexID, indexID) && bytes.Equal(s.prefix, prefix) {
-			s.addColumns(columns)
+			if bytes.Compare(columns, s.bound) > 0 {
+				s.bound = append(s.bound[:0], columns...)
+			}
 			return nil
 		}
 	}
 	if c.seriesCount++; c.seriesCount <= maxSeriesCount {
 		s := &c.series[c.seriesCount-1]
 		s.prefix, s.indexID = append(s.prefix[:0], prefix...), append(s.indexID[:0], indexID...)
-		s.maxColumns, s.sharedLength = append(s.maxColumns[:0], columns...), min(len(columns), maxSharedBytes)
+		s.bound = append(s.bound[:0], columns...)
 	}
 	return nil
 }
@@ -81,15 +79,6 @@ func (c *Collector) startBlock(key []byte) {
 		c.format = keyFormat{hashvector.GetPrefixLength(layout, columnCount-1), hashvector.GetVectorLength(layout)}
 	} else {
 		c.format, c.seriesCount = keyFormat{}, maxSeriesCount+1
-	}
-}
-
-func (s *series) addColumns(columns []byte) {
-	for !bytes.HasPrefix(columns, s.maxColumns[:s.sharedLength]) {
-		s.sharedLength--
-	}
-	if bytes.Compare(columns, s.maxColumns) > 0 {
-		s.maxColumns = append(s.maxColumns[:0], columns...)
 	}
 }
 
@@ -107,7 +96,7 @@ func (c *Collector) FinishDataBlock(summary []byte) ([]byte, error) {
 }
 
 func (c *Collector) appendVectorFilter(summary []byte) []byte {
-	var buffer [maxVectorFilterBytes]byte
+	var buffer [maxBodyBytes]byte
 	bits := buffer[:min(len(c.vectorHashes)*bitsPerVector/8+1, len(buffer))]
 	for _, hash := range c.vectorHashes {
 		for probeIndex := range vectorProbeCount {
@@ -118,12 +107,21 @@ func (c *Collector) appendVectorFilter(summary []byte) []byte {
 	return append(append(summary, vectorFilterMarker, byte(c.format.vectorLength)), bits...)
 }
 
+// appendSeries falls back on a vector filter if the bounds are too long.
 func (c *Collector) appendSeries(summary []byte) []byte {
+	start := len(summary)
 	summary = append(summary, byte(c.format.prefixLength), byte(c.format.vectorLength))
+	var previous []byte
 	for _, s := range c.series[:c.seriesCount] {
-		shared, bound := s.maxColumns[:s.sharedLength], truncateBytes(s.maxColumns[s.sharedLength:], maxBoundBytes)
-		summary = append(summary, hashSeries(s.prefix, s.indexID), hashShared(shared), byte(len(shared)), byte(len(bound)))
-		summary = append(summary, bound...)
+		for !bytes.HasPrefix(s.bound, previous) {
+			previous = previous[:len(previous)-1]
+		}
+		rest := s.bound[len(previous):]
+		summary = append(summary, hashSeries(s.prefix, s.indexID), byte(len(previous)), byte(len(rest)))
+		summary, previous = append(summary, rest...), s.bound
+	}
+	if len(summary)-start > summaryHeaderBytes+maxBodyBytes {
+		return c.appendVectorFilter(summary[:start])
 	}
 	return summary
 }

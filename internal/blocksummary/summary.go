@@ -1,9 +1,10 @@
 // Package blocksummary proves a key absent from a block of a Pebble table without reading
-// the block, for keys that ascend, such as new order ids.
+// the block, for keys that ascend, such as new order ids. It also finds the blocks with a seller's
+// newest orders.
 //
 // A series is the keys of one table or index that share all hashes but the last: for
 // example, one seller's orders. A block's summary holds the largest key of each of its
-// series, and is stored in the table's index. It takes about 20 bytes for a block, where a
+// series, and is stored in the table's index. It takes about 30 bytes for a block, where a
 // Bloom filter takes 10 bits for each key. See journal/table-layout.md.
 //
 // A block with many series has only a few rows of each, under a few of its hash vectors. Its
@@ -14,10 +15,10 @@
 //
 //	summary: prefix length | vector length | series ...
 //	      or vectorFilterMarker | vector length | bits
-//	series:  series hash | shared hash | shared length | bound length | bound
+//	series:  series hash | shared length | rest length | rest
 //
-// The key columns of a series start with the same "shared length" bytes. The bound is the
-// maximum of the maxBoundBytes that follow them. An empty summary excludes nothing.
+// The bound of a series is the first maxBoundBytes of its largest key columns. It is stored as the
+// length that it shares with the previous bound, and the rest. An empty summary excludes nothing.
 package blocksummary
 
 import (
@@ -29,12 +30,11 @@ import (
 )
 
 const (
-	propertyName = "hotsplit.summary"
+	propertyName = "hotsplit.bounds"
 
 	summaryHeaderBytes = 2
-	seriesHeaderBytes  = 4
-	maxSharedBytes     = 255
-	maxBoundBytes      = 8
+	seriesHeaderBytes  = 3
+	maxBoundBytes      = 64
 
 	vectorFilterMarker = 0xff
 	vectorProbeCount   = 5
@@ -53,8 +53,6 @@ func (f keyFormat) splitKey(key []byte) (prefix, indexID, columns []byte) {
 func truncateBytes(value []byte, maxLength int) []byte { return value[:min(len(value), maxLength)] }
 
 func hashSeries(prefix, indexID []byte) byte { return byte(xxh3.HashSeed(indexID, xxh3.Hash(prefix))) }
-
-func hashShared(shared []byte) byte { return byte(xxh3.Hash(shared)) }
 
 func (f keyFormat) hashVector(key []byte) uint64 {
 	return xxh3.Hash(truncateBytes(key, f.vectorLength))
@@ -80,7 +78,7 @@ func mayContainKey(summary, key []byte, isPrefix bool) bool {
 		return mayContainVector(body, format.hashVector(key))
 	}
 	prefix, indexID, columns := format.splitKey(key)
-	return mayContainColumns(body, hashSeries(prefix, indexID), columns, isPrefix)
+	return findBound(body, hashSeries(prefix, indexID), func(b bound) bool { return b.mayReach(columns) })
 }
 
 func mayContainVector(bits []byte, hash uint64) bool {
@@ -92,26 +90,43 @@ func mayContainVector(bits []byte, hash uint64) bool {
 	return true
 }
 
-func mayContainColumns(encoded []byte, seriesHash byte, columns []byte, isPrefix bool) bool {
-	for len(encoded) > 0 {
-		if len(encoded) < seriesHeaderBytes || len(encoded) < seriesHeaderBytes+int(encoded[3]) {
+// findBound reports whether isMatch accepts the bound of a series with seriesHash, or encoded is malformed.
+func findBound(encoded []byte, seriesHash byte, isMatch func(bound) bool) bool {
+	for current := (bound{}); len(encoded) > 0; {
+		if len(encoded) < seriesHeaderBytes || len(encoded) < seriesHeaderBytes+int(encoded[2]) || int(encoded[1]) > current.length {
 			return true
 		}
-		sharedLength, bound := int(encoded[2]), encoded[seriesHeaderBytes:][:encoded[3]]
-		switch {
-		case encoded[0] != seriesHash:
-		case len(columns) < sharedLength:
-			if isPrefix {
-				return true
-			}
-		case bytes.Compare(truncateBytes(columns[sharedLength:], maxBoundBytes), bound) <= 0 &&
-			encoded[1] == hashShared(columns[:sharedLength]):
+		sharedLength, rest := int(encoded[1]), encoded[seriesHeaderBytes:][:encoded[2]]
+		current.length = sharedLength + copy(current.buffer[sharedLength:], rest)
+		if encoded[0] == seriesHash && isMatch(current) {
 			return true
 		}
-		encoded = encoded[seriesHeaderBytes+len(bound):]
+		encoded = encoded[seriesHeaderBytes+len(rest):]
 	}
 	return false
 }
+
+// bound is passed by value so that it stays on the stack.
+type bound struct {
+	buffer [maxBoundBytes]byte
+	length int
+}
+
+func (b *bound) getBytes() []byte { return b.buffer[:b.length] }
+
+// mayReach reports whether the series may have key columns at or above columns.
+func (b *bound) mayReach(columns []byte) bool {
+	return bytes.Compare(truncateBytes(columns, maxBoundBytes), b.getBytes()) <= 0
+}
+
+// property has the methods that the package's filters share.
+type property struct{}
+
+// Name implements pebble.BlockPropertyFilter.
+func (property) Name() string { return propertyName }
+
+// SyntheticSuffixIntersects implements pebble.BlockPropertyFilter.
+func (property) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }
 
 // Filter is a pebble.BlockPropertyFilter that skips the blocks which have neither Key nor a key that
 // starts with Prefix.
@@ -120,17 +135,12 @@ func mayContainColumns(encoded []byte, seriesHash byte, columns []byte, isPrefix
 // would read the next block that is not skipped. The fields may change together with that bound: a seek then
 // starts afresh, and no table or index block was skipped, since their summaries are empty.
 type Filter struct {
+	property
 	Key    []byte
 	Prefix []byte // Nil matches no key.
 }
-
-// Name implements pebble.BlockPropertyFilter.
-func (*Filter) Name() string { return propertyName }
 
 // Intersects implements pebble.BlockPropertyFilter.
 func (f *Filter) Intersects(summary []byte) (bool, error) {
 	return mayContainKey(summary, f.Key, false) || f.Prefix != nil && mayContainKey(summary, f.Prefix, true), nil
 }
-
-// SyntheticSuffixIntersects implements pebble.BlockPropertyFilter.
-func (*Filter) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }

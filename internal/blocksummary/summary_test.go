@@ -26,12 +26,13 @@ func summarizeKeys(t *testing.T, columnCount int, keys ...[]byte) []byte {
 
 func TestEncodingIsStable(t *testing.T) {
 	summary := summarizeKeys(t, 2, []byte("GGGGsellerhsATTTTorder-17"), []byte("GGGGsellerhsBTTTTorder-05"))
-	assert.Equal(t, "0c0d741206023137", hex.EncodeToString(summary))
+	assert.Equal(t, "0c0d7400086f726465722d3137", hex.EncodeToString(summary))
 	for key, expected := range map[string][2]bool{
 		"GGGGsellerhsBTTTTorder-16": {true, true},
 		"GGGGsellerhsATTTTorder-18": {false, false},
 		"GGGGanother!ATTTTorder-05": {false, false},
-		"GGGGsellerhsATTTTord":      {false, true},
+		"GGGGsellerhsATTTTord":      {true, true},
+		"GGGGanother!ATT":           {false, true},
 		"GGGGanother!ATTTTord":      {false, false},
 	} {
 		require.Equal(t, expected, [2]bool{mayContainKey(summary, []byte(key), false), mayContainKey(summary, []byte(key), true)}, key)

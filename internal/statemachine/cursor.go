@@ -39,8 +39,10 @@ type cursor struct {
 }
 
 // newCursor returns a cursor on a clone of iterator. The caller must close it.
-func newCursor(iterator *pebble.Iterator, selection *protocol.Selection, keyBudget int) (*cursor, error) {
-	options := &pebble.IterOptions{LowerBound: selection.Start, UpperBound: selection.End}
+func newCursor(
+	iterator *pebble.Iterator, selection *protocol.Selection, keyBudget int, filters ...pebble.BlockPropertyFilter,
+) (*cursor, error) {
+	options := &pebble.IterOptions{LowerBound: selection.Start, UpperBound: selection.End, PointKeyFilters: filters}
 	bounded, err := iterator.Clone(pebble.CloneOptions{IterOptions: options})
 	c := &cursor{iterator: bounded, end: selection.End, lower: selection.Lower, upper: selection.Upper, keyBudget: keyBudget}
 	if selection.TableId != 0 {

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -223,16 +224,18 @@ func (p *listPlan) readStorage(iterator *pebble.Iterator, onKey func()) (*protoc
 }
 
 // readMissingRows merges the missing rows into the cached ones.
-func (p *listPlan) readMissingRows(iterator *pebble.Iterator, onKey func()) error {
+func (p *listPlan) readMissingRows(iterator *pebble.Iterator, onKey func()) (err error) {
 	if len(p.missing) == 0 {
 		return nil
 	}
 	result, offset := p.response.List, 0
+	reader := &keyReader{source: iterator}
+	defer func() { err = errors.Join(err, reader.close()) }()
 	cached := result.Rows
 	result.Rows = nil
 	for _, row := range p.missing {
 		onKey()
-		value, err := seekValue(iterator, p.step.Keys[row.keyIndex])
+		value, err := reader.getValue(p.step.Keys[row.keyIndex])
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
@@ -13,7 +15,7 @@ const stepsPerLookup = 4
 
 // pageBuilder turns the keys of a selection into a ReadResponse.
 type pageBuilder struct {
-	lookup      *pebble.Iterator // For rows that an index entry refers to.
+	rowReader   keyReader // For rows that an index entry or a cached key refers to.
 	schema      *rowcodec.Schema
 	scan        *protocol.ScanRequest
 	filter      []byte
@@ -46,10 +48,10 @@ func scanPage(
 		return nil, err
 	}
 	page := newPageBuilder(schema, selection, scan)
-	page.lookup, c.onKey = iterator, onKey
+	page.rowReader.source, c.onKey = iterator, onKey
 	c.visitsFirstKeys = scan.ComputeDigest && scan.Selection != nil // A commit's validation has none.
 	err = page.addInStorageOrder(c)
-	if closeErr := c.close(); closeErr != nil {
+	if closeErr := errors.Join(c.close(), page.rowReader.close()); closeErr != nil {
 		return nil, closeErr
 	}
 	page.response.ExaminedCount = uint64(c.visitedCount)
@@ -120,7 +122,7 @@ func (p *pageBuilder) readRow(key, value []byte) (row protocol.PackedRow, err er
 }
 
 func (p *pageBuilder) seekRow(key []byte) ([]byte, error) {
-	value, err := seekValue(p.lookup, key)
+	value, err := p.rowReader.getValue(key)
 	if value == nil && err == nil {
 		err = newInvalidRequest("an index refers to the missing row %x", key)
 	}

@@ -29,10 +29,11 @@ const (
 // orderedScan builds one page in suffix order: from the keys that are cached, and then from the tables.
 type orderedScan struct {
 	pageBuilder
-	selection *protocol.Selection // What follows the cached keys.
-	keyBudget int                 // The keys that may still be examined.
-	lastKey   []byte              // The last one that was.
-	isEnded   bool
+	selection    *protocol.Selection // What follows the cached keys.
+	keyBudget    int                 // The keys that may still be examined.
+	lastKey      []byte              // The last one that was.
+	isEnded      bool
+	hasTriedTail bool // See newTailCursor.
 
 	keys    *cachedKeys // Nil if the cache cannot hold the selection.
 	indexID string
@@ -112,7 +113,7 @@ func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) e
 	return nil
 }
 
-// addCachedKeys consumes keys. Without o.lookup, it stops at a row that is not cached, or after maxInlineRows.
+// addCachedKeys consumes keys. Without an iterator, it stops at a row that is not cached, or after maxInlineRows.
 func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 	var row protocol.PackedRow
 	addValue := func(value []byte) {
@@ -124,10 +125,10 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 		key, indexValue := keys.getFirst()
 		if row = o.locateRow(key, indexValue); !needsValues {
 			addValue(nil)
-		} else if o.lookup == nil && o.response.ExaminedCount == maxInlineRows {
+		} else if o.rowReader.source == nil && o.response.ExaminedCount == maxInlineRows {
 			return nil
 		} else if miss, isHit := o.rows.get(row.Key, addValue); !isHit {
-			if o.lookup == nil {
+			if o.rowReader.source == nil {
 				return nil
 			}
 			if row.Value, err = o.seekRow(row.Key); err == nil {
@@ -159,7 +160,9 @@ func (o *orderedScan) reserveRows(first protocol.PackedRow, keyCount int) {
 
 // readStorage completes the page. It calls onKey, which may be nil, for each key that it visits.
 func (o *orderedScan) readStorage(iterator *pebble.Iterator, onKey func()) (err error) {
-	for o.lookup = iterator; !o.isDone() && err == nil; {
+	o.rowReader.source = iterator
+	defer func() { err = cmp.Or(o.rowReader.close(), err) }()
+	for !o.isDone() && err == nil {
 		if len(o.cached) > 0 {
 			err, o.cached = o.addCachedKeys(&o.cached[0], onKey), o.cached[1:]
 		} else {
@@ -178,9 +181,20 @@ func (o *orderedScan) getCandidateCount() int {
 	return max(neededCount, min(readAheadFactor*max(o.getRowLimit(), int(o.response.ExaminedCount)), maxReadAheadKeys))
 }
 
+// openCursor returns the cursor of the next scan, and the part of o.selection that it covers.
+func (o *orderedScan) openCursor() (*cursor, *protocol.Selection, error) {
+	if !o.hasTriedTail && o.schema != nil && o.scan.Order == protocol.ScanOrder_ORDER_DESCENDING && len(o.filter) == 0 {
+		o.hasTriedTail = true
+		// The surplus covers a few deleted rows.
+		return newTailCursor(o.rowReader.source, o.selection, o.getRowLimit()*9/8+1)
+	}
+	c, err := newCursor(o.rowReader.source, o.selection, maxPageVisitedKeys)
+	return c, o.selection, err
+}
+
 // scanKeys adds the next keys from the tables.
 func (o *orderedScan) scanKeys(onKey func()) error {
-	c, err := newCursor(o.lookup, o.selection, maxPageVisitedKeys)
+	c, scanned, err := o.openCursor()
 	if err != nil {
 		return err
 	}
@@ -196,19 +210,24 @@ func (o *orderedScan) scanKeys(onKey func()) error {
 	if err = cmp.Or(c.close(), err); err != nil {
 		return err
 	}
+	if c.resumeKey != nil && scanned != o.selection {
+		return nil // The next scan covers the whole selection.
+	}
 	if c.resumeKey != nil && o.lastKey != nil {
 		o.endPage() // The earlier keys come from all hash vectors, and these from only some.
 		return nil
 	}
 	// A page from cached keys can cost a seek for each row, which the scan of a small seller does not.
 	isExpensive := c.visitedCount+stepsPerSeek*c.seekCount > stepsPerSeek*min(o.keyBudget, len(top.candidates))
-	if o.keys != nil && c.resumeKey == nil && (isExpensive || o.omitsValues || o.lastKey != nil) {
-		o.keys.addRun(&o.rows, o.indexID, newKeyRun(o.selection, top))
+	if o.keys != nil && c.resumeKey == nil && (isExpensive || scanned != o.selection || o.omitsValues || o.lastKey != nil) {
+		o.keys.addRun(&o.rows, o.indexID, newKeyRun(scanned, top))
 	}
 	o.response.ResumeKey = c.getResumeKey(false)
 	switch err := o.addCandidates(top.candidates); {
 	case err != nil || o.isEnded:
 		return err
+	case len(top.candidates) < top.capacity && scanned != o.selection:
+		o.selection.Upper = scanned.Lower
 	case len(top.candidates) < top.capacity:
 		o.isEnded = true
 	case c.resumeKey != nil:

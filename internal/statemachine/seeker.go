@@ -33,15 +33,21 @@ func (s *Seeker) NewIterator(request *protocol.ReadRequest) (*pebble.Iterator, e
 
 // newFilteredIterator returns an iterator that is bounded for a seek of filter.Key.
 func (s *Seeker) newFilteredIterator(filter *blocksummary.Filter) (*pebble.Iterator, error) {
-	return s.db.NewIter(&pebble.IterOptions{
-		UpperBound: appendSuccessor(nil, filter.Key), UseL6Filters: s.UsesLastLevelFilters.Load(),
-		// Pebble appends a filter of its own.
-		PointKeyFilters: append(make([]pebble.BlockPropertyFilter, 0, 2), filter),
-	})
+	return s.db.NewIter(newFilteredOptions(filter, s.UsesLastLevelFilters.Load()))
 }
 
-// keyReader looks up keys with one iterator, in the state of the database at its first lookup since close.
+func newFilteredOptions(filter *blocksummary.Filter, usesLastLevelFilters bool) *pebble.IterOptions {
+	return &pebble.IterOptions{
+		UpperBound: appendSuccessor(nil, filter.Key), UseL6Filters: usesLastLevelFilters,
+		// Pebble appends a filter of its own.
+		PointKeyFilters: append(make([]pebble.BlockPropertyFilter, 0, 2), filter),
+	}
+}
+
+// keyReader looks up keys with one iterator. It reads the state of source or, if that is nil, the
+// state of seeker's database at its first lookup since close.
 type keyReader struct {
+	source     *pebble.Iterator
 	seeker     *Seeker
 	iterator   *pebble.Iterator
 	filter     blocksummary.Filter
@@ -53,10 +59,17 @@ func (r *keyReader) getValue(key []byte) (value []byte, err error) {
 	if r.filter.Key = key; r.iterator != nil {
 		r.upperBound = appendSuccessor(r.upperBound[:0], key)
 		r.iterator.SetBounds(nil, r.upperBound)
-	} else if r.iterator, err = r.seeker.newFilteredIterator(&r.filter); err != nil {
+	} else if r.iterator, err = r.openIterator(); err != nil {
 		return nil, err
 	}
 	return seekValue(r.iterator, key)
+}
+
+func (r *keyReader) openIterator() (*pebble.Iterator, error) {
+	if r.source == nil {
+		return r.seeker.newFilteredIterator(&r.filter)
+	}
+	return r.source.Clone(pebble.CloneOptions{IterOptions: newFilteredOptions(&r.filter, false)})
 }
 
 func (r *keyReader) close() (err error) {

@@ -110,6 +110,46 @@ func TestAscendingKeysReadNoDataBlock(t *testing.T) {
 	require.Greater(t, countReadBlocks(0), int64(200))
 }
 
+func TestListReadsOnlyBlocksWithNewestOrders(t *testing.T) {
+	const orderCount, rowLimit = 20_000, 20
+	f, reference := newFixture(t, smallMemTable), newFixture(t, 16<<20)
+	f.db = openSummarizedDatabase(t, 1<<10, func() int { return 2 })
+	setOrder := func(id int64, isDeleted bool) {
+		for _, db := range []*pebble.DB{f.db, reference.db} {
+			if row := newInsert(f.orders, id%2, id, 0); isDeleted {
+				require.NoError(t, db.Delete(row.Key, pebble.NoSync))
+			} else {
+				require.NoError(t, db.Set(row.Key, row.Row, pebble.NoSync))
+			}
+		}
+	}
+	countReadBlocks := func(rowLimit uint32) int64 {
+		missCount := f.db.Metrics().BlockCache.Misses
+		request := f.newSellerScan(1, protocol.ScanOrder_ORDER_DESCENDING, rowLimit)
+		expected, actual := reference.read(request.CloneVT()), f.read(request)
+		require.Equal(t, expected.Rows, actual.Rows)
+		require.Equal(t, expected.LastSuffix, actual.LastSuffix)
+		return f.db.Metrics().BlockCache.Misses - missCount
+	}
+	for id := range int64(orderCount) {
+		setOrder(id, false)
+	}
+	require.NoError(t, f.db.Compact(t.Context(), []byte{0}, []byte{1}, false))
+	require.Less(t, countReadBlocks(rowLimit), int64(4*rowLimit), "data and index blocks")
+
+	// Deletions count in the summaries, so the bound is then too high.
+	random := rand.New(rand.NewPCG(1, 1))
+	for step := range int64(40) {
+		for range 50 {
+			setOrder(orderCount+4*step-random.Int64N(400), random.IntN(3) > 0)
+		}
+		if step%2 == 0 {
+			require.NoError(t, f.db.Flush())
+		}
+		countReadBlocks(1 + random.Uint32N(100))
+	}
+}
+
 func TestRunKeepsOnlyLastVersionOfRow(t *testing.T) {
 	f := newFixture(t, smallMemTable)
 	apply := func(id int64) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -86,6 +87,9 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	}
 	// Without the write-ahead log, a flushable ingest would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// The kernel's own readahead can be megabytes, which a scan of a few blocks must not set off.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	// A file's Bloom filter is read whole, so files are small. Only the fourth level below
 	// level 0, with hundreds of gigabytes, needs larger ones to stay within MaxOpenFiles.
 	for index, factor := range [...]int64{1, 2, 2, 2, 8, 16, 16} {
