@@ -17,6 +17,10 @@ type accessPath struct {
 	lower, upper *columnBound
 	// filter holds all conditions but the equalities above. It may be nil.
 	filter *expression.Node
+	// tiedValueIndexes holds pairs of values that must be equal for the bounds to hold; see addKeysetBound.
+	tiedValueIndexes [][2]int
+	// isNarrowable says that the engine would use a further condition on the next key column.
+	isNarrowable bool
 }
 
 // columnBound is the condition "column > value", or >=, <, <=.
@@ -79,22 +83,6 @@ func newAccessPath(index *rowcodec.Index, conjuncts []*term) *accessPath {
 	return path
 }
 
-func (a *accessPath) findBounds(conjuncts []*term, columnIndex int) {
-	for _, conjunct := range conjuncts {
-		if !conjunct.comparesColumn(columnIndex) {
-			continue
-		}
-		switch valueIndex := conjunct.operands[1].index; conjunct.operator {
-		case expression.Greater, expression.GreaterOrEqual:
-			a.lower = &columnBound{valueIndex, conjunct.operator == expression.GreaterOrEqual}
-		case expression.Less, expression.LessOrEqual:
-			a.upper = &columnBound{valueIndex, conjunct.operator == expression.LessOrEqual}
-		case expression.Between:
-			a.lower, a.upper = &columnBound{valueIndex, true}, &columnBound{conjunct.operands[2].index, true}
-		}
-	}
-}
-
 // providesOrder reports whether the index order is also the order of orderColumns.
 func (a *accessPath) providesOrder(orderColumns []int) bool {
 	keyColumns := a.index.GetRangeColumns()
@@ -120,8 +108,8 @@ func (a *accessPath) getSelectivity() int {
 }
 
 // chooseAccessPath returns a path with the most equalities that also gives the
-// order. It returns nil if the rows need sorting, or if the path does not fix
-// the first partition column and so would read every partition.
+// order. It returns nil if the rows need sorting, if the engine could read fewer keys,
+// or if the path does not fix the first partition column and so would read every partition.
 func chooseAccessPath(schema *rowcodec.Schema, conjuncts []*term, orderColumns []int) *accessPath {
 	var best *accessPath
 	maxEqualityCount := 0
@@ -132,6 +120,8 @@ func chooseAccessPath(schema *rowcodec.Schema, conjuncts []*term, orderColumns [
 		path := newAccessPath(index, conjuncts)
 		if path.isPoint(schema) {
 			return path
+		} else if path.isNarrowable && len(path.equalValueIndexes) > 0 {
+			return nil
 		}
 		equalityCount := len(path.equalValueIndexes)
 		maxEqualityCount = max(maxEqualityCount, equalityCount)
@@ -168,6 +158,11 @@ func (a *accessPath) encodeKey(e *execution) (key []byte, err error) {
 }
 
 func (a *accessPath) encodeRange(e *execution) (rowcodec.Range, error) {
+	for _, pair := range a.tiedValueIndexes {
+		if e.values[pair[0]] != e.values[pair[1]] {
+			return rowcodec.Range{}, ErrUnsupported
+		}
+	}
 	equalValues := e.resetRow()[:0]
 	for position := range a.equalValueIndexes {
 		value, err := a.convertEqualValue(e, position)

@@ -62,6 +62,9 @@ var plannedStatements = map[string]string{
 	"DELETE FROM orders WHERE (seller = 1 AND id = 2)":                                                                 "update 0 index=1 equal=[0 1] bounds=false,false filter=false",
 	"INSERT INTO orders (id, seller) VALUES (1, 2), (3, 4)":                                                            "MUTATION_INSERT [[1 0 4 6 7] [3 2 4 6 7]]",
 	"INSERT orders VALUES (1, 2, 3, NOW(), NULL) ON DUPLICATE KEY UPDATE status = VALUES(status)":                      "MUTATION_UPSERT [[0 1 2 5 3]]",
+
+	"SELECT id FROM orders WHERE seller = 1 AND status = 2 AND (created < 3 OR created = 3 AND id < 4)": "select [1] " +
+		"index=2 equal=[0 1] bounds=false,true filter=true",
 }
 
 func TestBuildPlan(t *testing.T) {
@@ -85,6 +88,9 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 		"SELECT * FROM orders", "SELECT * FROM orders WHERE id = 1", "SELECT * FROM other.orders WHERE seller = 1",
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY created", // Its index is not public.
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY status, created DESC", "SELECT * FROM orders WHERE seller = 1 ORDER BY 1",
+		"SELECT * FROM orders WHERE seller = 1 AND id IN (1, 2)", "SELECT * FROM orders WHERE seller = 1 AND 2 = id",
+		"SELECT * FROM orders WHERE seller = 1 AND (id = 1 OR id = 2)",
+		"SELECT * FROM orders WHERE seller = 1 AND status = 1 + 1",
 		"SELECT status AS id FROM orders WHERE seller = 1 ORDER BY id",
 		"UPDATE orders SET status = 1 WHERE seller = 1", "UPDATE IGNORE orders SET status = 1 WHERE seller = 1 AND id = 2",
 		"UPDATE orders SET status = VALUES(status) WHERE seller = 1 AND id = 2", "DELETE" + byKey + " LIMIT 0",
