@@ -157,6 +157,9 @@ func Open(config Config) (*Store, error) {
 
 func (s *Store) openFiles() (err error) {
 	fileSystem, directory := s.config.FS, s.config.Directory
+	if err := osutil.MakePrivateDirectory(fileSystem, fileSystem.PathJoin(directory, tablesDirectoryName)); err != nil {
+		return err
+	}
 	// Pebble goes first because it locks the directory.
 	pebbleOptions := s.buildPebbleOptions()
 	if s.db, err = pebble.Open(fileSystem.PathJoin(directory, tablesDirectoryName), pebbleOptions); err != nil {

@@ -194,3 +194,17 @@ func TestProtectedRouterNeverServesRootWithoutPassword(t *testing.T) {
 	f.Execute(f.db, "SET PASSWORD = ''")
 	requireErrorCode(t, testmysql.Open(t, "root@tcp("+address+")/").Ping(), sqlerror.AccessDenied)
 }
+
+func TestTableFilesArePrivate(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	directory := filepath.Join(f.Directory, f.Stores[0].Name, "tables")
+	requireMode := func() {
+		information, err := os.Stat(directory)
+		requireNoError(t, err)
+		requireEqual(t, information.Mode().Perm(), 0o700)
+	}
+	requireMode()
+	requireNoError(t, os.Chmod(directory, 0o755))
+	f.Restart(f.Stores[0])
+	requireMode()
+}
