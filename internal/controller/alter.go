@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -111,17 +112,14 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 		if requested.Version++; requested.Version != table.Version {
 			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition of %s has changed, please retry", table.FormatName())
 		}
-		table.Comment = requested.Comment
-		for position := range min(len(table.Columns), len(requested.Columns)) {
-			column, source := table.Columns[position], requested.Columns[position]
-			column.Name, column.Comment, column.DefaultSql, column.OnUpdateSql = source.Name, source.Comment, source.DefaultSql, source.OnUpdateSql
+		if err := catalog.ValidateRedefinition(table, requested); err != nil {
+			return err
 		}
-		for position := range min(len(table.Indexes), len(requested.Indexes)) {
-			table.Indexes[position].Name = requested.Indexes[position].Name
+		becomesNotNull := func(column *protocol.Column) bool { return column.RejectsNewNulls }
+		if u.service.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, becomesNotNull) {
+			return sqlerror.New(sqlerror.NotSupported, "Can't make a column NOT NULL until every node is upgraded")
 		}
-		if !table.EqualVT(requested) {
-			return sqlerror.New(sqlerror.NotSupported, "Can't alter %s: only names, comments and defaults can change in place", table.FormatName())
-		}
+		table.Comment, table.Columns, table.Indexes = requested.Comment, requested.Columns, requested.Indexes
 		record.Description = "alter table " + table.FormatName()
 		return nil
 	})

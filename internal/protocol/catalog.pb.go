@@ -225,10 +225,14 @@ type Column struct {
 	// SQL text of the ON UPDATE expression; empty if there is none.
 	OnUpdateSql string `protobuf:"bytes,7,opt,name=on_update_sql,json=onUpdateSql,proto3" json:"on_update_sql,omitempty"`
 	// Encoded value of this column in rows written before it was added.
-	MissingValue  []byte `protobuf:"bytes,8,opt,name=missing_value,json=missingValue,proto3" json:"missing_value,omitempty"`
-	Comment       string `protobuf:"bytes,9,opt,name=comment,proto3" json:"comment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingValue []byte `protobuf:"bytes,8,opt,name=missing_value,json=missingValue,proto3" json:"missing_value,omitempty"`
+	Comment      string `protobuf:"bytes,9,opt,name=comment,proto3" json:"comment,omitempty"`
+	// Set on a nullable column while ALTER TABLE checks that no row is NULL.
+	RejectsNewNulls bool `protobuf:"varint,10,opt,name=rejects_new_nulls,json=rejectsNewNulls,proto3" json:"rejects_new_nulls,omitempty"`
+	// The column was nullable, and index keys still encode it so.
+	KeepsNullMarker bool `protobuf:"varint,11,opt,name=keeps_null_marker,json=keepsNullMarker,proto3" json:"keeps_null_marker,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
@@ -322,6 +326,20 @@ func (x *Column) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *Column) GetRejectsNewNulls() bool {
+	if x != nil {
+		return x.RejectsNewNulls
+	}
+	return false
+}
+
+func (x *Column) GetKeepsNullMarker() bool {
+	if x != nil {
+		return x.KeepsNullMarker
+	}
+	return false
 }
 
 // Index is a local secondary index. Stores maintain it as soon as it is in
@@ -791,7 +809,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\x9d\x02\n" +
+	"enumValues\"\xf5\x02\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -802,7 +820,10 @@ const file_catalog_proto_rawDesc = "" +
 	"defaultSql\x12\"\n" +
 	"\ron_update_sql\x18\a \x01(\tR\vonUpdateSql\x12#\n" +
 	"\rmissing_value\x18\b \x01(\fR\fmissingValue\x12\x18\n" +
-	"\acomment\x18\t \x01(\tR\acomment\"z\n" +
+	"\acomment\x18\t \x01(\tR\acomment\x12*\n" +
+	"\x11rejects_new_nulls\x18\n" +
+	" \x01(\bR\x0frejectsNewNulls\x12*\n" +
+	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\"z\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -1308,8 +1308,8 @@ type ChangeSchemaRequest_DropIndex struct {
 }
 
 type ChangeSchemaRequest_UpdateTable struct {
-	// The current version of a table with other comments, column names, index
-	// names, default_sql or on_update_sql. Any other difference is refused.
+	// The current version of a table with the changes that catalog.ValidateRedefinition
+	// accepts. Any other difference is refused.
 	UpdateTable *Table `protobuf:"bytes,13,opt,name=update_table,json=updateTable,proto3,oneof"`
 }
 

@@ -20,7 +20,7 @@ const noError sqlerror.Code = 0
 // when they apply the Raft log, so a changed rule would make them diverge.
 func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 	if value.IsNull() {
-		if !c.Nullable {
+		if !c.Nullable || c.Definition.GetRejectsNewNulls() {
 			return Value{}, sqlerror.New(sqlerror.NullNotAllowed, "Column '%s' cannot be null", c.Name)
 		}
 		return value, nil

@@ -45,7 +45,7 @@ func (c *Column) appendKeyColumn(key []byte, value Value) []byte {
 	if value.IsNull() {
 		return append(key, nullMarker)
 	}
-	if c.Nullable {
+	if c.hasNullMarker {
 		key = append(key, notNullMarker)
 	}
 	return c.AppendKey(key, value)
@@ -132,7 +132,7 @@ func (s *Schema) NewRange(index *Index, equalValues []Value, lower, upper Bound)
 		return result
 	}
 	column := s.Columns[columns[len(equalValues)]]
-	if column.Nullable || !lower.Value.IsNull() {
+	if column.hasNullMarker || !lower.Value.IsNull() {
 		// Without a lower bound, this is the end of the NULLs.
 		if result.Lower = column.appendKeyColumn(common, lower.Value); !lower.Inclusive || lower.Value.IsNull() {
 			result.Lower = hashvector.GetPrefixEnd(result.Lower)

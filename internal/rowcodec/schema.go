@@ -18,8 +18,9 @@ type Column struct {
 	Name       string
 	Nullable   bool
 
-	id           uint32
-	missingValue Value
+	id            uint32
+	hasNullMarker bool
+	missingValue  Value
 }
 
 // Index is the primary key or a secondary index.
@@ -91,6 +92,7 @@ func newColumn(definition *protocol.Column) (*Column, error) {
 		return nil, err
 	}
 	column := &Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable, id: definition.Id}
+	column.hasNullMarker = definition.Nullable || definition.KeepsNullMarker
 	if len(definition.MissingValue) > 0 {
 		if _, ok := column.readValue(&column.missingValue, definition.MissingValue); !ok {
 			return nil, fmt.Errorf("missing value %x of column %s is not of type %s", definition.MissingValue, column.Name, column.GetName())

@@ -55,6 +55,7 @@ const (
 	RowTooLarge               Code = 1118
 	NoMatchingAccount         Code = 1133
 	ValueCountMismatch        Code = 1136
+	InvalidNull               Code = 1138
 	InvalidRegexp             Code = 1139
 	NoSuchGrant               Code = 1141
 	TableAccessDenied         Code = 1142
@@ -139,6 +140,7 @@ const (
 	WrongPasswordHash         Code = 1827
 	MalformedPacket           Code = 1835
 	QueryTimeout              Code = 3024
+	WrongLockName             Code = 3057
 	InvalidJSON               Code = 3140
 	JSONInKey                 Code = 3152
 	SecureTransportRequired   Code = 3159
@@ -172,6 +174,8 @@ func (c Code) GetSQLState() string {
 		return "22003"
 	case IncorrectTemporalValue, IllegalValue:
 		return "22007"
+	case InvalidNull:
+		return "22004"
 	case DivisionByZero:
 		return "22012"
 	case InvalidJSON:
@@ -196,7 +200,7 @@ func (c Code) GetSQLState() string {
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
 		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
 		CollationMismatch, WrongFieldTerminators, NoMatchingAccount, IllegalGrant, NoSuchTableGrant,
-		GrantToUnknownAccount, WrongOptionPlacement:
+		GrantToUnknownAccount, WrongOptionPlacement, WrongLockName:
 		return "42000"
 	case TableExists:
 		return "42S01"

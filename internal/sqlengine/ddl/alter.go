@@ -47,7 +47,7 @@ func ApplyClause(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) (re
 	case clause.AlterCommentSpec != nil:
 		table.Comment = clause.AlterCommentSpec.Comment
 	case clause.ColumnAction == ast.DropStr:
-		err = syntax.NewUnsupportedError("DROP COLUMN; copy the rows to a new table")
+		err = dropColumn(table, clause.Column.String())
 	case clause.AlterCollationSpec != nil || clause.IndexSpec != nil || clause.ColumnAction != "" || clause.PartitionSpec != nil ||
 		clause.NotNullSpec != nil || clause.ColumnTypeSpec != nil:
 		err = syntax.NewUnsupportedError("the clause %.80q", ast.String(clause))
@@ -115,30 +115,6 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 		}
 	}
 	column.MissingValue = rowcodec.EncodeMissingValue(value)
-	return nil
-}
-
-// redefineColumn accepts the changes that leave the stored values as they are.
-func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) error {
-	column := findColumn(table, clause.Column.String())
-	if column == nil {
-		return newUnknownColumnError(table, clause.Column)
-	}
-	if clause.ColumnAction == ast.RenameStr {
-		column.Name = clause.ToColumn.String()
-		return nil
-	}
-	node := clause.TableSpec.Columns[0]
-	changed, err := newColumn(node, table.Collation, evaluate)
-	if err != nil {
-		return err
-	}
-	isNullable := changed.Nullable && !slices.Contains(table.PrimaryKeyColumnIds, column.Id)
-	if !changed.Type.EqualVT(column.Type) || isNullable != column.Nullable || changed.AutoIncrement != column.AutoIncrement ||
-		clause.ColumnOrder != nil || node.Type.KeyOpt != columnKeyNone || node.Type.Constraint != nil {
-		return syntax.NewUnsupportedError("changing the type, nullability, keys or position of column '%s'; copy the rows to a new table", column.Name)
-	}
-	column.Name, column.DefaultSql, column.OnUpdateSql, column.Comment = changed.Name, changed.DefaultSql, changed.OnUpdateSql, changed.Comment
 	return nil
 }
 

@@ -120,6 +120,12 @@ func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.V
 	if bytes.Equal(oldKey, newKey) {
 		return append(mutations, kvclient.Mutation{Kind: kvclient.Put, Schema: t.schema, Key: newKey, Row: encoded}), nil
 	}
+	for index, column := range t.schema.Columns {
+		// The row could move behind the scan of an ALTER TABLE that searches for NULL.
+		if column.Definition.RejectsNewNulls && newRow[index].IsNull() {
+			return nil, sqlerror.New(sqlerror.NullNotAllowed, "Column '%s' cannot be null", column.Name)
+		}
+	}
 	return append(mutations,
 		kvclient.Mutation{Kind: kvclient.Delete, Schema: t.schema, Key: oldKey},
 		kvclient.Mutation{Kind: kvclient.Insert, Schema: t.schema, Key: newKey, Row: encoded}), nil
