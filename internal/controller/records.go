@@ -25,6 +25,7 @@ const (
 	groupTag         = 'g' // Group id: GroupRecord.
 	jobTag           = 'j' // Job id: JobRecord.
 	catalogTag       = 'k' // Catalog.
+	namedLockTag     = 'n' // Name: NamedLock.
 	operatorTag      = 'o' // Operator id: OperatorRecord.
 	pinTag           = 'p' // Start and end key: KeySpan.
 	routeTag         = 'r' // Start key: Route.
@@ -140,6 +141,8 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 		return decodeRecord(value, func(event *protocol.ClusterEvent) { s.events.saved = append(s.events.saved, event) })
 	case groupTag:
 		return decodeRecord(value, func(record *protocol.GroupRecord) { s.groups[record.GroupId] = record })
+	case namedLockTag:
+		return decodeRecord(value, s.namedLocks.addLock)
 	case jobTag:
 		return decodeRecord(value, s.installJob)
 	case catalogTag:

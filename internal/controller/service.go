@@ -60,6 +60,7 @@ type service struct {
 	jobs           map[uint64]*job      // By request id.
 	runningJobs    map[uint64]*job      // By job id.
 	events         eventLog
+	namedLocks     namedLockTable
 	hotValues      []placement.HotValue
 	valueTexts     map[string]*valueText // By hash vector prefix.
 	routePages     map[routePageKey]encodedMessage

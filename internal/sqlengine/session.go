@@ -13,8 +13,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/namedlock"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -30,7 +32,7 @@ type SessionOptions struct {
 	Memory *memorybudget.Account
 	// OpenLocalFile requests a file from the client. Nil disables LOAD DATA LOCAL.
 	OpenLocalFile func(name string) (io.ReadCloser, error)
-	// CloseConnection serves KILL. Any goroutine may call it.
+	// CloseConnection serves KILL and the loss of a named lock. Any goroutine may call it.
 	CloseConnection func()
 	// SetResultCharacterSet, if not nil, receives each value of @@character_set_results.
 	SetResultCharacterSet func(name string)
@@ -49,6 +51,7 @@ type Session struct {
 	activity       activity
 	backoff        conflictBackoff
 	memory         scalar.MemoryBudget
+	namedLocks     namedlock.Set
 	sessionState
 }
 
@@ -88,6 +91,9 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 	}
 	s := &Session{engine: e, options: options, loginCollation: collation}
 	s.memory = scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, Account: options.Memory}
+	s.namedLocks = namedlock.Set{
+		Controller: e.controller, ConnectionID: options.ConnectionID, CloseConnection: options.CloseConnection,
+	}
 	s.activity.setStartTime(time.Now())
 	s.account, _, _ = e.getAccounts().FindLogin(options.User, options.Host)
 	s.Reset()
@@ -98,6 +104,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 // Reset rolls back and restores every setting but the current database.
 func (s *Session) Reset() {
 	s.releaseSessionMemory()
+	s.namedLocks.ReleaseAll()
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
 	s.reportCharacterSet()
 }
@@ -106,6 +113,7 @@ func (s *Session) Reset() {
 func (s *Session) Close() {
 	s.Rollback()
 	s.releaseSessionMemory()
+	s.namedLocks.ReleaseAll()
 	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
 }
 
@@ -230,6 +238,14 @@ func (s expressionSession) AssignsLastInsertID() bool {
 		s.assignsID = new(s.parsed != nil && insertIDAssignmentPattern.MatchString(s.parsed.Text))
 	}
 	return *s.assignsID
+}
+
+func (s expressionSession) GetNamedLocks() (*namedlock.Set, error) {
+	if s.hasUsedTable {
+		// Such a statement is repeated after a conflict, and would count its acquisitions twice.
+		return nil, syntax.NewUnsupportedError("GET_LOCK and related functions in a statement that uses a table")
+	}
+	return &s.namedLocks, nil
 }
 
 func (s expressionSession) AddWarnings(count int, warning *sqlerror.Error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/namedlock"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -36,7 +37,11 @@ func (memorySession) GetVariable(string, ast.SetScope) (rowcodec.Value, error) {
 	return rowcodec.Value{}, nil
 }
 func (memorySession) GetInformation(string) (rowcodec.Value, bool) { return rowcodec.Value{}, false }
-func (memorySession) AssignsLastInsertID() bool                    { return false }
+func (memorySession) GetNamedLocks() (*namedlock.Set, error) {
+	return nil, syntax.NewUnsupportedError("locks without a controller")
+}
+
+func (memorySession) AssignsLastInsertID() bool { return false }
 
 func (memorySession) SetLastInsertID(uint64)           {}
 func (memorySession) AddWarnings(int, *sqlerror.Error) {}

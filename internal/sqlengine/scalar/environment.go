@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/namedlock"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -20,6 +21,7 @@ type Session interface {
 	SetLastInsertID(id uint64)
 	// AssignsLastInsertID reports whether the statement may call SetLastInsertID.
 	AssignsLastInsertID() bool
+	GetNamedLocks() (*namedlock.Set, error)
 	// AddWarnings records count warnings, all described by warning.
 	AddWarnings(count int, warning *sqlerror.Error)
 }

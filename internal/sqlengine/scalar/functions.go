@@ -26,7 +26,7 @@ var builtins = func() map[string]builtin {
 	functions := map[string]builtin{}
 	for _, table := range []map[string]builtin{
 		controlFunctions, numberFunctions, stringFunctions, encodingFunctions, addressFunctions,
-		temporalFunctions, datePartFunctions, jsonFunctions,
+		temporalFunctions, datePartFunctions, jsonFunctions, lockFunctions,
 	} {
 		for names, function := range table {
 			for name := range strings.FieldsSeq(names) {

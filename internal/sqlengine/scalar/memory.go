@@ -118,3 +118,16 @@ func (e *Environment) reserveResult(operation *Expression) *Expression {
 	}
 	return operation
 }
+
+// buildText reserves byteCount while build allocates a string of that size, so that concurrent
+// statements cannot each exceed the budget by one string.
+func (e *Environment) buildText(resultType Type, byteCount int, build func() string) (Value, error) {
+	if byteCount > minReservedResultBytes {
+		reservation := e.NewReservation("the size of computed strings")
+		defer reservation.Release()
+		if err := reservation.addBytes(byteCount); err != nil {
+			return Value{}, err
+		}
+	}
+	return resultType.newText(build())
+}

@@ -201,11 +201,14 @@ func newPadding(isLeft bool) callBuilder {
 			case missingCount == 0:
 				return resultType.newText(text)
 			}
-			padding, _ := resultType.cutCharacters(strings.Repeat(unit, int(missingCount/resultType.countCharacters(unit))+1), missingCount)
-			if isLeft {
-				return resultType.newText(padding + text)
-			}
-			return resultType.newText(text + padding)
+			unitCount := int(missingCount/resultType.countCharacters(unit)) + 1
+			return c.buildText(resultType, len(text)+2*unitCount*len(unit), func() string {
+				padding, _ := resultType.cutCharacters(strings.Repeat(unit, unitCount), missingCount)
+				if isLeft {
+					return padding + text
+				}
+				return text + padding
+			})
 		})
 	}
 }
@@ -217,7 +220,7 @@ func newRepeat(c Compiler, arguments []*Expression) *Expression {
 		if len(text)*count > MaxStringBytes {
 			return Value{}, errStringTooLong
 		}
-		return resultType.newText(strings.Repeat(text, count))
+		return c.buildText(resultType, len(text)*count, func() string { return strings.Repeat(text, count) })
 	})
 }
 
@@ -231,7 +234,10 @@ func newReplace(c Compiler, arguments []*Expression) *Expression {
 		case strings.Count(text, search)*len(replacement) > MaxStringBytes:
 			return Value{}, errStringTooLong
 		}
-		return resultType.newText(strings.ReplaceAll(text, search, replacement))
+		byteCount := len(text) + strings.Count(text, search)*(len(replacement)-len(search))
+		return c.buildText(resultType, byteCount, func() string {
+			return strings.ReplaceAll(text, search, replacement)
+		})
 	})
 }
 

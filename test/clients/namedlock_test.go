@@ -1,0 +1,47 @@
+package clients
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
+)
+
+func TestNamedLocksSpanRoutersAndControllerRestarts(t *testing.T) {
+	f := startShop(t, cluster.Options{RouterCount: 2})
+	holder, other := f.openConnection(0, "root", ""), f.openConnection(1, "root", "")
+	id := queryText(t, holder, "SELECT CONNECTION_ID()")
+	requireEqual(t, queryText(t, holder, "SELECT GET_LOCK('Migrate', 0), GET_LOCK(?, 0)", "migrate"), "1|1")
+	f.Restart(f.Controllers...)
+	const inspect = "SELECT GET_LOCK('migrate', 0.05), RELEASE_LOCK('migrate'), IS_USED_LOCK('migrate')"
+	requireEqual(t, queryText(t, other, inspect), "0|0|"+id)
+	requireEqual(t, queryText(t, holder, "SELECT RELEASE_LOCK('migrate'), IS_FREE_LOCK('migrate')"), "1|0")
+	requireEqual(t, queryText(t, holder, "SELECT RELEASE_ALL_LOCKS(), RELEASE_LOCK('migrate')"), "1|NULL")
+	requireEqual(t, queryText(t, other, inspect), "1|1|NULL")
+	requireErrorCode(t, getError(other.Exec("DO GET_LOCK(NULL, 0)")), sqlerror.WrongLockName)
+
+	requireEqual(t, queryText(t, holder, "SELECT GET_LOCK('migrate', 0)"), "1")
+	requireNoError(t, holder.Close())
+	requireEqual(t, queryText(t, other, "SELECT GET_LOCK('migrate', 10)"), "1")
+}
+
+func TestNamedLockExcludesOtherSessions(t *testing.T) {
+	const clientCount, turnCount = 6, 10
+	f := startShop(t, cluster.Options{RouterCount: 2})
+	f.Execute(f.db, "INSERT INTO order_items VALUES (7, 1, 1, 0)")
+	var clients errgroup.Group
+	for index := range clientCount {
+		db := f.openConnection(index%2, "root", "multiStatements=true")
+		clients.Go(func() error {
+			return getError(db.Exec(strings.Repeat(`DO GET_LOCK('counter', -1);
+				SELECT quantity INTO @n FROM order_items;
+				UPDATE order_items SET quantity = @n + 1; DO RELEASE_LOCK('counter');`, turnCount)))
+		})
+	}
+	requireNoError(t, clients.Wait())
+	requireEqual(t, queryText(t, f.db, "SELECT quantity FROM order_items"), fmt.Sprint(clientCount*turnCount))
+}
