@@ -32,7 +32,6 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodListRoutes, (*service).listRoutes)
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
 	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy((*service).setPrivileges))
-	handleOnLeader(c, protocol.MethodSetPrivileges, (*service).setPrivileges)
 	handleOnLeader(c, protocol.MethodChangeNamedLock, (*service).changeNamedLock)
 	handleOnLeader(c, protocol.MethodKill, (*service).relayKill)
 	handleOnLeader(c, protocol.MethodPollKills, (*service).pollKills)
