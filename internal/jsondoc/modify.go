@@ -81,7 +81,7 @@ func (n *Node) InsertIntoArray(path Path, value Node) error {
 	if len(path) == 0 || path[len(path)-1].kind != elementStep {
 		return sqlerror.New(sqlerror.JSONPathNotInArray, "A path expression is not a path to a cell in an array")
 	}
-	if parents := n.find(path[:len(path)-1], false); len(parents) > 0 && parents[0].Kind == Array {
+	if parents := n.Select(path[:len(path)-1], false); len(parents) > 0 && parents[0].Kind == Array {
 		parents[0].insertElement(path[len(path)-1], value)
 	}
 	return nil

@@ -114,9 +114,10 @@ func (s step) getRange(length int) (start, end int) {
 
 // Find returns the nodes that path selects. Like MySQL, it takes a node that is
 // not an array for an array of itself.
-func (n *Node) Find(path Path) []*Node { return n.find(path, true) }
+func (n *Node) Find(path Path) []*Node { return n.Select(path, true) }
 
-func (n *Node) find(path Path, wrapsNodes bool) []*Node {
+// Select is Find, but takes a node for an array of itself only if wrapsNodes.
+func (n *Node) Select(path Path, wrapsNodes bool) []*Node {
 	nodes := []*Node{n}
 	var selected selection
 	for _, current := range path {
@@ -179,7 +180,7 @@ func (s *selection) applyStep(node *Node, current step, wrapsNodes bool) {
 func (n *Node) VisitStrings(paths []Path, visit func(location []byte, content string)) {
 	isSelected := map[*Node]bool{}
 	for _, path := range paths {
-		for _, node := range n.find(path, false) {
+		for _, node := range n.Select(path, false) {
 			isSelected[node] = true
 		}
 	}

@@ -62,7 +62,10 @@ func (s *scannedDateTime) getTime(parsed DateTime, status Status) (Time, Status)
 	if startsWithAny(s.rest, "+-") {
 		return Time{GetTimeOfDay(parsed.WallClock), s.scale}, status
 	}
-	if status == Incomplete && s.rest == "" {
+	// A fraction that rounds beyond the last date does not affect the time.
+	whole := s.fields
+	whole[microsecondField] = 0
+	if _, wholeStatus := whole.toWallClock(); wholeStatus != Invalid && s.rest == "" {
 		status = Valid
 	}
 	return Time{s.toDuration(), s.scale}, status

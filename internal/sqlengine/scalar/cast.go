@@ -23,7 +23,7 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 			return rowcodec.NewInt(value.Int()), nil
 		})
 	case "unsigned":
-		return c.toBits(operand)
+		return c.newUnsignedCast(operand)
 	case "double", "real":
 		return c.toDouble(operand)
 	case "float":
@@ -62,6 +62,16 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 		return c.newJSONCast(operand)
 	}
 	return c.failUnsupported(node)
+}
+
+// newUnsignedCast differs from toBits in that a decimal can exceed math.MaxInt64.
+func (c Compiler) newUnsignedCast(operand *Expression) *Expression {
+	if operand.Kind == rowcodec.KindDecimal {
+		operand = newConversion(textType, operand, func(value Value) (Value, error) {
+			return textType.Cast(value.Rescale(0))
+		})
+	}
+	return c.toBits(operand)
 }
 
 func castToFloat(value Value) (Value, error) {

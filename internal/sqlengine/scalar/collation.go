@@ -129,13 +129,6 @@ func (c Compiler) toText(operand *Expression) *Expression {
 	return newUnaryFunction(resultType, convertCharacterSet(operand, resultType), resultType.Cast)
 }
 
-// toTextWithNumber is toText for a date or time that keeps its value as a number.
-func (c Compiler) toTextWithNumber(operand *Expression) *Expression {
-	text := c.toText(operand)
-	text.uncast = operand
-	return text
-}
-
 // toBytes converts operand to the bytes that it has in its character set.
 func (c Compiler) toBytes(operand *Expression) *Expression {
 	return newUnaryFunction(bytesType, convertCharacterSet(operand, bytesType), bytesType.Cast)

@@ -27,13 +27,13 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 	case (*dominant).IsJSON:
 		*other = c.toJSONValue(*other)
 		c.refuseOpaqueComparison(operands...)
-	case otherKind == rowcodec.KindTime && (*other).isColumn() && (*dominant).IsConstant():
+	case otherKind == rowcodec.KindTime && (*other).isColumn() && (*dominant).isKnown():
 		*other, *dominant = c.convertTemporalConstant(*other, *dominant)
 	case kind == rowcodec.KindDate && otherKind.IsString() && !(*dominant).IsConstant() && !(*other).IsConstant():
 		*other = c.newTemporalCast(c.toDateComparand(*other), dateType)
 	case kind.HasDate() && !otherKind.IsNumber():
 		*other = c.toDateComparand(*other)
-	case (*dominant).isTemporal() && (*dominant).isColumn() && (*other).IsConstant():
+	case (*dominant).isTemporal() && (*dominant).isColumn() && (*other).isKnown():
 		*dominant, *other = c.convertTemporalConstant(*dominant, *other)
 	case kind.IsNumber() && otherKind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), (*other).GetUnrounded()
@@ -123,15 +123,16 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 		return column, NewNull()
 	}
 	converted, status := read(value, c.Location)
+	_, isPlain := column.Schema.Columns[column.SchemaColumnIndex].ConvertComparand(value)
 	switch {
 	case value.Kind().HasDate():
 		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
-	case status == temporal.Valid:
+	case status == temporal.Valid && (isPlain || column.Kind.HasDate() || value.Kind().IsInteger()):
 		return column, NewConstant(converted)
 	case constant.Kind.IsNumber() && !value.IsTrue():
 		return c.toDouble(column), constant
 	}
-	return column, NewFailure(sqlerror.New(sqlerror.InvalidLiteral, "Incorrect date or time value: '%.60s'", value))
+	return column, c.Fail(sqlerror.New(sqlerror.InvalidLiteral, "Incorrect date or time value: '%.60s'", value))
 }
 
 // convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
@@ -164,8 +165,9 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	subject := operands[0]
 	// Each bound is converted for the column, which stays usable as a key.
 	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() && operands[2].IsConstant()
-	if !subject.IsJSON && (operands[1].IsJSON || operands[2].IsJSON) && (keepsColumn || hasDate) {
-		c.Fail(syntax.NewUnsupportedError("JSON as a bound of BETWEEN; CAST it to a number or a date"))
+	hasJSONBound := operands[1].IsJSON || operands[2].IsJSON
+	if hasJSONBound && keepsColumn || (hasJSONBound || subject.IsJSON) && hasDate {
+		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
 	}
 	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind)
 	for index, operand := range operands {

@@ -67,6 +67,12 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
 	operands := []*Expression{left, right}
 	collation := c.convertComparands(operands)
+	for _, operand := range operands {
+		// An invalid literal fails the statement, even if no row reaches this comparison.
+		if len(operand.Operands) == 1 && len(operand.Operands[0].Operands) == 0 {
+			c.getConstantValue(operand)
+		}
+	}
 	isJSON, tolerance := operands[0].IsJSON, getTolerance(operands[0].Type, operands[1].Type)
 	compare := func(values []Value) (Value, error) {
 		var order int

@@ -235,9 +235,9 @@ func (c Compiler) compileVariable(node *ast.ColName) *Expression {
 	return c.newLiteral(value)
 }
 
-// getConstantValue evaluates an operand that a result type depends on. The result is NULL unless it is a constant.
+// getConstantValue evaluates an operand that a result type depends on. The result is NULL unless it isKnown.
 func (c Compiler) getConstantValue(operand *Expression) Value {
-	if c.err != nil || !operand.IsConstant() {
+	if c.err != nil || !operand.isKnown() {
 		return Value{}
 	}
 	value, err := operand.Evaluate()

@@ -59,7 +59,7 @@ func (c Compiler) newChoice(
 	})
 	if isDecimal := resultType.Kind == rowcodec.KindDecimal; isDecimal && !slices.Equal(unrounded, branches) {
 		result.unrounded = newOperation(resultType, operands, func() (Value, error) { return choose(unrounded) })
-	} else if isDecimal || !resultType.Kind.IsNumber() && !resultType.IsJSON {
+	} else if isDecimal || resultType.Kind.IsString() && !resultType.IsJSON {
 		result.uncast = newOperation(resultType, operands, func() (Value, error) { return choose(uncast) })
 	}
 	return result
@@ -86,6 +86,13 @@ func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func(
 		}
 	}
 	return result
+}
+
+// newTextBranch returns a date or time as text from which, as from IF, any number is read without parsing.
+func (c Compiler) newTextBranch(operand *Expression) *Expression {
+	text := c.toText(operand)
+	text.uncast = newOperation(text.Type, []*Expression{operand}, operand.Evaluate)
+	return text
 }
 
 func newIf(c Compiler, arguments []*Expression) *Expression {
@@ -160,7 +167,9 @@ func newCoalesce(c Compiler, arguments []*Expression) *Expression {
 
 func newNullIf(c Compiler, arguments []*Expression) *Expression {
 	shared := shareOperands(arguments[:1])
-	equality := c.NewComparison(expression.Equal, shared.references[0], arguments[1])
+	operands := []*Expression{shared.references[0], arguments[1]}
+	c.convertListOperands(operands)
+	equality := c.NewComparison(expression.Equal, operands[0], operands[1])
 	result := c.newBranch(arguments, shared.references, func() (int, error) {
 		if err := shared.refresh(); err != nil {
 			return -1, err
@@ -171,7 +180,7 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 		return 0, nil
 	})
 	if result.isTemporal() {
-		return c.toTextWithNumber(result)
+		return c.newTextBranch(result)
 	}
 	return result
 }
@@ -187,7 +196,7 @@ func newExtreme(direction int) callBuilder {
 		case slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.IsJSON }):
 			return c.Fail(syntax.NewUnsupportedError("JSON in LEAST or GREATEST; CAST it to a number or a string"))
 		case resultType.Kind.IsString() && len(dates) > 0:
-			return c.toTextWithNumber(newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...))))
+			return c.newTextBranch(newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...))))
 		case resultType.Kind.IsString():
 			for index, argument := range arguments {
 				hasTime, arguments[index] = hasTime || argument.Kind == rowcodec.KindTime, c.toText(argument)
@@ -200,14 +209,15 @@ func newExtreme(direction int) callBuilder {
 				if err != nil || value.IsNull() {
 					return Value{}, err
 				}
-				if order, _ := rowcodec.Compare(value, extreme, collation); index == 0 || direction*order > 0 {
+				if order, _ := rowcodec.Compare(value, extreme, collation); index == 0 || order < 0 == (direction < 0) {
 					extreme = value
 				}
 			}
 			return extreme, nil
 		})
-		if result.uncast = nil; hasTime {
-			result.uncast = NewFailure(syntax.NewUnsupportedError("LEAST or GREATEST of a time and a string as a number"))
+		if hasTime {
+			refusal := NewFailure(syntax.NewUnsupportedError("converting LEAST or GREATEST of a time and a string"))
+			result.uncast.Evaluate = refusal.Evaluate
 		}
 		return result
 	}
@@ -223,7 +233,7 @@ func (c Compiler) requireDates(operands []*Expression, dateType Type) (dates []*
 	for _, operand := range operands {
 		dates = append(dates, newUnaryFunction(dateType, operand, func(value Value) (Value, error) {
 			date, err := c.readDateTime(value)
-			if date.IsNull() {
+			if date.IsNull() || value.Kind().IsNumber() {
 				return date, sqlerror.New(sqlerror.IncorrectTemporalValue, "Incorrect datetime value: '%.60s'", value)
 			}
 			return dateType.truncateTemporal(date), err

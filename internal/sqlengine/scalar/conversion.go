@@ -39,7 +39,7 @@ func (c Compiler) toNumeric(operand *Expression) *Expression {
 	}
 }
 
-// toUnaryOperand converts the operand of "-" or ABS, for which a date or time is a double.
+// toUnaryOperand converts the operand of "-", ABS or FORMAT, for which a date or time is a double.
 func (c Compiler) toUnaryOperand(operand *Expression) *Expression {
 	if resultType := (Type{Kind: rowcodec.KindDouble, Scale: operand.Scale}); !operand.Kind.IsNumber() {
 		return newUnaryFunction(resultType, c.toDouble(operand), resultType.Cast)
@@ -85,7 +85,7 @@ func newLargestDecimal(value Value, precision, scale int) Value {
 
 // toBits converts operand to 64 bits, in two's complement if it is negative.
 func (c Compiler) toBits(operand *Expression) *Expression {
-	return newIntegerConversion(unsignedType, operand, func(value Value) (Value, error) {
+	return newUnaryFunction(unsignedType, operand.getBranchValue(), func(value Value) (Value, error) {
 		integer, err := c.readInteger(value)
 		return rowcodec.NewUint(integer.Uint()), err
 	})
@@ -96,7 +96,7 @@ func (c Compiler) toInteger(operand *Expression) *Expression {
 	if operand.Kind == rowcodec.KindInt {
 		return operand
 	}
-	return newIntegerConversion(integerType, operand, func(value Value) (Value, error) {
+	return newUnaryFunction(integerType, operand.getBranchValue(), func(value Value) (Value, error) {
 		integer, err := c.readInteger(value)
 		if integer.Kind() == rowcodec.KindUint {
 			integer = rowcodec.NewInt(int64(min(integer.Uint(), math.MaxInt64)))
@@ -121,12 +121,12 @@ func newConversion(resultType Type, operand *Expression, convert func(Value) (Va
 	return newUnaryFunction(resultType, operand.GetUnrounded(), convert)
 }
 
-// newIntegerConversion is newConversion, except that MySQL reads an integer from the text of a computed date.
-func newIntegerConversion(resultType Type, operand *Expression, convert func(Value) (Value, error)) *Expression {
-	if operand.uncast != nil && operand.uncast.Kind != operand.Kind {
-		return newUnaryFunction(resultType, operand, convert)
+// getBranchValue returns uncast only for IF and CASE. MySQL reads an integer from the text of a computed date.
+func (e *Expression) getBranchValue() *Expression {
+	if e.uncast != nil && e.uncast.Kind == e.Kind {
+		return e.uncast
 	}
-	return newConversion(resultType, operand, convert)
+	return e.GetUnrounded()
 }
 
 func (e *Environment) warnTruncated(typeName string, value Value) error {
@@ -168,7 +168,10 @@ func (e *Environment) readInteger(value Value) (Value, error) {
 		if !isComplete {
 			err = e.warnTruncated("INTEGER", value)
 		}
-		return rowcodec.NewInt(int64(bits)), err
+		if strings.HasPrefix(strings.TrimLeft(value.Text(), whitespace), "-") {
+			return rowcodec.NewInt(int64(bits)), err
+		}
+		return rowcodec.NewUint(bits), err
 	case rowcodec.KindDateTime:
 		if value = rowcodec.NewDateTime(value.Time().Round(time.Second), 0); !temporal.IsInRange(value.Time()) {
 			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "DATETIME value is out of range in '%s'", value)

@@ -71,6 +71,8 @@ type Expression struct {
 	// for a number. It takes that from the hexadecimal literal or date behind the string.
 	uncast      *Expression
 	isParameter bool
+	// hasSubquery keeps even a constant from being evaluated during compilation.
+	hasSubquery bool
 }
 
 // Field is a named result column.
@@ -130,6 +132,7 @@ func newOperation(resultType Type, operands []*Expression, evaluate func() (Valu
 	for _, operand := range operands {
 		result.Sources = MergeSources(result.Sources, operand.Sources)
 		result.IsVolatile = result.IsVolatile || operand.IsVolatile
+		result.hasSubquery = result.hasSubquery || operand.hasSubquery
 	}
 	if result.IsConstant() {
 		result.Evaluate = memoize(evaluate)
@@ -224,6 +227,9 @@ func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 
 // IsConstant reports whether e has one value during the whole statement.
 func (e *Expression) IsConstant() bool { return len(e.Sources) == 0 && !e.IsVolatile }
+
+// isKnown reports whether e can be evaluated during compilation.
+func (e *Expression) isKnown() bool { return e.IsConstant() && !e.hasSubquery }
 
 // IsIndependentOf reports whether e has the same value for all rows of source.
 func (e *Expression) IsIndependentOf(source *Source) bool {

@@ -53,7 +53,7 @@ func (c Compiler) convertIntervalCount(count *Expression, unit intervalUnit) (_ 
 	case intervalUnits["microsecond"]:
 		return c.toInteger(count), unit, temporal.MaxScale
 	case intervalUnits["second"]:
-		if scale = temporal.MaxScale; count.Kind.IsExact() || count.isTemporal() {
+		if scale = temporal.MaxScale; count.getNumericType().Kind.IsExact() {
 			scale = min(count.Scale, scale)
 		}
 		return newUnaryFunction(integerType, c.toDecimal(count), func(seconds Value) (Value, error) {
@@ -101,7 +101,9 @@ func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubt
 		return showFullFraction(rowcodec.NewDateTime(sum, 0)), nil
 	})
 	if !operand.isTemporal() {
-		return c.toTextWithNumber(sum)
+		text := c.toText(sum)
+		text.uncast = sum
+		return text
 	}
 	return newUnaryFunction(resultType, sum, resultType.Cast)
 }
@@ -177,7 +179,8 @@ func (c Compiler) newTimestampDifference(unitName string, start, end *Expression
 func (e *Environment) readTimeOrDateTime(value Value) (Value, error) {
 	date, status := value.ReadDateTime(e.Location)
 	hasTime := date.Kind() == rowcodec.KindDateTime || status == temporal.Incomplete
-	if hasTime && len(getText(value)) >= len("YYMMDDhhmmss") {
+	if whole, _, _ := strings.Cut(getText(value), "."); hasTime &&
+		(len(whole) >= len("YYMMDDhhmmss") || len(value.Text()) >= len("YYMMDDhhmmss") && value.Kind().IsString()) {
 		return e.readDateTime(value)
 	}
 	return e.readTime(value)
@@ -189,7 +192,9 @@ func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 	hasDate := arguments[0].Kind.HasDate() || arguments[1].Kind.HasDate()
 	for index, argument := range arguments {
 		read := c.readTimeOrDateTime
-		if hasDate && argument.Kind != rowcodec.KindTime {
+		if hasDate && argument.Kind.IsNumber() {
+			return c.Fail(syntax.NewUnsupportedError("TIMEDIFF of a date and a number"))
+		} else if hasDate && argument.Kind != rowcodec.KindTime {
 			read = c.readDateTime
 		}
 		arguments[index] = newUnaryFunction(resultType, argument, read)

@@ -149,7 +149,7 @@ func newJSONProperty(resultType Type, compute func(*jsondoc.Node) (Value, error)
 	return func(_ Compiler, arguments []*Expression) *Expression {
 		cache := pathCache{}
 		return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
-			node, err := cache.findOptional(document, values)
+			node, err := cache.findOptional(document, values, false)
 			if node == nil {
 				return Value{}, err
 			}
@@ -159,12 +159,12 @@ func newJSONProperty(resultType Type, compute func(*jsondoc.Node) (Value, error)
 }
 
 // findOptional returns the node at the only path in values, document if there is no path, or nil.
-func (p pathCache) findOptional(document *jsondoc.Node, values []Value) (*jsondoc.Node, error) {
+func (p pathCache) findOptional(document *jsondoc.Node, values []Value, wrapsNodes bool) (*jsondoc.Node, error) {
 	if len(values) == 0 {
 		return document, nil
 	}
 	path, ok, err := p.getPath(values, 0, false)
-	if nodes := document.Find(path); ok && len(nodes) > 0 {
+	if nodes := document.Select(path, wrapsNodes); ok && len(nodes) > 0 {
 		return nodes[0], nil
 	}
 	return nil, err
@@ -205,8 +205,9 @@ func newJSONType(c Compiler, arguments []*Expression) *Expression {
 		name := [...]string{"NULL", "DECIMAL", "STRING", "OBJECT", "ARRAY", "BOOLEAN"}[node.Kind]
 		switch number, _ := rowcodec.ParseNumber(node.Text); {
 		case node.Kind == jsondoc.Number && opaque&opaqueNumber != 0,
+			node.Kind == jsondoc.Number && opaque&opaqueSigned != 0 && number.ToDouble() >= 1<<32,
 			node.Kind == jsondoc.String && opaque&opaqueTemporal != 0:
-			return Value{}, syntax.NewUnsupportedError("JSON_TYPE of a value made from a decimal, unsigned or temporal type")
+			return Value{}, syntax.NewUnsupportedError("JSON_TYPE of a value made from a decimal, a large integer or a date")
 		case node.Kind != jsondoc.Number:
 		case number.Kind() == rowcodec.KindInt && number.Int() < 1<<32:
 			name = "INTEGER"
@@ -220,10 +221,12 @@ func newJSONType(c Compiler, arguments []*Expression) *Expression {
 }
 
 func newJSONValid(_ Compiler, arguments []*Expression) *Expression {
+	if kind := arguments[0].Kind; !kind.IsString() && kind != rowcodec.KindNull {
+		arguments[0] = NewConstant(rowcodec.NewInt(0)) // Even NULL of such a type is invalid.
+	}
 	return newUnaryFunction(booleanType, arguments[0], func(value Value) (Value, error) {
 		_, err := value.ParseJSON()
-		isText := value.Kind() == rowcodec.KindString || value.Kind() == rowcodec.KindEnum
-		return rowcodec.NewBoolean(isText && err == nil), nil
+		return rowcodec.NewBoolean(value.Kind() == rowcodec.KindString && err == nil), nil
 	})
 }
 

@@ -18,6 +18,8 @@ type opaqueTypes uint8
 const (
 	opaqueNumber opaqueTypes = 1 << iota
 	opaqueTemporal
+	// opaqueSigned matters from 2^32, where MySQL takes a parsed integer for unsigned.
+	opaqueSigned
 )
 
 // getJSONType returns the type of a document made from operands.
@@ -43,7 +45,7 @@ func (c Compiler) toJSONDocument(operand *Expression) *Expression {
 	switch {
 	case operand.Collation == rowcodec.BinaryCollation:
 		return newUnaryFunction(textType, operand, func(Value) (Value, error) { return Value{}, errBinaryJSON })
-	case operand.Kind.IsString() || operand.Kind == rowcodec.KindNull:
+	case operand.Kind == rowcodec.KindString || operand.Kind == rowcodec.KindNull:
 		return operand
 	}
 	return c.Fail(sqlerror.New(sqlerror.WrongJSONArgumentType,
@@ -60,6 +62,8 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 		resultType.opaqueTypes = opaqueTemporal
 	case operand.Kind == rowcodec.KindDecimal || operand.Kind == rowcodec.KindUint:
 		resultType.opaqueTypes = opaqueNumber
+	case operand.Kind == rowcodec.KindInt:
+		resultType.opaqueTypes = opaqueSigned
 	}
 	source := operand.GetUnrounded()
 	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {
@@ -68,7 +72,8 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	return newUnaryFunction(resultType, source, func(value Value) (Value, error) {
 		switch kind := value.Kind(); {
 		case kind == rowcodec.KindDecimal && !value.IsTrue() &&
-			(operand.Operator == expression.Multiply || operand.Operator == expression.Subtract):
+			(operand.Operator == expression.Multiply || operand.Operator == expression.Subtract ||
+				value.Scale() > operand.Scale):
 			return rowcodec.NewJSON("0"), nil
 		case operand.isBoolean:
 			return rowcodec.NewJSON(strconv.FormatBool(value.IsTrue())), nil
@@ -88,7 +93,7 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 }
 
 func (c Compiler) newJSONCast(operand *Expression) *Expression {
-	if operand.IsJSON || operand.Kind != rowcodec.KindString && operand.Kind != rowcodec.KindEnum {
+	if operand.IsJSON || operand.Kind != rowcodec.KindString {
 		return c.toJSONValue(operand)
 	}
 	return newDocumentFunction(jsonType, []*Expression{operand}, func(document *jsondoc.Node, _ []Value) (Value, error) {

@@ -19,7 +19,7 @@ func newJSONContains(c Compiler, arguments []*Expression) *Expression {
 		}
 		candidate, err := values[0].ParseJSON()
 		if err == nil {
-			document, err = cache.findOptional(document, values[1:])
+			document, err = cache.findOptional(document, values[1:], true)
 		}
 		if err != nil || document == nil {
 			return Value{}, err
@@ -64,7 +64,7 @@ func newJSONContainsPath(_ Compiler, arguments []*Expression) *Expression {
 func newJSONSearch(c Compiler, arguments []*Expression) *Expression {
 	defaults := []*Expression{NewNull(), NewConstant(rowcodec.NewString("$"))}
 	arguments = slices.Concat(arguments, defaults[min(len(arguments)-3, len(defaults)):])
-	cache, matcher := pathCache{}, characterMatcher{c.Environment, cmp.Or(arguments[0].Collation, jsonType.Collation)}
+	cache, matcher := pathCache{}, characterMatcher{c.Environment, c.getResultType(arguments[0], arguments[2]).Collation}
 	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		isAll, ok, err := parseQuantifier(values[0])
 		if !ok || values[1].IsNull() {

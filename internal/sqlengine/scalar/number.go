@@ -9,6 +9,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/precisemath"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -26,23 +27,23 @@ var numberFunctions = map[string]builtin{
 	}},
 	"pi":         {"", func(Compiler, []*Expression) *Expression { return NewConstant(rowcodec.NewFixedDouble(math.Pi, 6)) }},
 	"sqrt":       {"f", newMathFunction(math.Sqrt)},
-	"exp":        {"f", newMathFunction(math.Exp)},
-	"sin":        {"f", newMathFunction(math.Sin)},
-	"cos":        {"f", newMathFunction(math.Cos)},
-	"tan":        {"f", newMathFunction(math.Tan)},
-	"asin":       {"f", newMathFunction(math.Asin)},
-	"acos":       {"f", newMathFunction(math.Acos)},
-	"cot":        {"f", newMathFunction(func(angle float64) float64 { return 1 / math.Tan(angle) })},
+	"exp":        {"f", newMathFunction(precisemath.Exp)},
+	"sin":        {"f", newMathFunction(precisemath.Sin)},
+	"cos":        {"f", newMathFunction(precisemath.Cos)},
+	"tan":        {"f", newMathFunction(precisemath.Tan)},
+	"asin":       {"f", newMathFunction(precisemath.Asin)},
+	"acos":       {"f", newMathFunction(precisemath.Acos)},
+	"cot":        {"f", newMathFunction(func(angle float64) float64 { return 1 / precisemath.Tan(angle) })},
 	"degrees":    {"f", newMathFunction(func(angle float64) float64 { return angle*(180/math.Pi) + 0 })},
 	"radians":    {"f", newMathFunction(func(angle float64) float64 { return angle*(math.Pi/180) + 0 })},
 	"atan atan2": {"f?f", newArcTangent},
 	"pow power":  {"ff", newPower},
-	"ln":         {"f", newLogarithm(computeLog)},
-	"log":        {"f?f", newLogarithm(computeLog)},
-	"log2":       {"f", newLogarithm(math.Log2)},
-	"log10":      {"f", newLogarithm(computeLog10)},
+	"ln":         {"f", newLogarithm(precisemath.Log)},
+	"log":        {"f?f", newLogarithm(precisemath.Log)},
+	"log2":       {"f", newLogarithm(precisemath.Log2)},
+	"log10":      {"f", newLogarithm(precisemath.Log10)},
 	"rand":       {"?i", newRandom},
-	"format":     {"ni?s", newNumberFormat},
+	"format":     {"ai?s", newNumberFormat},
 	"conv":       {"aii", newRadixConversion},
 	"bin":        {"a", newRadixFormat(2)},
 	"oct":        {"a", newRadixFormat(8)},
@@ -72,51 +73,34 @@ func newMathFunction(compute func(float64) float64) callBuilder {
 
 func newArcTangent(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) == 1 {
-		return newMathFunction(math.Atan)(c, arguments)
+		arguments = append(arguments, NewConstant(rowcodec.NewDouble(1)))
 	}
 	return newStrictFunction(doubleType, arguments, func(values []Value) (Value, error) {
-		return newFiniteDouble(math.Atan2(values[0].Float(), values[1].Float()))
+		return newFiniteDouble(precisemath.Atan2(values[0].Float(), values[1].Float()))
 	})
 }
 
 func newPower(_ Compiler, arguments []*Expression) *Expression {
 	return newStrictFunction(doubleType, arguments, func(values []Value) (Value, error) {
-		if power := math.Pow(values[0].Float(), values[1].Float()); !math.IsNaN(power) {
+		if power := precisemath.Pow(values[0].Float(), values[1].Float()); !math.IsNaN(power) {
 			return newFiniteDouble(power)
 		}
 		return Value{}, errDoubleOverflow
 	})
 }
 
-// computeLog handles the subnormal numbers, for which math.Log is wrong on amd64.
-func computeLog(number float64) float64 {
-	if number < 0x1p-1022 {
-		return math.Log2(number) * math.Ln2
-	}
-	return math.Log(number)
-}
-
-// computeLog10 is exact for the powers of ten, unlike math.Log10.
-func computeLog10(number float64) float64 {
-	logarithm := computeLog(number) / math.Ln10
-	if exponent := math.Round(logarithm); math.Pow10(int(exponent)) == number {
-		return exponent
-	}
-	return logarithm
-}
-
 // newLogarithm builds a logarithm, whose base is the first argument if there are two.
 func newLogarithm(compute func(float64) float64) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
 		return newStrictFunction(doubleType, arguments, func(values []Value) (Value, error) {
-			number, divisor := values[len(values)-1].Float(), 1.0
-			if len(values) == 2 {
-				divisor = compute(values[0].Float())
-			}
-			if number <= 0 || values[0].Float() <= 0 || divisor == 0 {
+			switch base, number := values[0].Float(), values[len(values)-1].Float(); {
+			case number <= 0 || base <= 0 || len(values) == 2 && base == 1:
 				return Value{}, c.warn(sqlerror.InvalidLogarithm, "Invalid argument for logarithm")
+			case len(values) == 2:
+				return newFiniteDouble(compute(number) / compute(base))
+			default:
+				return newFiniteDouble(compute(number))
 			}
-			return newFiniteDouble(compute(number) / divisor)
 		})
 	}
 }
@@ -165,12 +149,15 @@ func newNumberFormat(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) > 2 {
 		return c.Fail(syntax.NewUnsupportedError("FORMAT with a locale"))
 	}
-	arguments[0] = arguments[0].GetUnrounded()
+	arguments[0] = c.toUnaryOperand(arguments[0]).GetUnrounded()
 	return newStrictFunction(c.getTextType(), arguments, func(values []Value) (Value, error) {
 		var text string
 		switch number, scale := values[0], int(min(max(int32(values[1].Int()), 0), rowcodec.MaxDecimalScale)); {
 		case number.Kind().IsExact():
-			text = number.Rescale(scale).String()
+			decimal, err := Type{Kind: rowcodec.KindDecimal, Scale: scale}.Cast(number)
+			if text = decimal.String(); err != nil {
+				return Value{}, err
+			}
 		case scale == 0:
 			text = strconv.FormatFloat(math.RoundToEven(number.Float()), 'f', -1, 64)
 		default:
@@ -194,6 +181,9 @@ func newRadixFormat(base int64) callBuilder {
 
 // newRadixConversion builds CONV. A negative base stands for signed numbers.
 func newRadixConversion(c Compiler, arguments []*Expression) *Expression {
+	if arguments[0].Kind != rowcodec.KindHex {
+		arguments[0] = c.toText(arguments[0])
+	}
 	isBase := func(base int64) bool { return max(base, -base) >= 2 && max(base, -base) <= 36 }
 	return newStrictFunction(c.getTextType(), arguments, func(values []Value) (Value, error) {
 		text, from, to := getText(values[0]), values[1].Int(), values[2].Int()

@@ -1,8 +1,10 @@
 package scalar
 
 import (
+	"fmt"
 	"math"
 	"math/big"
+	"strconv"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -50,7 +52,11 @@ func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
 }
 
 func (r rounding) applyToDouble(number float64, scale int) float64 {
+	const maxExactExponent = 22
 	factor := math.Pow10(max(scale, -scale))
+	if max(scale, -scale) > maxExactExponent {
+		factor, _ = strconv.ParseFloat(fmt.Sprint("1e", max(scale, -scale)), 64)
+	}
 	switch {
 	case scale < 0 && math.IsInf(factor, 0):
 		return 0

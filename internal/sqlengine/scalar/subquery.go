@@ -13,7 +13,7 @@ import (
 
 // newOuterOperand stands for the rows of enclosing queries that relation reads.
 func newOuterOperand(relation *Relation) []*Expression {
-	return []*Expression{{Sources: relation.OuterSources}}
+	return []*Expression{{Sources: relation.OuterSources, hasSubquery: true}}
 }
 
 func unwrapSubquery(node ast.Expr) *ast.Subquery {
@@ -184,7 +184,9 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	rightTypes := make([]Type, len(left))
 	for index, field := range relation.Fields {
-		rightTypes[index] = field.Type
+		if rightTypes[index] = field.Type; field.Kind.HasDate() && left[index].Kind.IsString() && !left[index].IsJSON {
+			left[index] = c.toDateComparand(left[index])
+		}
 	}
 	hashTypes := getHashTypes(ListTypes(left), rightTypes)
 	var set *rowSet

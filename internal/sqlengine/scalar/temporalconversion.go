@@ -46,18 +46,18 @@ func (c Compiler) toDateTime(operand *Expression) *Expression {
 		return operand
 	}
 	resultType := Type{Kind: rowcodec.KindDateTime, Scale: c.inferScale(operand, Value.ReadDateTime)}
-	return newUnaryFunction(resultType, operand, c.readDateTime)
+	return newUnaryFunction(resultType, operand.getBranchValue(), c.readDateTime)
 }
 
 // toTime keeps the scale of each value.
 func (c Compiler) toTime(operand *Expression) *Expression {
 	resultType := Type{Kind: rowcodec.KindTime, Scale: c.inferScale(operand, Value.ReadTime)}
-	return newUnaryFunction(resultType, operand, c.readTime)
+	return newUnaryFunction(resultType, operand.getBranchValue(), c.readTime)
 }
 
 // inferScale returns the most fractional digits that read can find in operand.
 func (c Compiler) inferScale(operand *Expression, read func(Value, *time.Location) (Value, temporal.Status)) int {
-	if operand.isTemporal() || operand.Kind.IsExact() || operand.Kind == rowcodec.KindNull {
+	if operand.getNumericType().Kind.IsExact() || operand.Kind == rowcodec.KindNull {
 		return min(operand.Scale, temporal.MaxScale)
 	}
 	if operand.Kind.IsString() && operand.IsConstant() && !operand.IsJSON {

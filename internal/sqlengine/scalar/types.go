@@ -129,6 +129,23 @@ func MergeTypes(types ...Type) Type {
 	return result
 }
 
+// MergeColumnTypes is MergeTypes for a column of a set operation, whose values only Type.Cast converts.
+func (e *Environment) MergeColumnTypes(left, right Type) Type {
+	result := MergeTypes(left, right)
+	for _, side := range []Type{left, right} {
+		switch {
+		case result.coercibility == coercibilityConflict:
+			e.Fail(newCollationMixError(result.Collation))
+		case result.Kind.IsString() && side.Kind == rowcodec.KindFloat,
+			result.Kind == rowcodec.KindBytes && side.Collation != nil && side.Collation.CharacterSet == "latin1":
+			e.Fail(syntax.NewUnsupportedError("FLOAT with a string, or latin1 with binary, in one result column"))
+		case result.Kind == rowcodec.KindFloat && side.Kind.IsInteger():
+			result = doubleType
+		}
+	}
+	return result
+}
+
 func mergeKinds(merged, other rowcodec.Kind) rowcodec.Kind {
 	switch {
 	case other.IsString():
