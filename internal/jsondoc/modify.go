@@ -94,6 +94,8 @@ func (n *Node) Remove(path Path) error {
 	}
 	switch parent, last := n.findParent(path); {
 	case parent == nil:
+	case len(path) > 1 && slices.Contains(n.Find(path), parent):
+		return n.Remove(path[:len(path)-1])
 	case parent.Kind == Array && last.kind == elementStep:
 		start, end := last.getRange(len(parent.Children))
 		parent.Children = slices.Delete(parent.Children, start, end)

@@ -68,11 +68,11 @@ func Pow(base, exponent float64) float64 {
 	return math.Copysign(computeExp(computeLog(math.Abs(base)).scale(exponent)), estimate)
 }
 
-// maxAngle is the largest angle whose count of quarter turns a float64 holds with room to spare.
-const maxAngle = 1 << 46
+// MaxAngle is the largest angle for which Sin, Cos and Tan improve on package math.
+const MaxAngle = 1 << 46
 
 func computeSinCos(angle float64) (sine, cosine pair) {
-	if math.Abs(angle) > maxAngle || !isOrdinary(angle) {
+	if math.Abs(angle) > MaxAngle || !isOrdinary(angle) {
 		return pair{math.Sin(angle), 0}, pair{math.Cos(angle), 0}
 	}
 	turns := math.Round(angle / halfPi.high)

@@ -104,6 +104,12 @@ func appendFloatText(buffer []byte, number float64, precision int) []byte {
 	return strconv.AppendInt(append(appendWithPoint(buffer, digits, len(digits)-1), 'e'), int64(exponent), 10)
 }
 
+// The most characters that MySQL spends on a computed FLOAT or DOUBLE in string context.
+const (
+	FloatWidth  = 12
+	DoubleWidth = 22
+)
+
 // FormatWithin returns a FLOAT or DOUBLE in at most width characters, with as many
 // significant digits as fit. It returns the full text if not even one does.
 func (v Value) FormatWithin(width int) string {

@@ -37,6 +37,8 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 		}
 	case value.kind.IsNumber() && !value.kind.IsExact() && (c.ValueKind == KindString || c.ValueKind == KindBytes):
 		input = NewString(c.formatFloatingInput(value))
+	case c.ValueKind == KindEnum && (value.kind.HasDate() || value.kind == KindTime):
+		input = NewString(value.String())
 	case value.kind == KindTime && c.ValueKind.IsInteger():
 		input = NewTime(value.Duration().Round(time.Second), 0)
 	case value.kind == KindDateTime && c.ValueKind.IsInteger() && roundMicroseconds(value.Int(), 0) > maxDateTime:
@@ -51,7 +53,9 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 // formatFloatingInput rounds a FLOAT or DOUBLE to the length of a string column. A column
 // too short for a sign, two digits and an exponent gets the full text, and so an error.
 func (t *Type) formatFloatingInput(value Value) string {
-	if t.IsLargeObject() || t.Length < uint64(len("-1.2e-300")) {
+	if t.IsLargeObject() {
+		return value.FormatWithin(DoubleWidth)
+	} else if t.Length < uint64(len("-1.2e-300")) {
 		return value.String()
 	}
 	return NewDouble(value.Float()).FormatWithin(int(t.Length))

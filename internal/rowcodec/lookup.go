@@ -36,7 +36,9 @@ func (t *Type) ConvertComparand(value Value) (Value, bool) {
 		return Value{}, false
 	default:
 		parsed, status := value.ReadDateTime(time.UTC)
-		return parsed, status == temporal.Valid
+		// MySQL drops the time of a number that is compared with a DATE.
+		dropsTime := value.kind.IsNumber() && t.ValueKind == KindDate && parsed.kind != KindDate
+		return parsed, status == temporal.Valid && !dropsTime
 	}
 }
 

@@ -5,7 +5,7 @@
 package temporal
 
 import (
-	"strconv"
+	"fmt"
 	"strings"
 	"time"
 )
@@ -193,15 +193,16 @@ func ParseDateTimeNumber(text string) (DateTime, Status) {
 		return DateTime{}, Incomplete
 	case number < 101 || length > 14:
 		return DateTime{}, Invalid
-	case length <= 6:
-		length, fraction = 6, ""
 	case length <= 8:
-		length, fraction = 8, ""
+		date, status := ParseDateTime(fmt.Sprintf("%0*d", max(length+length%2, 6), number), time.UTC)
+		if strings.Trim(fraction, ".0") != "" {
+			status = max(status, Truncated)
+		}
+		return date, status
 	case length <= 12:
 		length = 12
 	default:
 		length = 14
 	}
-	digits := strconv.Itoa(number)
-	return ParseDateTime(strings.Repeat("0", length-len(digits))+digits+fraction, time.UTC)
+	return ParseDateTime(fmt.Sprintf("%0*d%s", length, number, fraction), time.UTC)
 }

@@ -23,7 +23,7 @@ func (s *scope) compileSetOperation(node *ast.SetOp) *scalar.Relation {
 	combined := &scalar.Relation{OuterSources: s.outerSources}
 	types := make([]scalar.Type, len(left.Fields))
 	for index, field := range left.Fields {
-		types[index] = scalar.MergeTypes(field.Type, right.Fields[index].Type)
+		types[index] = s.MergeColumnTypes(field.Type, right.Fields[index].Type)
 		combined.Fields = append(combined.Fields, scalar.NewField(field.Name, types[index]))
 	}
 	operator, quantifier, _ := strings.Cut(node.Type, " ")

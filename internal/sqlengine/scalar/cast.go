@@ -151,6 +151,9 @@ func (c Compiler) newCollationCast(operand *Expression, collation *rowcodec.Coll
 		text := collation.DecodeText(value)
 		switch {
 		case collation.CanRepresent(text):
+		case value.Kind() == rowcodec.KindBytes && collation.CharacterSet == "ascii":
+			// MySQL would keep the bytes.
+			return Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid ascii character string: %.40q", text)
 		case value.Kind() == rowcodec.KindBytes || !utf8.ValidString(text):
 			return Value{}, c.warn(sqlerror.InvalidCharacterString,
 				"Invalid %s character string: %.40q", collation.CharacterSet, text)

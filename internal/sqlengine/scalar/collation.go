@@ -98,7 +98,7 @@ func convertCharacterSet(operand *Expression, target Type) *Expression {
 	if operand.Kind == rowcodec.KindDouble && operand.isColumn() {
 		// MySQL allows a column's value two more characters than a computed double.
 		return newUnaryFunction(target, operand, func(value Value) (Value, error) {
-			return target.newText(value.FormatWithin(doubleWidth + 2))
+			return target.newText(value.FormatWithin(rowcodec.DoubleWidth + 2))
 		})
 	} else if operand.Collation == nil {
 		return operand

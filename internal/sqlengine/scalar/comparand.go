@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 	switch kind, otherKind := (*dominant).Kind, (*other).Kind; {
 	case otherKind == rowcodec.KindNull || kind == rowcodec.KindTime && otherKind == kind:
 	case (*dominant).IsJSON && (*dominant).IsConstant() && (*other).isColumn() && otherKind.IsExact():
-		*dominant = newUnaryFunction(Type{Kind: rowcodec.KindDecimal}, *dominant, requireJSONNumber)
+		*dominant = newUnaryFunction(Type{Kind: rowcodec.KindDecimal}, *dominant, convertJSONToRank)
 	case (*dominant).IsJSON:
 		*other = c.toJSONValue(*other)
 		c.refuseOpaqueComparison(operands...)
@@ -37,7 +38,7 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*dominant, *other = c.convertTemporalConstant(*dominant, *other)
 	case kind.IsNumber() && otherKind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), (*other).GetUnrounded()
-	case comparesExactly(*dominant, *other):
+	case comparesExactly(*dominant, *other) && (kind == rowcodec.KindDecimal || !c.isBlankLiteral(*other)):
 		*dominant, *other = c.toDecimal(*dominant), c.toDecimal(*other)
 	case kind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), c.toDouble(*other)
@@ -82,12 +83,22 @@ func comparesExactly(number, text *Expression) bool {
 	return number.isColumn() && (hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.Indexes, hasColumn))
 }
 
-// requireJSONNumber unwraps a constant that is compared with a numeric column, which stays usable as a key.
-func requireJSONNumber(value Value) (Value, error) {
-	if number, ok := value.GetJSONScalar().ToDecimal(); ok && getJSONNode(value).Kind == jsondoc.Number {
-		return number, nil
+// isBlankLiteral reports whether operand is a string that, as a double, is 0 without a warning.
+func (c Compiler) isBlankLiteral(operand *Expression) bool {
+	return len(operand.Operands) == 0 && isBlank(c.getConstantValue(operand))
+}
+
+// convertJSONToRank returns a decimal that compares with a numeric column as the JSON
+// value does, so that the column stays usable as a key.
+func convertJSONToRank(value Value) (Value, error) {
+	number := rowcodec.NewInt(int64(cmp.Compare(getJSONNode(value).Kind, jsondoc.Number)))
+	if !number.IsTrue() {
+		number = value.GetJSONScalar()
+		if decimal, ok := number.ToDecimal(); ok {
+			return decimal, nil
+		}
 	}
-	return Value{}, syntax.NewUnsupportedError("comparing a numeric column with the JSON value %.60s", value)
+	return newLargestDecimal(number, rowcodec.MaxDecimalPrecision+1, 0), nil
 }
 
 // invalidDate is what MySQL compares in place of a row's string that is no date. It is below all dates.
@@ -125,9 +136,9 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 	converted, status := read(value, c.Location)
 	_, isPlain := column.Schema.Columns[column.SchemaColumnIndex].ConvertComparand(value)
 	switch {
-	case value.Kind().HasDate():
+	case value.Kind().HasDate() || column.Kind == rowcodec.KindDate && status == temporal.Valid:
 		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
-	case status == temporal.Valid && (isPlain || column.Kind.HasDate() || value.Kind().IsInteger()):
+	case status == temporal.Valid && (isPlain || column.Kind == rowcodec.KindDateTime || value.Kind().IsInteger()):
 		return column, NewConstant(converted)
 	case constant.Kind.IsNumber() && !value.IsTrue():
 		return c.toDouble(column), constant
@@ -155,11 +166,11 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 
 // convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
 func (c Compiler) convertRangeOperands(operands []*Expression) {
-	var hasNumber, hasOther, hasDouble, hasDate bool
+	var hasNumber, hasInexact, hasString, hasDate bool
 	for index, operand := range operands {
 		hasNumber, hasDate = hasNumber || operand.Kind.IsNumber(), hasDate || operand.Kind.HasDate()
-		hasDouble = hasDouble || operand.Kind.IsNumber() && !operand.Kind.IsExact()
-		hasOther = hasOther || operand.Kind.IsString() || operand.isTemporal()
+		hasInexact = hasInexact || !operand.Kind.IsExact() && operand.Kind != rowcodec.KindNull
+		hasString = hasString || operand.Kind.IsString()
 		operands[index] = operand.GetUnrounded()
 	}
 	subject := operands[0]
@@ -172,11 +183,11 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind)
 	for index, operand := range operands {
 		switch {
-		case hasNumber && (hasOther || hasDouble) && (!keepsColumn || operand.IsJSON):
+		case hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):
 			operands[index] = c.toDouble(operand)
 		case hasDate && !hasNumber:
 			operands[index] = c.toDateComparand(operand)
-		case operand.IsJSON:
+		case operand.IsJSON || operand.Kind == rowcodec.KindTime && hasString && !keepsColumn:
 			operands[index] = c.toText(operand)
 		}
 	}

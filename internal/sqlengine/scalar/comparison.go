@@ -69,7 +69,11 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 	collation := c.convertComparands(operands)
 	for _, operand := range operands {
 		// An invalid literal fails the statement, even if no row reaches this comparison.
-		if len(operand.Operands) == 1 && len(operand.Operands[0].Operands) == 0 {
+		literal := operand
+		for len(literal.Operands) == 1 {
+			literal = literal.Operands[0]
+		}
+		if literal != operand && len(literal.Operands) == 0 {
 			c.getConstantValue(operand)
 		}
 	}

@@ -64,7 +64,9 @@ func (c Compiler) toDecimal(operand *Expression) *Expression {
 	}
 	return newConversion(Type{Kind: rowcodec.KindDecimal}, operand, func(value Value) (Value, error) {
 		value, err := c.unwrapJSON(value)
-		if err == nil {
+		if err == nil && isBlank(value) {
+			err = c.warnTruncated("DECIMAL", value)
+		} else if err == nil {
 			_, err = c.readNumber(value)
 		}
 		if decimal, ok := value.ToDecimal(); ok || err != nil {
@@ -144,6 +146,11 @@ func (e *Environment) unwrapJSON(value Value) (Value, error) {
 	return rowcodec.NewInt(0), e.warn(sqlerror.InvalidJSONCast, "Invalid JSON value for CAST to a number: %.60s", value)
 }
 
+func isBlank(value Value) bool {
+	isString := value.Kind() == rowcodec.KindString || value.Kind() == rowcodec.KindBytes
+	return isString && strings.Trim(value.Text(), " ") == ""
+}
+
 func (e *Environment) readNumber(value Value) (Value, error) {
 	value, err := e.unwrapJSON(value)
 	number, isComplete := value.ToNumber()
@@ -151,7 +158,7 @@ func (e *Environment) readNumber(value Value) (Value, error) {
 	case isComplete:
 	case value.Kind() == rowcodec.KindHex:
 		err = sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT UNSIGNED value is out of range in x'%.30x'", value.Text())
-	case strings.Trim(value.Text(), " ") != "":
+	case !isBlank(value):
 		err = e.warnTruncated("DOUBLE", value)
 	}
 	return number, err

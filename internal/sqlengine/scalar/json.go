@@ -19,8 +19,8 @@ var jsonFunctions = map[string]builtin{
 	"json_pretty":         {"j", newJSONProperty(jsonTextType, formatJSON)},
 	"json_type":           {"j", newJSONType},
 	"json_valid":          {"a", newJSONValid},
-	"json_quote":          {"j", newJSONQuote},
-	"json_unquote":        {"j", newJSONUnquote},
+	"json_quote":          {"a", newJSONQuote},
+	"json_unquote":        {"a", newJSONUnquote},
 	"json_contains":       {"jj?s", newJSONContains},
 	"json_contains_path":  {"jss*", newJSONContainsPath},
 	"json_search":         {"jss?s*", newJSONSearch},
@@ -231,14 +231,17 @@ func newJSONValid(_ Compiler, arguments []*Expression) *Expression {
 }
 
 func newJSONQuote(c Compiler, arguments []*Expression) *Expression {
-	if arguments[0].IsJSON {
+	if kind := arguments[0].Kind; arguments[0].IsJSON || !kind.IsString() && kind != rowcodec.KindNull {
 		return c.Fail(sqlerror.New(sqlerror.WrongJSONArgumentType, "Incorrect type for the argument of json_quote"))
 	}
 	return newUnaryFunction(jsonTextType, c.toJSONValue(arguments[0]), jsonTextType.Cast)
 }
 
 // newJSONUnquote returns the content of a JSON string, and other text unchanged.
-func newJSONUnquote(_ Compiler, arguments []*Expression) *Expression {
+func newJSONUnquote(c Compiler, arguments []*Expression) *Expression {
+	if arguments[0].Kind != rowcodec.KindEnum {
+		arguments[0] = c.toJSONDocument(arguments[0])
+	}
 	return newUnaryFunction(jsonTextType, arguments[0], func(value Value) (Value, error) {
 		text := value.Text()
 		if len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {

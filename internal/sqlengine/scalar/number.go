@@ -28,12 +28,12 @@ var numberFunctions = map[string]builtin{
 	"pi":         {"", func(Compiler, []*Expression) *Expression { return NewConstant(rowcodec.NewFixedDouble(math.Pi, 6)) }},
 	"sqrt":       {"f", newMathFunction(math.Sqrt)},
 	"exp":        {"f", newMathFunction(precisemath.Exp)},
-	"sin":        {"f", newMathFunction(precisemath.Sin)},
-	"cos":        {"f", newMathFunction(precisemath.Cos)},
-	"tan":        {"f", newMathFunction(precisemath.Tan)},
+	"sin":        {"f", newAngleFunction(precisemath.Sin)},
+	"cos":        {"f", newAngleFunction(precisemath.Cos)},
+	"tan":        {"f", newAngleFunction(precisemath.Tan)},
 	"asin":       {"f", newMathFunction(precisemath.Asin)},
 	"acos":       {"f", newMathFunction(precisemath.Acos)},
-	"cot":        {"f", newMathFunction(func(angle float64) float64 { return 1 / precisemath.Tan(angle) })},
+	"cot":        {"f", newAngleFunction(func(angle float64) float64 { return 1 / precisemath.Tan(angle) })},
 	"degrees":    {"f", newMathFunction(func(angle float64) float64 { return angle*(180/math.Pi) + 0 })},
 	"radians":    {"f", newMathFunction(func(angle float64) float64 { return angle*(math.Pi/180) + 0 })},
 	"atan atan2": {"f?f", newArcTangent},
@@ -42,7 +42,7 @@ var numberFunctions = map[string]builtin{
 	"log":        {"f?f", newLogarithm(precisemath.Log)},
 	"log2":       {"f", newLogarithm(precisemath.Log2)},
 	"log10":      {"f", newLogarithm(precisemath.Log10)},
-	"rand":       {"?i", newRandom},
+	"rand":       {"?u", newRandom},
 	"format":     {"ai?s", newNumberFormat},
 	"conv":       {"aii", newRadixConversion},
 	"bin":        {"a", newRadixFormat(2)},
@@ -66,6 +66,17 @@ var errDoubleOverflow = sqlerror.New(sqlerror.ArithmeticOverflow, "DOUBLE value 
 func newMathFunction(compute func(float64) float64) callBuilder {
 	return func(_ Compiler, arguments []*Expression) *Expression {
 		return newUnaryFunction(doubleType, arguments[0], func(value Value) (Value, error) {
+			return newFiniteDouble(compute(value.Float()))
+		})
+	}
+}
+
+func newAngleFunction(compute func(float64) float64) callBuilder {
+	return func(_ Compiler, arguments []*Expression) *Expression {
+		return newUnaryFunction(doubleType, arguments[0], func(value Value) (Value, error) {
+			if math.Abs(value.Float()) > precisemath.MaxAngle {
+				return Value{}, syntax.NewUnsupportedError("an angle as large as %s", value)
+			}
 			return newFiniteDouble(compute(value.Float()))
 		})
 	}

@@ -111,8 +111,9 @@ func (m characterMatcher) hasPrefix(text, prefix string) bool {
 }
 
 func newStringOrder(c Compiler, arguments []*Expression) *Expression {
-	if arguments[0].Kind.HasDate() || arguments[1].Kind.HasDate() {
-		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date; use the comparison operators"))
+	// MySQL first converts a constant to the type of such an operand.
+	if slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Kind.HasDate() || e.isColumn() && e.Collation == nil }) {
+		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date, or of a column that is not a string"))
 	}
 	collation := c.resolveCollation(arguments)
 	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {

@@ -139,7 +139,7 @@ func (e *Environment) MergeColumnTypes(left, right Type) Type {
 		case result.Kind.IsString() && side.Kind == rowcodec.KindFloat,
 			result.Kind == rowcodec.KindBytes && side.Collation != nil && side.Collation.CharacterSet == "latin1":
 			e.Fail(syntax.NewUnsupportedError("FLOAT with a string, or latin1 with binary, in one result column"))
-		case result.Kind == rowcodec.KindFloat && side.Kind.IsInteger():
+		case result.Kind == rowcodec.KindFloat && side.Kind.IsInteger() && left.Kind != rowcodec.KindFloat:
 			result = doubleType
 		}
 	}
@@ -195,18 +195,15 @@ func (t Type) Cast(value Value) (Value, error) {
 	return value, nil
 }
 
-// The most characters that MySQL spends on a FLOAT or DOUBLE in string context.
-const floatWidth, doubleWidth = 12, 22
-
 // getText returns a non-NULL value in string context.
 func getText(value Value) string {
 	switch kind := value.Kind(); {
 	case kind.IsString():
 		return value.Text()
 	case kind == rowcodec.KindFloat:
-		return value.FormatWithin(floatWidth)
+		return value.FormatWithin(rowcodec.FloatWidth)
 	case kind == rowcodec.KindDouble:
-		return value.FormatWithin(doubleWidth)
+		return value.FormatWithin(rowcodec.DoubleWidth)
 	}
 	return value.String()
 }
