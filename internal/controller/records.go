@@ -30,6 +30,7 @@ const (
 	pinTag           = 'p' // Start and end key: KeySpan.
 	routeTag         = 'r' // Start key: Route.
 	storeTag         = 's' // Store id: StoreRecord.
+	substitutionTag  = 'u' // Partition id: WitnessQuery with a granted substitution.
 	sharedStoreTag   = 'w' // NodeAddress with catalogCopier.sharedStoreID.
 )
 
@@ -166,6 +167,8 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 		})
 	case sharedStoreTag:
 		return decodeRecord(value, func(node *protocol.NodeAddress) { s.copier.sharedStoreID = node.StoreId })
+	case substitutionTag:
+		return decodeRecord(value, func(query *protocol.WitnessQuery) { s.substitutions[query.Partition.PartitionId] = query })
 	case storeTag:
 		return decodeRecord(value, func(record *protocol.StoreRecord) { s.stores[record.StoreId] = &storeState{record: record} })
 	}

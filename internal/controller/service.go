@@ -70,6 +70,7 @@ type service struct {
 	// without interruption. Earlier silence does not count against a store.
 	observingSince    time.Time
 	forgottenStoreIDs []uint64
+	substitutions     map[uint64]*protocol.WitnessQuery // Granted, by partition id.
 }
 
 func newService(ctx context.Context, c *Controller, term uint64) *service {
@@ -82,7 +83,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		valueTexts: map[string]*valueText{}, events: eventLog{appended: make(chan struct{})},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.copier.lock = make(semaphore, 1)
+	s.copier.lock, s.substitutions = make(semaphore, 1), map[uint64]*protocol.WitnessQuery{}
 	s.watchers = newWatchHub(s.clusterID, term, s.listControllerAddresses)
 	s.directory = newDirectory(s.watchers.queueRoute)
 	s.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: s, Now: c.config.Now})

@@ -167,6 +167,7 @@ func (s *service) flushChanges() {
 				}
 			}
 			u.deleteEndedOperators()
+			u.deleteEndedSubstitutions()
 			for _, event := range s.events.queued {
 				u.addEvent(event)
 			}

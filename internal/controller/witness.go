@@ -22,11 +22,16 @@ func (s *service) getWitnesses(ctx context.Context, request *protocol.WitnessReq
 	if err := s.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.commitUpdate(ctx, func(u *update) error { return u.grantSubstitutions(request.Queries) }); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	response := &protocol.WitnessResponse{}
-	for _, partition := range request.Partitions {
-		response.Witnesses = append(response.Witnesses, s.directory.getWitness(partition))
+	for _, query := range request.Queries {
+		witness := s.directory.getWitness(query.Partition)
+		witness.Substitution = s.substitutions[witness.PartitionId].GetSubstitution()
+		response.Witnesses = append(response.Witnesses, witness)
 	}
 	return response, nil
 }
@@ -70,7 +75,8 @@ func (s *service) saveSoleVoterRoute(ctx context.Context, partition *protocol.De
 // controllers at the initial addresses. A sole voter needs an answer from each of them.
 func (c *Controller) getOwnWitness(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
 	response := &protocol.WitnessResponse{}
-	for _, partition := range request.Partitions {
+	for _, query := range request.Queries {
+		partition := query.Partition
 		witness := &protocol.MembershipWitness{PartitionId: partition.PartitionId, Partition: partition}
 		addresses := c.listWitnessAddresses()
 		var silentAddresses []string

@@ -31,10 +31,11 @@ func (g *Group) tick(now time.Time) bool {
 	if g.tickRecovery(now) && g.recovery.waiting {
 		return true
 	}
+	awaitsGrant := g.tickSubstitution(now)
 	if g.state == raft.StateLeader {
-		return g.tickLeader()
+		return g.tickLeader() || awaitsGrant
 	}
-	return g.tickElection(now) || g.recovery.isActive()
+	return g.tickElection(now) || g.recovery.isActive() || awaitsGrant
 }
 
 // tickLeader sends heartbeats until all live followers have the whole log and
@@ -103,7 +104,7 @@ func (g *Group) tickElection(now time.Time) bool {
 		g.electionDeadline, g.electionCount = time.Time{}, 0
 		return false
 	}
-	if !g.canCampaign() || !hasQuorum(g.members, (*member).isLive) {
+	if !g.canCampaign() || !g.hasLiveQuorum() {
 		g.electionDeadline = time.Time{}
 		return false
 	}

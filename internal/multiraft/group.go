@@ -65,6 +65,8 @@ type Status struct {
 	ReadIndex uint64
 	// ControlIndex is the leader's first entry, or its last control command.
 	ControlIndex uint64
+	// SubstituteID is the learner that the leader must promote before it accepts writes, or 0.
+	SubstituteID uint64
 
 	members []*member
 }
@@ -125,6 +127,7 @@ type Group struct {
 	release          release
 	leaderHint       LeaderHint
 	writeCount       int // Log writes in progress.
+	substitution     substitution
 	recovery         recovery
 
 	pending  []*Proposal
@@ -302,11 +305,12 @@ func (g *Group) step(m *raftpb.Message) {
 // publishStatus updates the lock-free views of the group.
 func (g *Group) publishStatus() {
 	status := Status{Term: g.hardState.Term, Recovering: g.recovery.waiting, ReadIndex: g.readIndex, ControlIndex: g.announceIndex, members: g.members}
+	status.SubstituteID = g.substitution.learnerID
 	if !status.Recovering {
 		g.term.Store(status.Term)
 	}
 	if g.state == raft.StateLeader {
-		status.Leading = !g.node.stalled.Load() && hasQuorum(g.members, (*member).isLive)
+		status.Leading = !g.node.stalled.Load() && g.hasLiveQuorum()
 		if status.Leading {
 			status.LeaderStoreID = g.node.config.Identity.StoreId
 		}
@@ -315,6 +319,7 @@ func (g *Group) publishStatus() {
 	}
 	previous := g.status.Load()
 	if previous.Term == status.Term && previous.LeaderStoreID == status.LeaderStoreID && previous.Recovering == status.Recovering &&
+		previous.SubstituteID == status.SubstituteID &&
 		previous.ControlIndex == status.ControlIndex && len(previous.members) > 0 && &previous.members[0] == &g.members[0] {
 		return
 	}

@@ -57,6 +57,9 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 	}
 	g.releaseMembers()
 	g.partition, g.members = partition, members
+	if g.substitution.learnerID != 0 {
+		g.setSubstitute(g.substitution.learnerID)
+	}
 }
 
 func (g *Group) releaseMembers() {

@@ -40,8 +40,8 @@ type Host interface {
 	// and returns its progress. It must not block.
 	PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64)
 	// RequestWitness asks for a call of Node.ReceiveWitnesses, with what the controller
-	// knows of partition after this call. It is repeated until then, and must not block.
-	RequestWitness(partition *protocol.Descriptor)
+	// knows of the partition after this call. It is repeated until then, and must not block.
+	RequestWitness(query *protocol.WitnessQuery)
 	// Fail reports a storage error. The Node has stopped acknowledging.
 	Fail(err error)
 }

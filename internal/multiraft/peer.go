@@ -264,5 +264,5 @@ func (n *Node) IsStoreLive(storeID uint64) bool {
 	n.mu.Lock()
 	defer n.unlock()
 	p := n.peers[storeID]
-	return p == nil || p.live
+	return p == nil || (p.live && p.bootID != 0) // After a start, a dead peer is presumed live but is never heard.
 }

@@ -53,6 +53,8 @@ func (n *Node) ReceiveWitnesses(witnesses []*protocol.MembershipWitness) {
 	for _, witness := range witnesses {
 		if g := n.groups[witness.PartitionId]; g != nil && g.recovery.waiting {
 			g.executeRecovery(g.recovery.receiveWitness(g.getLocalState(), witness.CloneVT(), time.Now()))
+		} else if g != nil && witness.Substitution != nil {
+			g.receiveGrant(witness.Substitution)
 		}
 	}
 }
@@ -123,8 +125,13 @@ func (g *Group) sendProbes() {
 		})
 	}
 	if g.recovery.needsWitness(local) {
-		n.callbacks = append(n.callbacks, func() { n.config.Host.RequestWitness(local.partition) })
+		g.requestWitness(nil)
 	}
+}
+
+func (g *Group) requestWitness(substitution *protocol.Substitution) {
+	n, query := g.node, &protocol.WitnessQuery{Partition: g.partition, Substitution: substitution}
+	n.callbacks = append(n.callbacks, func() { n.config.Host.RequestWitness(query) })
 }
 
 // answerProbe reports what this store knows of a partition. Replicas that are

@@ -32,12 +32,12 @@ type inflightEntry struct {
 }
 
 // Propose queues proposal for the next log write. It returns false, and does not
-// call the owner, unless the replica is leading.
+// call the owner, unless the replica is leading. A substitution permits only membership changes.
 func (g *Group) Propose(proposal *Proposal) bool {
 	n := g.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !g.status.Load().Leading {
+	if !g.status.Load().Leading || (g.substitution.learnerID != 0 && proposal.Control.GetMembership() == nil) {
 		return false
 	}
 	if len(g.pending) == 0 {

@@ -102,6 +102,7 @@ func (g *Group) deliverResponses(responses []*raftpb.Message) {
 }
 
 func (g *Group) sendMessage(m *raftpb.Message) {
+	g.substitution.redirectVoteRequest(m)
 	to := g.findMember(m.GetTo())
 	if to == nil {
 		return

@@ -63,6 +63,9 @@ func (n *Node) receiveMessage(p *peer, wire *protocol.RaftMessage) {
 	sender := g.identifySender(p, wire.From)
 	if sender != nil && isWellFormed(wire) && g.admitMessage(sender, wire) {
 		g.step(decodeMessage(wire))
+		if repeated := g.substitution.repeatResponse(wire); repeated != nil {
+			g.step(repeated)
+		}
 	}
 }
 

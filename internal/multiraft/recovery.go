@@ -148,6 +148,18 @@ func (r *recovery) isSoleVoter(partition *protocol.Descriptor) bool {
 	return partition.FindSoleVoter(func(storeID uint64) bool { return r.forgotten[storeID] }).GetReplicaId() == r.replicaID
 }
 
+// canUseSubstitute reports whether the replica is one of two voters and has a learner; see substitution.
+func (r *recovery) canUseSubstitute(partition *protocol.Descriptor) bool {
+	voters := listVoterSets(partition)[0]
+	return len(voters) == 2 && len(partition.Replicas) > 2 && slices.Contains(voters, partition.FindReplica(r.replicaID))
+}
+
+// needsLearners reports whether the replica may have committed entries without any other voter.
+func (r *recovery) needsLearners(partition *protocol.Descriptor) bool {
+	hasGrant := r.witness.GetSubstitution().GetVoterId() == r.replicaID
+	return r.isSoleVoter(partition) || (hasGrant && r.canUseSubstitute(partition))
+}
+
 // needsWitness reports whether the wait cannot end before receiveWitness.
 func (r *recovery) needsWitness(local localState) bool {
 	isForgottenVoter := func(replica *protocol.Replica) bool {
@@ -155,7 +167,8 @@ func (r *recovery) needsWitness(local localState) bool {
 	}
 	return r.waiting && r.witness == nil &&
 		slices.ContainsFunc(r.listPossibleMemberships(local), func(partition *protocol.Descriptor) bool {
-			return r.isSoleVoter(partition) || slices.ContainsFunc(partition.Replicas, isForgottenVoter)
+			return r.isSoleVoter(partition) || r.canUseSubstitute(partition) ||
+				slices.ContainsFunc(partition.Replicas, isForgottenVoter)
 		})
 }
 
@@ -165,7 +178,7 @@ func (r *recovery) listProbeTargets(local localState) (targets []*protocol.Repli
 	storeIDs := []uint64{local.partition.FindReplica(r.replicaID).GetStoreId()}
 	for _, partition := range r.listPossibleMemberships(local) {
 		for _, replica := range partition.Replicas {
-			canMatter := replica.Role != protocol.ReplicaRole_ROLE_LEARNER || r.isSoleVoter(partition)
+			canMatter := replica.Role != protocol.ReplicaRole_ROLE_LEARNER || r.needsLearners(partition)
 			if canMatter && !slices.Contains(storeIDs, replica.StoreId) {
 				storeIDs, targets = append(storeIDs, replica.StoreId), append(targets, replica)
 			}
@@ -262,7 +275,7 @@ func countOtherOldDisks(voterCount, unverifiedCount int) int {
 // checkReports is countReports for every half of every possible membership.
 func (r *recovery) checkReports(memberships []*protocol.Descriptor) (isSufficient, needsFence bool) {
 	for _, partition := range memberships {
-		if r.isSoleVoter(partition) && slices.ContainsFunc(partition.Replicas, r.isSilent) {
+		if r.needsLearners(partition) && slices.ContainsFunc(partition.Replicas, r.isSilent) {
 			return false, false
 		}
 		for _, voters := range listVoterSets(partition) {
@@ -294,7 +307,7 @@ func (r *recovery) computeFloor(memberships []*protocol.Descriptor) (floor entry
 	if lacksGeneration || (r.hasLostRecords && newest.FindSoleVoter(nil).GetReplicaId() == r.replicaID) {
 		raise(entryID{r.startEntry.term, r.startEntry.index + 1})
 	}
-	if !r.isSoleVoter(newest) {
+	if !r.needsLearners(newest) {
 		return floor, false
 	}
 	for _, replica := range newest.Replicas {
@@ -303,7 +316,7 @@ func (r *recovery) computeFloor(memberships []*protocol.Descriptor) (floor entry
 			raise(entryID{report.LogTerm, report.Index})
 		}
 	}
-	return floor, floor.compare(r.startEntry) > 0
+	return floor, r.isSoleVoter(newest) && floor.compare(r.startEntry) > 0
 }
 
 // isClaimConfirmed reports whether a quorum of each membership has seen no other lineage.

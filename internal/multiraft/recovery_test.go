@@ -17,7 +17,7 @@ import (
 //
 //	start members= log= [pending=] [log-generation=] [claim [floor-term=]] [lost-records]
 //	report from= term= log= [commit=] [replica=] [members=] [pending=] [unverified] [lineage-confirmed]
-//	witness [members=] [min-generation=]
+//	witness [members=] [min-generation=] [substitution-by=]
 //	forget store=
 //	tick DURATION [log=]
 //	vote term= log=
@@ -56,6 +56,9 @@ func (s *recoveryScript) execute(c command) string {
 		}, s.now))
 	case "witness":
 		witness := &protocol.MembershipWitness{Partition: c.getPartition("members"), MinGeneration: c.getUint("min-generation")}
+		if c.HasArg("substitution-by") {
+			witness.Substitution = &protocol.Substitution{VoterId: c.getUint("substitution-by")}
+		}
 		return s.describe(r.receiveWitness(s.local, witness, s.now))
 	case "forget":
 		r.forgotten[c.getUint("store")] = true

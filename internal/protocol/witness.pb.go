@@ -24,9 +24,9 @@ const (
 // WitnessRequest lists restarted replicas whose voters cannot tell them whether
 // their descriptors are current. The controller's answer is linearizable.
 type WitnessRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Partitions []*Descriptor          `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Queries   []*WitnessQuery        `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
 	// The sender, which must be the process that runs at its address.
 	Node          *NodeAddress `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	BootId        uint64       `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -71,9 +71,9 @@ func (x *WitnessRequest) GetClusterId() uint64 {
 	return 0
 }
 
-func (x *WitnessRequest) GetPartitions() []*Descriptor {
+func (x *WitnessRequest) GetQueries() []*WitnessQuery {
 	if x != nil {
-		return x.Partitions
+		return x.Queries
 	}
 	return nil
 }
@@ -92,6 +92,121 @@ func (x *WitnessRequest) GetBootId() uint64 {
 	return 0
 }
 
+type WitnessQuery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// A grant that the sender requests.
+	Substitution  *Substitution `protobuf:"bytes,2,opt,name=substitution,proto3" json:"substitution,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessQuery) Reset() {
+	*x = WitnessQuery{}
+	mi := &file_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessQuery) ProtoMessage() {}
+
+func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
+func (*WitnessQuery) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WitnessQuery) GetPartition() *Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *WitnessQuery) GetSubstitution() *Substitution {
+	if x != nil {
+		return x.Substitution
+	}
+	return nil
+}
+
+// Substitution lets one of two voters count a learner for the other. The ids
+// are replica ids.
+type Substitution struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	VoterId       uint64                 `protobuf:"varint,2,opt,name=voter_id,json=voterId,proto3" json:"voter_id,omitempty"`
+	LearnerId     uint64                 `protobuf:"varint,3,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Substitution) Reset() {
+	*x = Substitution{}
+	mi := &file_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Substitution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Substitution) ProtoMessage() {}
+
+func (x *Substitution) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Substitution.ProtoReflect.Descriptor instead.
+func (*Substitution) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Substitution) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Substitution) GetVoterId() uint64 {
+	if x != nil {
+		return x.VoterId
+	}
+	return 0
+}
+
+func (x *Substitution) GetLearnerId() uint64 {
+	if x != nil {
+		return x.LearnerId
+	}
+	return 0
+}
+
 type WitnessResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Witnesses     []*MembershipWitness   `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -101,7 +216,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +228,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +241,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{1}
+	return file_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessResponse) GetWitnesses() []*MembershipWitness {
@@ -145,13 +260,15 @@ type MembershipWitness struct {
 	Partition *Descriptor `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The partition has reached this generation, or has been merged away.
 	MinGeneration uint64 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	// Granted, and not yet superseded by a saved descriptor with a new voter.
+	Substitution  *Substitution `protobuf:"bytes,4,opt,name=substitution,proto3" json:"substitution,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipWitness) Reset() {
 	*x = MembershipWitness{}
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +280,7 @@ func (x *MembershipWitness) String() string {
 func (*MembershipWitness) ProtoMessage() {}
 
 func (x *MembershipWitness) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +293,7 @@ func (x *MembershipWitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipWitness.ProtoReflect.Descriptor instead.
 func (*MembershipWitness) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+	return file_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MembershipWitness) GetPartitionId() uint64 {
@@ -200,25 +317,41 @@ func (x *MembershipWitness) GetMinGeneration() uint64 {
 	return 0
 }
 
+func (x *MembershipWitness) GetSubstitution() *Substitution {
+	if x != nil {
+		return x.Substitution
+	}
+	return nil
+}
+
 var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xa9\x01\n" +
+	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xa5\x01\n" +
 	"\x0eWitnessRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
-	"\n" +
-	"partitions\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\n" +
-	"partitions\x12)\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x120\n" +
+	"\aqueries\x18\x02 \x03(\v2\x16.hotsplit.WitnessQueryR\aqueries\x12)\n" +
 	"\x04node\x18\x03 \x01(\v2\x15.hotsplit.NodeAddressR\x04node\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"L\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"~\n" +
+	"\fWitnessQuery\x122\n" +
+	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12:\n" +
+	"\fsubstitution\x18\x02 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitution\"h\n" +
+	"\fSubstitution\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\bvoter_id\x18\x02 \x01(\x04R\avoterId\x12\x1d\n" +
+	"\n" +
+	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"L\n" +
 	"\x0fWitnessResponse\x129\n" +
-	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\"\x91\x01\n" +
+	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\"\xcd\x01\n" +
 	"\x11MembershipWitness\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGenerationB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12:\n" +
+	"\fsubstitution\x18\x04 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitutionB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once
@@ -232,24 +365,29 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_witness_proto_goTypes = []any{
 	(*WitnessRequest)(nil),    // 0: hotsplit.WitnessRequest
-	(*WitnessResponse)(nil),   // 1: hotsplit.WitnessResponse
-	(*MembershipWitness)(nil), // 2: hotsplit.MembershipWitness
-	(*Descriptor)(nil),        // 3: hotsplit.Descriptor
-	(*NodeAddress)(nil),       // 4: hotsplit.NodeAddress
+	(*WitnessQuery)(nil),      // 1: hotsplit.WitnessQuery
+	(*Substitution)(nil),      // 2: hotsplit.Substitution
+	(*WitnessResponse)(nil),   // 3: hotsplit.WitnessResponse
+	(*MembershipWitness)(nil), // 4: hotsplit.MembershipWitness
+	(*NodeAddress)(nil),       // 5: hotsplit.NodeAddress
+	(*Descriptor)(nil),        // 6: hotsplit.Descriptor
 }
 var file_witness_proto_depIdxs = []int32{
-	3, // 0: hotsplit.WitnessRequest.partitions:type_name -> hotsplit.Descriptor
-	4, // 1: hotsplit.WitnessRequest.node:type_name -> hotsplit.NodeAddress
-	2, // 2: hotsplit.WitnessResponse.witnesses:type_name -> hotsplit.MembershipWitness
-	3, // 3: hotsplit.MembershipWitness.partition:type_name -> hotsplit.Descriptor
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: hotsplit.WitnessRequest.queries:type_name -> hotsplit.WitnessQuery
+	5, // 1: hotsplit.WitnessRequest.node:type_name -> hotsplit.NodeAddress
+	6, // 2: hotsplit.WitnessQuery.partition:type_name -> hotsplit.Descriptor
+	2, // 3: hotsplit.WitnessQuery.substitution:type_name -> hotsplit.Substitution
+	4, // 4: hotsplit.WitnessResponse.witnesses:type_name -> hotsplit.MembershipWitness
+	6, // 5: hotsplit.MembershipWitness.partition:type_name -> hotsplit.Descriptor
+	2, // 6: hotsplit.MembershipWitness.substitution:type_name -> hotsplit.Substitution
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -265,7 +403,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

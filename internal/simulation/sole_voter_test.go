@@ -161,8 +161,7 @@ func (c *cluster) forgetStore(name string) {
 
 // Store 3 is dead and demoted, and store 2 is lost and forgotten.
 func TestDiskOfTheLastSurvivorLosesNothing(t *testing.T) {
-	configure := func(o *clusterOptions) { o.settings.StoreDeadTimeoutNanoseconds = int64(4 * time.Second) }
-	runWithControllers(t, 4, configure, func(s *scenario) {
+	runWithControllers(t, 4, shortenDeadTimeout, func(s *scenario) {
 		go s.getStore(1).copyDiskWithin(8 * time.Second)
 		s.getStore(3).kill()
 		s.waitForVoters(2)

@@ -354,13 +354,6 @@ func (s *reconfigureStep) listProgress() []*protocol.CopyProgress {
 	return progress
 }
 
-// finishJoint ends a joint configuration whose requester has gone away.
-func (r *replica) finishJoint(ctx context.Context) {
-	next := r.getPartition().CloneVT()
-	leaveJoint(next)
-	r.reconfigure(ctx, next.Generation, &protocol.Reconfigure{Replicas: next.Replicas})
-}
-
 // Drain hands the store's leaderships to other voters and stops it from seeking
 // new ones. It returns when none is left to hand over, or ctx ends.
 func (s *Store) Drain(ctx context.Context) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
@@ -35,14 +36,16 @@ func (s *Store) resumeOperations() (isMerging bool) {
 	for _, r := range s.replicas.list() {
 		state := r.state.Load()
 		isMerging = isMerging || state.MergeRight != nil
-		if (state.MergeRight == nil && !state.Partition.IsJoint()) || !r.group.GetStatus().Leading || r.isBusy.Load() {
+		status := r.group.GetStatus()
+		isUnfinished := state.MergeRight != nil || state.Partition.IsJoint() || status.SubstituteID != 0
+		if !isUnfinished || !status.Leading || r.isBusy.Load() {
 			continue
 		}
 		s.spawn(func() {
 			ctx, cancel := context.WithTimeout(s.ctx, 4*freezeTimeout)
 			defer cancel()
 			if state.MergeRight == nil {
-				r.finishJoint(ctx)
+				r.finishMembershipChange(ctx)
 			} else if r.isBusy.CompareAndSwap(false, true) {
 				defer r.isBusy.Store(false)
 				r.abortMerge(ctx, errMergeInterrupted)
@@ -50,4 +53,15 @@ func (s *Store) resumeOperations() (isMerging bool) {
 		})
 	}
 	return isMerging
+}
+
+// finishMembershipChange ends a joint configuration whose requester has gone away, and promotes
+// a learner that substitutes for an absent voter.
+func (r *replica) finishMembershipChange(ctx context.Context) {
+	next := r.getPartition().CloneVT()
+	leaveJoint(next)
+	if substitute := next.FindReplica(r.group.GetStatus().SubstituteID); substitute != nil {
+		substitute.Role = protocol.ReplicaRole_ROLE_VOTER
+	}
+	r.reconfigure(ctx, next.Generation, &protocol.Reconfigure{Replicas: next.Replicas, Urgent: true})
 }

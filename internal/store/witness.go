@@ -18,43 +18,43 @@ type WitnessFunc func(context.Context, *protocol.WitnessRequest) (*protocol.Witn
 // trustDescriptors is the WitnessFunc of a store that belongs to no cluster.
 func trustDescriptors(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
 	response := &protocol.WitnessResponse{}
-	for _, partition := range request.Partitions {
-		response.Witnesses = append(response.Witnesses, &protocol.MembershipWitness{PartitionId: partition.PartitionId})
+	for _, query := range request.Queries {
+		response.Witnesses = append(response.Witnesses, &protocol.MembershipWitness{PartitionId: query.Partition.PartitionId})
 	}
 	return response, nil
 }
 
-// witnessQueue collects the partitions of the next WitnessRequest.
+// witnessQueue collects the queries of the next WitnessRequest.
 type witnessQueue struct {
-	wakeup     chan struct{}
-	mu         sync.Mutex
-	partitions []*protocol.Descriptor // Guarded by mu.
-	isQueued   map[uint64]bool        // By partition id. Guarded by mu.
+	wakeup   chan struct{}
+	mu       sync.Mutex
+	queries  []*protocol.WitnessQuery // Guarded by mu.
+	isQueued map[uint64]bool          // By partition id. Guarded by mu.
 }
 
 func newWitnessQueue() *witnessQueue {
 	return &witnessQueue{wakeup: make(chan struct{}, 1), isQueued: map[uint64]bool{}}
 }
 
-func (q *witnessQueue) addPartition(partition *protocol.Descriptor) {
+func (q *witnessQueue) addQuery(query *protocol.WitnessQuery) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !q.isQueued[partition.PartitionId] {
-		q.partitions, q.isQueued[partition.PartitionId] = append(q.partitions, partition), true
+	if partitionID := query.Partition.PartitionId; !q.isQueued[partitionID] {
+		q.queries, q.isQueued[partitionID] = append(q.queries, query), true
 		wait.Notify(q.wakeup)
 	}
 }
 
-func (q *witnessQueue) takePartitions() (partitions []*protocol.Descriptor) {
+func (q *witnessQueue) takeQueries() (queries []*protocol.WitnessQuery) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	partitions, q.partitions = q.partitions, nil
+	queries, q.queries = q.queries, nil
 	clear(q.isQueued)
-	return partitions
+	return queries
 }
 
-func (h *raftHost) RequestWitness(partition *protocol.Descriptor) {
-	h.witnesses.addPartition(partition)
+func (h *raftHost) RequestWitness(query *protocol.WitnessQuery) {
+	h.witnesses.addQuery(query)
 }
 
 func (s *Store) runWitnessRequests() {
@@ -66,7 +66,7 @@ func (s *Store) runWitnessRequests() {
 		}
 		identity := s.config.Identity
 		request := &protocol.WitnessRequest{
-			ClusterId: identity.ClusterId, Partitions: s.witnesses.takePartitions(),
+			ClusterId: identity.ClusterId, Queries: s.witnesses.takeQueries(),
 			Node: &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}, BootId: s.node.GetBootID(),
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)

@@ -219,3 +219,16 @@ func TestSoleCopyWithAChangedByteServesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestDemotedStoreReturnsAsAnotherDies(t *testing.T) {
+	s := startShop(t, cluster.Options{})
+	s.cutPower(s.Stores[2])
+	s.waitForVoterCount(2)
+	s.waitForOrders()
+	s.Stores[1].Kill()
+	s.measureStart("DELETE FROM orders WHERE order_id = 0", s.Stores[2])
+	s.waitForOrders()
+	s.Restart(s.Stores[1])
+	s.waitUntilReplicated()
+	s.verifyOrders()
+}

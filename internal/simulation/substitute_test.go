@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func shortenDeadTimeout(o *clusterOptions) {
+	o.settings.StoreDeadTimeoutNanoseconds = int64(4 * time.Second)
+}
+
+func TestDemotedStoreReturnsAsAnotherFails(t *testing.T) {
+	runWithControllers(t, 2, shortenDeadTimeout, func(s *scenario) {
+		restore := s.getStore(3).cutPower()
+		for _, storeID := range []uint64{2, 1, 3} {
+			s.waitForVoters(2)
+			s.insertOrders(rand.IntN(200))
+			restoreNext := s.getStore(storeID).cutPower()
+			time.Sleep(chooseOne(0, 2*time.Second))
+			restore()
+			requireWithin("a write after the return", restartTimeout, s.writeWatchedRow)
+			restore = restoreNext
+		}
+		restore()
+	})
+}
+
+// Stores 1 and 2 are the only voters on both their disks, and the controllers know no better.
+func TestDiskFromBeforeASubstitutionServesNothing(t *testing.T) {
+	runWithControllers(t, 1, shortenDeadTimeout, func(s *scenario) {
+		first, second, third := s.getStore(1), s.getStore(2), s.getStore(3)
+		third.kill()
+		s.waitForVoters(2)
+		s.writeWatchedRow()
+		second.kill()
+		oldDisk := first.disk.CloneAfterPowerLoss(0)
+		var heal func()
+		first.onLog = func(message string) {
+			if message == "a learner substitutes for the absent voter" {
+				first.onLog, heal = nil, s.cut(s.stores, s.controllers)
+			}
+		}
+		third.start()
+		s.writeWatchedRow()
+		third.kill()
+		first.restoreDisk(oldDisk)
+		for _, n := range s.controllers {
+			n.cutPower()()
+		}
+		heal()
+		first.start()
+		second.start()
+		s.readDirectly(8*time.Second, 1, 2)
+	})
+}
+
+// Each store in turn is away until it is demoted, while other faults continue.
+func TestRandomFaultsDuringSubstitutions(t *testing.T) {
+	runWithControllers(t, 2, shortenDeadTimeout, func(s *scenario) {
+		j := &injector{cluster: s.cluster, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
+		stop := runInBackground(func() {
+			j.withNode(j.stores, func(n *node) {
+				restore := chooseOne(n.cutPower, n.pause, func() func() { return j.isolate(n) })()
+				time.Sleep(5*time.Second + rand.N(2*time.Second))
+				restore()
+			})
+		})
+		j.injectFaults(drawFaults(), 2*faultPeriod)
+		stop()
+		s.workloads.requireProgress()
+		s.router = s.routers[0].current.router
+	})
+}
