@@ -108,14 +108,7 @@ func Open(options Options) (*Log, error) {
 // progress or follow.
 func (l *Log) Close() error {
 	l.lockWriter()
-	var err error
-	if l.writer.failure == nil {
-		// Recovery cannot tell damage to the last record from a torn write. After
-		// this empty record, it can for every record that has content.
-		if err = l.writeRecord(nil, l.segments[0].sequence, reserveNone); errors.Is(err, ErrDiskFull) {
-			err = nil
-		}
-	}
+	err := l.seal()
 	l.writer.failure = errClosed
 	l.unlockWriter()
 	close(l.closed)

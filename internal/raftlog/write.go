@@ -22,6 +22,8 @@ const (
 type writer struct {
 	appender         *appender
 	lastRecordNumber uint64
+	idleRecordNumber uint64 // The last record at the previous SealIfIdle.
+	sealRecordNumber uint64
 	// failure is permanent: after a failed write or sync the file's content is
 	// unknown, and a second sync may succeed without having written anything.
 	failure    error

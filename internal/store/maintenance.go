@@ -60,6 +60,9 @@ func (s *Store) runMaintenance() {
 }
 
 func (m *maintainer) tick() error {
+	if err := m.log.SealIfIdle(); err != nil {
+		return err
+	}
 	m.checkDiskSpace()
 	m.sources.closeIdle(snapshotIdleTimeout)
 	m.exports.closeIdle(exportIdleTimeout)

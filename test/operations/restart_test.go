@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -195,16 +196,22 @@ func TestDiskOfTheLastSurvivorLosesNoOrder(t *testing.T) {
 
 func TestSoleCopyWithAChangedByteServesNothing(t *testing.T) {
 	requireMarkers(t)
-	// Only the restart marker tells damage to the last record from a torn write.
-	for note, message := range map[string]string{"first note": "only copy has lost", "last note": "only voter lacks"} {
-		t.Run(note, func(t *testing.T) {
+	// Damage to the last record differs from a torn write only by the restart marker.
+	for name, stop := range map[string]func(*shop){
+		"crash": func(s *shop) { s.Stores[0].Kill() },
+		"power loss": func(s *shop) {
+			s.Execute(s.db, "INSERT INTO notes VALUES (2, '')")
+			s.cutPower(s.Stores[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const note = "a note"
 			c := clustertest.Start(t, cluster.Options{
 				ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1, OnExit: func(*cluster.Node, error) {},
 			})
 			db, node := c.OpenDatabase(0, "shop"), c.Stores[0]
-			c.Execute(db, "CREATE TABLE notes (id INT PRIMARY KEY, note TEXT)",
-				"INSERT INTO notes VALUES (1, 'first note')", "INSERT INTO notes VALUES (2, 'last note')")
-			node.Kill()
+			c.Execute(db, "CREATE TABLE notes (id INT PRIMARY KEY, note TEXT)", "INSERT INTO notes VALUES (1, '"+note+"')")
+			stop(&shop{Cluster: c, t: t, db: db})
 			paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.segment"))
 			require.NoError(t, err)
 			for _, path := range paths {
@@ -213,7 +220,8 @@ func TestSoleCopyWithAChangedByteServesNothing(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(note), []byte("X"+note[1:]), 1), 0o600))
 			}
 			require.NoError(t, node.Start())
-			require.Eventually(t, func() bool { return strings.Contains(node.ReadLogTail(50), message) }, waitTimeout, 20*time.Millisecond)
+			refusal := regexp.MustCompile("only copy has lost|only voter lacks")
+			require.Eventually(t, func() bool { return refusal.MatchString(node.ReadLogTail(50)) }, waitTimeout, 20*time.Millisecond)
 			_, err = db.Exec("SELECT COUNT(*) FROM notes")
 			require.Error(t, err)
 		})
