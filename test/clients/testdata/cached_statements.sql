@@ -40,7 +40,7 @@ UPDATE orders SET status = 'paid', total = total * 2 - -1, note = CONCAT(IFNULL(
 UPDATE orders SET status = 'paid' WHERE seller_id = 7 AND order_id = 1;
 UPDATE orders SET status = 'lost' WHERE seller_id = 7 AND order_id = 1 AND total < 0;
 UPDATE order_items SET quantity = quantity + 2147483647 WHERE seller_id = 7 AND order_id = 1 AND item_id = 1;
-UPDATE order_items SET quantity = NULL WHERE seller_id = 7 AND order_id = 1 AND item_id = 1;
+/* engine */ UPDATE order_items SET quantity = NULL WHERE seller_id = 7 AND order_id = 1 AND item_id = 1;
 /* engine */ UPDATE order_items SET item_id = 6 WHERE seller_id = 7 AND order_id = 1 AND item_id = 5;
 DELETE FROM order_items WHERE seller_id = 7 AND order_id = 1 AND item_id = 2 AND quantity > 100;
 DELETE FROM order_items WHERE seller_id = 7 AND order_id = 1 AND item_id = 2;

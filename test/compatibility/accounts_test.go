@@ -1,0 +1,60 @@
+package compatibility
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/testmysql"
+)
+
+func TestRevocationHoldsThroughAnUpgrade(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Executable: buildPreviousRelease(t), ControllerCount: 1, RouterCount: 2})
+	upgrade := func(nodes ...*cluster.Node) {
+		for _, node := range nodes {
+			require.NoError(t, node.Stop())
+			node.Command[0] = clustertest.BuildBinary(t)
+		}
+		c.Restart(nodes...)
+	}
+	requireAccess := func(table string, isAllowed bool) {
+		for _, router := range c.Routers {
+			clerk := testmysql.Open(t, "clerk:example@tcp("+router.Address+")/")
+			clustertest.WaitUntil(t, time.Minute, func() error {
+				_, err := clerk.Exec("SELECT * FROM sales." + table + " WHERE id = 1")
+				if isDenied := err != nil && strings.Contains(err.Error(), "1142"); isDenied && !isAllowed {
+					return nil
+				} else if !isAllowed {
+					return errors.Join(err, fmt.Errorf("%s does not deny access to %s", router.Name, table))
+				}
+				return err
+			})
+		}
+	}
+	c.Execute(c.OpenDatabase(1, "sales"), "CREATE TABLE orders (id INT PRIMARY KEY)", "CREATE TABLE items LIKE orders",
+		"CREATE USER clerk IDENTIFIED BY 'example'", "GRANT SELECT ON Sales.* TO clerk",
+		"REVOKE SELECT ON Sales.* FROM clerk")
+	requireAccess("orders", true) // The previous release revoked nothing.
+
+	upgrade(c.Controllers...)
+	upgrade(c.Stores...)
+	upgrade(c.Routers[0])
+	requireAccess("orders", true)
+	c.Execute(c.OpenDatabase(0, ""), "REVOKE SELECT ON Sales.* FROM clerk")
+	c.Execute(c.OpenDatabase(1, ""), "GRANT SELECT ON Sales.Items TO clerk") // Through the old router.
+	requireAccess("items", true)
+	requireAccess("orders", false)
+
+	upgrade(c.Routers[1])
+	waitForVersion(t, c, clusterversion.Latest, 0)
+	c.Execute(c.OpenDatabase(1, ""), "CREATE ROLE auditor", "GRANT auditor TO clerk WITH ADMIN OPTION")
+	requireAccess("items", true)
+	requireAccess("orders", false)
+}
