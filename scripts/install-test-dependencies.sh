@@ -19,6 +19,8 @@ require_file libmariadb-java /usr/share/java/mariadb-java-client.jar
 require_file default-jdk-headless javac
 require_file sysbench sysbench
 require_file npm npm
+require_file python3-django /usr/lib/python3/dist-packages/django
+require_file python3-mysqldb /usr/lib/python3/dist-packages/MySQLdb
 require_file chromium chromium # For the dashboard's tests.
 
 if ((${#missing_packages[@]} > 0)); then

@@ -12,7 +12,8 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newGroupCommand("bench", "Generate load, measure it and check every answer", newFlashSaleCommand(), newBenchMergeCommand())
+	return newGroupCommand("bench", "Generate load, measure it and check every answer",
+		newFlashSaleCommand(), newCheckoutCommand(), newBenchMergeCommand())
 }
 
 // resultFlags select how a benchmark result is reported.

@@ -84,12 +84,20 @@ is 1 after a wrong answer.`,
 	return command
 }
 
+// addDriverFlags adds the flags of a driver that runs the sale.
 func addDriverFlags(command *cobra.Command, driver *mysqlclient.Driver) {
+	addCommonDriverFlags(command, driver)
+	flags := command.Flags()
+	flags.BoolVar(&driver.MultiStatement, "multi-statement", false, "send each order's transaction as one text query")
+	flags.BoolVar(&driver.StringKeys, "string-keys", false, "use VARCHAR seller and order ids")
+}
+
+func addCommonDriverFlags(command *cobra.Command, driver *mysqlclient.Driver) {
 	flags := command.Flags()
 	flags.StringVar(&driver.Database, "database", mysqlclient.DefaultDatabase, "database to create; any other than the default must not exist")
 	flags.BoolVar(&driver.TextProtocol, "text", false, "send statements as text instead of preparing them")
-	flags.BoolVar(&driver.MultiStatement, "multi-statement", false, "send each order's transaction as one text query")
-	flags.BoolVar(&driver.StringKeys, "string-keys", false, "use VARCHAR seller and order ids")
+	flags.BoolVar(&driver.DefersInsertChecks, "defer-insert-checks", false,
+		"set hotsplit_check_inserts = OFF, which reports a duplicate key at COMMIT")
 	flags.IntVar(&driver.PartitionCount, "partitions", 0, "initial partitions (default: the cluster's)")
 	flags.StringVar(&driver.TLS, "sql-tls", "", "TLS for SQL: true, or skip-verify (default: off)")
 }

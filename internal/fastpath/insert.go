@@ -165,7 +165,7 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 }
 
 func (i *insertOperation) resume(ctx context.Context, e *execution) (mysqlserver.Result, error) {
-	counts, err := e.pending.call.FinishMutate(ctx)
+	counts, err := e.finishMutations(ctx)
 	if err != nil {
 		return mysqlserver.Result{}, err
 	}

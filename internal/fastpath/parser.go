@@ -14,9 +14,10 @@ import (
 // current token matches no rule, which ends all loops.
 type parser struct {
 	lexer
-	plan     *plan
-	snapshot *catalog.Snapshot
-	database string
+	usedColumns rowcodec.ColumnSet
+	plan        *plan
+	snapshot    *catalog.Snapshot
+	database    string
 	// parameterKind is the token that stands for a parameter: tokenPlaceholder in
 	// a prepared statement and tokenLiteral in a text statement.
 	parameterKind      tokenKind
@@ -174,6 +175,7 @@ func (p *parser) resolveColumn(column qualifiedName) int {
 	}
 	columnIndex := p.plan.schema.FindColumn(column.name)
 	p.require(columnIndex >= 0 && (column.qualifier == "" || column.qualifier == p.tableAlias))
+	p.usedColumns = p.usedColumns.With(max(columnIndex, 0))
 	return max(columnIndex, 0)
 }
 

@@ -24,6 +24,7 @@ type selectOperation struct {
 	columnIndexes []int
 	columns       *mysqlserver.ColumnSet
 	isForUpdate   bool
+	readOptions   kvclient.ReadOptions
 }
 
 // selectItem is a column or "*" in the select list.
@@ -58,7 +59,10 @@ func (p *parser) parseSelect() operation {
 	if s.path = chooseAccessPath(p.plan.schema, conjuncts, orderColumns); s.path == nil {
 		return nil
 	}
-	p.plan.privileges = sqlengine.PrivilegeSelect
+	p.plan.privileges, s.readOptions.UnusedColumns = sqlengine.PrivilegeSelect, ^p.usedColumns
+	if s.isForUpdate {
+		s.readOptions.Lock = kvclient.ForUpdate
+	}
 	return s
 }
 
@@ -100,6 +104,7 @@ func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
 		if p.countNode(); p.isRejected() {
 			return
 		}
+		p.usedColumns = p.usedColumns.With(columnIndex)
 		column := mysqlserver.Column(sqlengine.DescribeColumn(p.plan.schema.Table, columnIndex))
 		column.Table, column.Name = p.tableAlias, cmp.Or(name, column.Name)
 		s.columnIndexes, p.plan.columns = append(s.columnIndexes, columnIndex), append(p.plan.columns, column)
@@ -157,13 +162,11 @@ func (s *selectOperation) writeRows(ctx context.Context, e *execution) (err erro
 	if err != nil {
 		return err
 	}
+	if s.isForUpdate && e.session.GetTransaction() == nil {
+		return ErrUnsupported // The engine runs it in a transaction of its own.
+	}
 	if s.path.isPoint(e.schema) && offset == 0 {
 		return s.readRow(ctx, e, filter)
-	}
-	// A transaction validates all its reads at commit, so there FOR UPDATE adds
-	// nothing. In autocommit it asks for validation at any size, which the engine provides.
-	if s.isForUpdate && e.session.GetTransaction() == nil {
-		return ErrUnsupported
 	}
 	keyRange, err := s.path.encodeRange(e)
 	if err != nil {
@@ -181,7 +184,7 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []by
 	}
 	var reader kvclient.Executor = e.kv
 	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
-		reader = transaction
+		reader = transaction.NewReader(s.readOptions)
 	} else if e.writer.AllowsPending() && e.pending.call.StartGet(e.schema, key) {
 		e.pending.filter = filter
 		return mysqlserver.ErrPending
@@ -211,7 +214,7 @@ func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (er
 func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvclient.Scan, offset int) (err error) {
 	e.writer.WriteColumns(s.columns)
 	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
-		return s.drainScanner(e, transaction.Scan(ctx, scan), offset, nil)
+		return s.drainScanner(e, transaction.NewReader(s.readOptions).Scan(ctx, scan), offset, nil)
 	}
 	e.isSnapshot, err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()

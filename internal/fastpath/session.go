@@ -152,7 +152,7 @@ func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer 
 	}
 	s.session.SetRunningText(&plan.text)
 	e.bind(s, plan, writer)
-	result, err := plan.operation.run(ctx, e)
+	result, err := plan.operation.run(s.session.LimitLockWaits(ctx), e)
 	if errors.Is(err, mysqlserver.ErrPending) {
 		s.pending.plan, s.pending.buffer, e.buffer = plan, e.buffer, s.pending.buffer
 		return result, err

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -49,11 +50,13 @@ func (c *Client) releaseReadBuffers(b *readBuffers) {
 // before they are queued, and background tasks take copies of keys. Otherwise one session
 // could send the rows of another.
 type commitBuffers struct {
-	work      workload
-	schemas   schemaSet
-	size      transactionSize
-	writes    mutation.Buffer[writeAnnotation]
-	evaluator mutation.Evaluator
+	work        workload
+	schemas     schemaSet
+	size        transactionSize
+	writes      mutation.Buffer[writeAnnotation]
+	evaluator   mutation.Evaluator
+	expressions expression.Evaluator
+	locks       *lockSet // Nil until the first lock request.
 	// mutations is zero beyond its length, and pointers refers to its elements.
 	mutations []protocol.Mutation
 	pointers  []*protocol.Mutation
@@ -77,6 +80,7 @@ func (c *Client) releaseCommitBuffers(b *commitBuffers) {
 	}
 	b.writes.Truncate(0)
 	clear(b.mutations)
+	b.locks = nil
 	b.work, b.schemas, b.size = workload{}, slices.Delete(b.schemas, 0, len(b.schemas)), transactionSize{}
 	b.mutations, b.request, b.response = b.mutations[:0], protocol.WriteRequest{}, protocol.WriteResponse{}
 	c.commitBuffers.Put(b)

@@ -106,7 +106,9 @@ type Client struct {
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 
-	lists *listScheduler
+	lists         *listScheduler
+	childTables   childTables
+	readBackHints readBackHints
 
 	readBuffers   objectPool[readBuffers]
 	commitBuffers objectPool[commitBuffers]
@@ -115,6 +117,7 @@ type Client struct {
 	twoPhaseCommits prometheus.Counter
 	heldRequests    prometheus.Counter
 	shedRequests    prometheus.Counter
+	deadlocks       prometheus.Counter
 	timeoutWarnings rate.Sometimes
 
 	background       context.Context // Ends at Close.
@@ -147,6 +150,9 @@ func New(config Config) *Client {
 		retries: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "hotsplit_kv_failed_attempts_total", Help: "Requests to stores that failed or timed out, by reason.",
 		}, []string{"reason"}),
+		deadlocks: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "hotsplit_kv_deadlocks_total", Help: "Transactions that were rolled back to resolve a deadlock.",
+		}),
 		twoPhaseCommits: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "hotsplit_kv_two_phase_commits_total", Help: "Committed transactions that spanned partitions.",
 		}),

@@ -24,7 +24,10 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
 	var blockedKey []byte
 	for {
-		attempt := commitAttempt{client: c, buffers: buffers, schemas: buffers.schemas, work: buffers.work, blockedKey: blockedKey}
+		attempt := commitAttempt{
+			client: c, buffers: buffers, locks: buffers.locks, schemas: buffers.schemas, work: buffers.work,
+			blockedKey: blockedKey,
+		}
 		err := attempt.run(&op)
 		attempt.finish(err)
 		if err == nil {
@@ -34,15 +37,20 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 		switch {
 		case !ok:
 		case refused.response.Failure.Code == protocol.FailureCode_LOCKED:
-			// The attempt is releasing its own locks, so waiting cannot deadlock.
-			blockedKey = refused.key
+			// The attempt is releasing what it has prepared, so waiting cannot deadlock.
+			if buffers.locks.findLock(buffers.work.getFirstKey()).contention == 0 { // A hot row is never prepared.
+				blockedKey = refused.key
+			}
 			err = c.waitForLocks(&op, refused.response.Detail.GetHolders())
+		case refused.response.Failure.Code == protocol.FailureCode_ROW_LOCKED:
+			err = c.waitForRow(&op, buffers, buffers.work.mutations[refused.mutationIndex].Key)
 		case refused.response.Failure.Code == protocol.FailureCode_ABORTED:
 			err = op.waitToRetry(refused.Error())
 		default:
 			err = convertFailure(refused.response.Failure, refused.response.Detail)
 		}
 		if err != nil {
+			buffers.locks.releaseAll()
 			return Result{}, err
 		}
 	}
@@ -52,7 +60,7 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 type refusedPart struct {
 	key      []byte // The part's first key.
 	response *protocol.WriteResponse
-	// For an SQL error: the mutation that failed, as an index into the whole workload.
+	// For an SQL error or a row lock: the mutation that failed, as an index into the whole workload.
 	mutationIndex int
 }
 
@@ -62,6 +70,7 @@ func (r *refusedPart) Error() string { return r.response.Failure.Message }
 type commitAttempt struct {
 	client  *Client
 	buffers *commitBuffers // For the primary's request and response. Only run needs it.
+	locks   *lockSet       // May be nil.
 	schemas schemaSet
 	work    workload
 	result  Result
@@ -105,6 +114,9 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 	}
 	if !work.isInside(entry) {
 		if a.transaction == nil {
+			if err := a.locks.acquirePrepareLocks(op, entry); err != nil {
+				return nil, err
+			}
 			a.begin(entry)
 		}
 		if work, err = a.prepareSecondaries(op, work); err != nil {
@@ -115,7 +127,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 	if len(a.preparedSpans) > 0 {
 		step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
 	}
-	work.fillRequest(&a.buffers.request, step)
+	a.locks.markRequest(work.fillRequest(&a.buffers.request, step))
 	return work, nil
 }
 
@@ -145,7 +157,7 @@ func (a *commitAttempt) waitForRoutes(op *operation, response *protocol.WriteRes
 
 func (a *commitAttempt) newRefusedPart(part *workload, response *protocol.WriteResponse) *refusedPart {
 	refused := &refusedPart{key: part.getFirstKey(), response: response}
-	if index := int(response.Detail.GetMutationIndex()); response.Failure.Code == protocol.FailureCode_SQL_ERROR && index < len(part.mutations) {
+	if index := int(response.Detail.GetMutationIndex()); index < len(part.mutations) {
 		refused.mutationIndex = slices.Index(a.work.mutations, part.mutations[index])
 	}
 	return refused
@@ -189,7 +201,7 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 
 // prepareParts prepares parts in parallel, dividing those that span partitions.
 func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result error) {
-	client, schemas, shared := a.client, a.schemas, *op
+	client, schemas, locks, shared := a.client, a.schemas, a.locks, *op
 	step := &protocol.TransactionStep{Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction}
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	_ = runUntilError(len(parts), func(index int) error {
@@ -197,7 +209,8 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		if index >= maxParallelRequests {
 			own.extendDeadline(client.config.Timeout)
 		}
-		responses[index], errs[index] = client.writeOnce(&own, parts[index].fillRequest(&protocol.WriteRequest{}, step), &protocol.WriteResponse{}, schemas)
+		request := locks.markRequest(parts[index].fillRequest(&protocol.WriteRequest{}, step))
+		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		return errs[index]
 	})
 	for index, part := range parts {
@@ -269,7 +282,13 @@ func selectError(left, right error) error {
 // finish releases the attempt's locks in the background. Readers wait for
 // them, so the client need not.
 func (a *commitAttempt) finish(err error) {
+	var locks *lockSet // Those that the commit has not released stay until the prepared rows are written.
+	var primary *partitionmap.Entry
+	if err == nil && a.locks != nil {
+		locks, primary = a.locks, a.client.routes.Find(a.work.getFirstKey())
+	}
 	if len(a.preparedSpans) == 0 {
+		locks.finish(primary)
 		return
 	}
 	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
@@ -283,5 +302,8 @@ func (a *commitAttempt) finish(err error) {
 	case a.hasPendingPrepare:
 		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
 	}
-	client.startTask(func() { client.finishTransaction(record, resolution) })
+	onResolved := func() { locks.finish(primary) }
+	if !client.startTask(func() { client.finishTransaction(record, resolution, onResolved) }) {
+		onResolved()
+	}
 }

@@ -128,6 +128,7 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 			busyStore = nil
 		} else if store = e.chooseStore(entry); store != nil {
 			e.sendAttempt(store, remaining)
+			delay = max(delay, op.pollTimeout+attemptTimeout/2)
 		} else {
 			isLeaderLive := e.isLeaderLive
 			if e.endRound() {

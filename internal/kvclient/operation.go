@@ -26,7 +26,8 @@ type operation struct {
 	deadline    time.Time
 	extension   time.Duration // What extendDeadline has added to deadline.
 	backoff     time.Duration
-	lockedSince time.Time // When the operation first met a lock.
+	pollTimeout time.Duration // How long the leader may hold the request in a lock queue.
+	lockedSince time.Time     // When the operation first met a lock.
 	// isSheddable ends the operation with error 1213 when a store reports sustained
 	// overload. It is unset where a failure would discard much finished work.
 	isSheddable bool

@@ -113,7 +113,7 @@ func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
 		return false
 	}
 	p.buffers, p.slot = buffers, p.client.acquireWriteSlot(buffers.work.getFirstKey())
-	request := buffers.work.fillRequest(&buffers.request, nil)
+	request := buffers.locks.markRequest(buffers.work.fillRequest(&buffers.request, nil))
 	p.client.assignRequestID(request, p.slot, p.entry)
 	p.sendAttempt(protocol.MethodWrite, request)
 	return true

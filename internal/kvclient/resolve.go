@@ -64,22 +64,31 @@ func (c *Client) sendStep(op *operation, action protocol.TransactionStep_Action,
 
 // finishTransaction sends resolution to all prepared spans of record, after
 // deciding the transaction if resolution is unspecified. If it fails, the
-// requests that meet the locks finish the work.
-func (c *Client) finishTransaction(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) {
-	if err := c.resolveSpans(record, resolution); err != nil {
+// requests that meet the locks finish the work. In both cases it calls onResolved.
+//
+// Invariant: a commit record is deleted only after every prepared span is
+// resolved. Otherwise a reader would find no record and discard committed writes.
+func (c *Client) finishTransaction(
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, onResolved func(),
+) {
+	var err error
+	if resolution == protocol.TransactionStep_UNSPECIFIED {
+		resolution, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction)
+	}
+	if err == nil {
+		err = c.resolveSpans(record, resolution)
+	}
+	if onResolved(); err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
+		op, transaction := c.newOperation(c.background), record.Transaction
+		_, err = c.sendStep(&op, protocol.TransactionStep_FORGET, transaction, transaction.GetPrimaryKey())
+	}
+	if err != nil {
 		c.config.Logger.Debug("transaction is left to be resolved by its readers", "transaction", fmt.Sprintf("%x", record.Transaction.GetId()), "error", err)
 	}
 }
 
-// Invariant: a commit record is deleted only after every prepared span is
-// resolved. Otherwise a reader would find no record and discard committed writes.
-func (c *Client) resolveSpans(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) (err error) {
-	if resolution == protocol.TransactionStep_UNSPECIFIED {
-		if resolution, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction); err != nil {
-			return err
-		}
-	}
-	err = runUntilError(len(record.PreparedSpans), func(index int) error {
+func (c *Client) resolveSpans(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) error {
+	return runUntilError(len(record.PreparedSpans), func(index int) error {
 		span := record.PreparedSpans[index]
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
 			response, err := c.sendStep(new(c.newOperation(c.background)), resolution, record.Transaction, key)
@@ -94,10 +103,6 @@ func (c *Client) resolveSpans(record *protocol.TransactionRecord, resolution pro
 		}
 		return nil
 	})
-	if err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
-		_, err = c.sendStep(new(c.newOperation(c.background)), protocol.TransactionStep_FORGET, record.Transaction, record.Transaction.GetPrimaryKey())
-	}
-	return err
 }
 
 // getResumeKey returns resumeKey if it is past key, as it is in every valid response.
@@ -111,7 +116,7 @@ func getResumeKey(key, resumeKey []byte) ([]byte, error) {
 // resolveAbandoned cleans up, in the background, after the dead routers that response reports.
 func (c *Client) resolveAbandoned(response *protocol.WriteResponse) {
 	for _, record := range response.AbandonedRecords {
-		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED) })
+		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED, func() {}) })
 	}
 	for _, holder := range response.AbandonedLocks {
 		// After a failure the partition reports the lock again.

@@ -116,7 +116,9 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		return s
 	}
 	if transaction != nil {
-		s.err = s.copyWrites(&base)
+		if s.err = transaction.prepareScan(ctx, scan); s.err == nil {
+			s.err = s.copyWrites(&base)
+		}
 	}
 	if reads := findReadSet(ctx); reads != nil && !reads.isRetained && scan.Order == Descending {
 		s.list = &descendingList{reads: reads, schema: scan.Schema}

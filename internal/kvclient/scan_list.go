@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
 
 // listSource runs a descending scan with a limit as a list. Its rows need no further validation,
@@ -47,7 +48,7 @@ func (s *listSource) recordInTransaction(rows []scannedRow) error {
 		return nil
 	}
 	for _, row := range rows { // Reading one of them again then returns the listed version.
-		if err := s.transaction.recordRead(s.schema, row.Key, row.Value); err != nil {
+		if err := s.transaction.recordRead(s.schema, row.Row, rowcodec.AllColumns, false); err != nil {
 			return err
 		}
 	}

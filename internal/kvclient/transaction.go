@@ -14,20 +14,25 @@ import (
 // maxCachedBytes limits the rows that a transaction keeps for repeated reads.
 const maxCachedBytes = MaxTransactionBytes
 
-// Transaction is an optimistic, serializable Executor. It buffers its writes,
-// reads them back, and validates its reads in Commit; until then, the reads
-// need not be consistent with each other. It holds nothing on the stores, so
-// dropping it rolls it back. It is not safe for concurrent use.
+// Transaction is a serializable Executor. It buffers its writes, reads them back, and
+// validates its reads in Commit; until then, the reads need not be consistent with each other.
+// With TransactionOptions.LocksRows it must end in Commit or Rollback. It is not safe for concurrent use.
 type Transaction struct {
 	*commitBuffers // Nil after Commit.
 	client         *Client
 	isPlanned      bool // work is built.
 	startedCommit  *PendingCall
+	options        TransactionOptions
+	startedRequest *protocol.LockRequest // Sent by StartInsert.
+	parent         parentInsert
 
 	rowChecks   []*protocol.RowCheck
 	reads       map[string]rowRead
 	cachedBytes int
 	rangeChecks []*protocol.RangeCheck
+	outdated    outdatedChecks
+	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
+	hasUnconfirmedRead bool
 
 	orderedRanges []*orderedRange
 	readOnlyReads *ReadSet // Nil unless SetReadOnly was called.
@@ -41,6 +46,7 @@ type rowRead struct {
 	check    *protocol.RowCheck
 	value    []byte
 	isCached bool
+	isLocked bool
 }
 
 // Savepoint is a position in a transaction's writes.
@@ -58,11 +64,7 @@ func (c *Client) Begin() *Transaction {
 func (c *Client) RunTransaction(ctx context.Context, body func(*Transaction) error) error {
 	op := c.newOperation(ctx)
 	for {
-		transaction := c.Begin()
-		err := body(transaction)
-		if err == nil {
-			err = transaction.Commit(ctx)
-		}
+		err := c.runAttempt(ctx, body)
 		if !errors.Is(err, errConflict) {
 			return err
 		}
@@ -70,6 +72,16 @@ func (c *Client) RunTransaction(ctx context.Context, body func(*Transaction) err
 			return err
 		}
 	}
+}
+
+func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) error {
+	transaction := c.Begin()
+	defer transaction.Rollback()
+	transaction.SetOptions(TransactionOptions{LocksRows: true})
+	if err := body(transaction); err != nil {
+		return err
+	}
+	return transaction.Commit(ctx)
 }
 
 // GetSavepoint returns the current position.
@@ -89,17 +101,30 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 }
 
 // findLocal returns the value at key if the transaction has written or cached it.
-func (t *Transaction) findLocal(key []byte) (value []byte, found bool) {
+func (t *Transaction) findLocal(schema *rowcodec.Schema, key []byte, columns rowcodec.ColumnSet) (value []byte, found bool) {
 	if index := t.writes.Find(key); index >= 0 {
-		return t.observeWrite(&t.writes.Writes[index]), true
+		return t.observeColumns(&t.writes.Writes[index], columns), true
 	}
 	read := t.reads[string(key)]
+	if read.isCached && columns&^getCheckedColumns(read.check) != 0 {
+		setCheckedColumns(read.check, schema, read.value, columns|getCheckedColumns(read.check))
+	}
 	return read.value, read.isCached
 }
 
 // Get implements Executor.
 func (t *Transaction) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
-	if value, found := t.findLocal(key); found {
+	return t.getColumns(ctx, schema, key, rowcodec.AllColumns)
+}
+
+// getColumns returns a row of which the commit validates only columns.
+func (t *Transaction) getColumns(
+	ctx context.Context, schema *rowcodec.Schema, key []byte, columns rowcodec.ColumnSet,
+) ([]byte, error) {
+	if err := t.upgradeIncrement(ctx, key, columns); err != nil {
+		return nil, err
+	}
+	if value, found := t.findLocal(schema, key, columns); found {
 		return value, nil
 	}
 	if t.readOnlyReads != nil {
@@ -113,19 +138,31 @@ func (t *Transaction) Get(ctx context.Context, schema *rowcodec.Schema, key []by
 	if err != nil {
 		return nil, err
 	}
-	return value, t.recordRead(schema, key, value)
+	return value, t.recordRead(schema, Row{key, value}, columns, false)
 }
 
 // GetMany implements Executor.
 func (t *Transaction) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
+	return t.getManyColumns(ctx, schema, keys, rowcodec.AllColumns)
+}
+
+func (t *Transaction) getManyColumns(
+	ctx context.Context, schema *rowcodec.Schema, keys [][]byte, columns rowcodec.ColumnSet,
+) ([][]byte, error) {
 	rows := make([][]byte, len(keys))
 	var remoteKeys [][]byte
 	var remoteIndexes []int
 	for index, key := range keys {
+		if err := t.upgradeIncrement(ctx, key, columns); err != nil {
+			return nil, err
+		}
 		var found bool
-		if rows[index], found = t.findLocal(key); !found {
+		if rows[index], found = t.findLocal(schema, key, columns); !found {
 			remoteKeys, remoteIndexes = append(remoteKeys, key), append(remoteIndexes, index)
 		}
+	}
+	if remoteKeys == nil {
+		return rows, nil
 	}
 	values, err := t.client.GetMany(t.trackReads(ctx), schema, remoteKeys)
 	if err != nil {
@@ -133,36 +170,56 @@ func (t *Transaction) GetMany(ctx context.Context, schema *rowcodec.Schema, keys
 	}
 	for index, value := range values {
 		rows[remoteIndexes[index]] = value
-		if err := t.recordRead(schema, remoteKeys[index], value); err != nil {
+		if err := t.recordRead(schema, Row{remoteKeys[index], value}, columns, false); err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
 }
 
-// recordRead adds a check for the commit. Past the size limit it records
+func newRowCheck(schema *rowcodec.Schema, key []byte) *protocol.RowCheck {
+	return &protocol.RowCheck{TableId: schema.Table.Id, TableVersion: schema.Table.Version, Key: bytes.Clone(key)}
+}
+
+func getCheckedColumns(check *protocol.RowCheck) rowcodec.ColumnSet {
+	return ^rowcodec.ColumnSet(check.UnusedColumns)
+}
+
+// setCheckedColumns makes check expect the values that columns have in row.
+func setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
+	check.Digest, check.UnusedColumns = &protocol.Digest{}, uint64(^columns)
+	check.Digest.AddRow(check.Key, schema.ProjectRow(row, columns))
+}
+
+// recordRead adds a check of columns for the commit. Past the size limit it records
 // nothing, so that reading stays possible in bounded memory, and Commit fails.
-func (t *Transaction) recordRead(schema *rowcodec.Schema, key, value []byte) error {
-	digest := &protocol.Digest{}
-	digest.AddRow(key, value)
-	if earlier, ok := t.reads[string(key)]; ok {
-		if !earlier.check.Digest.Equals(digest) {
+func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowcodec.ColumnSet, isLocked bool) error {
+	if earlier, ok := t.reads[string(row.Key)]; ok {
+		var digest protocol.Digest
+		checked := getCheckedColumns(earlier.check)
+		if digest.AddRow(row.Key, schema.ProjectRow(row.Value, checked)); !earlier.check.Digest.Equals(&digest) {
 			return errConflict
 		}
+		setCheckedColumns(earlier.check, schema, row.Value, checked|columns)
+		if earlier.isLocked = earlier.isLocked || isLocked; earlier.isCached {
+			earlier.value = row.Value
+		}
+		t.reads[string(row.Key)] = earlier
 		return nil
 	}
-	if t.size.addKey(len(key)); t.size.byteCount > MaxTransactionBytes {
+	if t.size.addKey(len(row.Key)); t.size.byteCount > MaxTransactionBytes {
 		t.size.hasUnrecordedReads = true
 		return nil
 	}
-	read := rowRead{check: &protocol.RowCheck{TableId: schema.Table.Id, TableVersion: schema.Table.Version, Key: bytes.Clone(key), Digest: digest}}
-	if t.cachedBytes += len(value); t.cachedBytes <= maxCachedBytes {
-		read.value, read.isCached = value, true
+	read := rowRead{check: newRowCheck(schema, row.Key), isLocked: isLocked}
+	setCheckedColumns(read.check, schema, row.Value, columns)
+	if t.cachedBytes += len(row.Value); t.cachedBytes <= maxCachedBytes {
+		read.value, read.isCached = row.Value, true
 	}
 	if t.reads == nil {
 		t.reads = map[string]rowRead{}
 	}
-	t.reads[string(key)], t.rowChecks, t.schemas = read, append(t.rowChecks, read.check), t.schemas.add(schema)
+	t.reads[string(row.Key)], t.rowChecks, t.schemas = read, append(t.rowChecks, read.check), t.schemas.add(schema)
 	return nil
 }
 
@@ -190,7 +247,11 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	case isNeeded:
 		_, err = t.client.commit(t.client.newOperation(ctx), buffers)
 	default:
+		buffers.locks.releaseAll()
 		t.client.releaseCommitBuffers(buffers)
+	}
+	if t.options.ChecksInserts && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		return errConflict // The key's lock was lost after the insert had succeeded.
 	}
 	return err
 }
@@ -201,8 +262,11 @@ func (t *Transaction) planCommit() (isNeeded bool, err error) {
 		if err := cmp.Or(t.size.check(), t.checkWriteVersions()); err != nil {
 			return false, err
 		}
+		t.planReplays()
+		t.dropOutdatedChecks()
 		t.work, t.isPlanned = t.buildWorkload(), true
 	}
 	// A single linearizable read is its own serialization point.
-	return len(t.work.mutations) > 0 || len(t.work.rangeChecks) > 0 || len(t.work.rowChecks) > 1, nil
+	return len(t.work.mutations) > 0 || len(t.work.rangeChecks) > 0 || len(t.work.rowChecks) > 1 ||
+		len(t.work.rowChecks) == 1 && t.hasUnconfirmedRead, nil
 }

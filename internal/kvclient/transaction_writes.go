@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -9,45 +8,15 @@ import (
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/rowlock"
 )
 
 type writeAnnotation struct {
 	schema *rowcodec.Schema
-	// isUnchecked marks an insert whose key was not read: the commit checks
-	// that it is absent. That saves placing an order a round trip for each row.
-	isUnchecked bool
-	replay      *replay // Nil unless the commit repeats an update instead of sending its result.
-}
-
-// replay is an update of a row of which the client has learned only that it
-// changed. The commit evaluates the update again and checks just that, so
-// transactions that decrement one stock count do not conflict.
-type replay struct {
-	filter, assignments []byte
-	check               *protocol.RowCheck // Needed once the transaction learns more about the row.
-}
-
-// markForReplay applies to a mutation that has made the last write and the last read.
-func (t *Transaction) markForReplay(m *Mutation) {
-	if m.Kind != Update || mutation.HasUniqueIndex(m.Schema) {
-		return
-	}
-	last := len(t.rowChecks) - 1
-	t.size.byteCount += len(m.Filter) + len(m.Assignments)
-	t.writes.Writes[len(t.writes.Writes)-1].Annotation.replay = &replay{bytes.Clone(m.Filter), bytes.Clone(m.Assignments), t.rowChecks[last]}
-	t.rowChecks = t.rowChecks[:last]
-}
-
-// observeWrite returns the written value.
-//
-// Invariant: whatever reads or undoes a write calls this first, which makes the
-// commit validate the row that the write was computed from. Otherwise the
-// transaction could commit after it has seen a value that never existed.
-func (t *Transaction) observeWrite(write *mutation.Write[writeAnnotation]) []byte {
-	if replayed := write.Annotation.replay; replayed != nil {
-		t.rowChecks, write.Annotation.replay = append(t.rowChecks, replayed.check), nil
-	}
-	return write.Value
+	// isUnchecked marks an insert without a RowCheck: evaluating it checks that its key is absent.
+	isUnchecked   bool
+	isKnownAbsent bool    // The key of that insert was absent when it was locked.
+	replay        *replay // Nil unless the commit repeats an update instead of sending its result.
 }
 
 // canInsertUnchecked reports whether m needs no read. With a unique index, later
@@ -57,14 +26,19 @@ func canInsertUnchecked(m *Mutation) bool {
 }
 
 // Mutate implements Executor. It retains the Key and the Row of each mutation.
-// An insert of a key that is already stored may fail only in Commit.
+// Without ChecksInserts, an insert of a key that is already stored may fail only in Commit.
 func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total Result, err error) {
+	savepoint, readCount := t.GetSavepoint(), len(t.reads)
+	if t.options.LocksRows && len(mutations) > 0 {
+		if err := t.lockMutations(ctx, mutations); err != nil {
+			return Result{}, err
+		}
+	}
 	if len(mutations) > 1 {
 		if err := t.prefetchRows(ctx, mutations); err != nil {
 			return Result{}, err
 		}
 	}
-	savepoint, readCount := t.GetSavepoint(), len(t.reads)
 	t.ctx = ctx
 	for index := range mutations {
 		m := &mutations[index]
@@ -81,6 +55,12 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total 
 	}
 	if len(mutations) == 1 && len(t.reads) == readCount+1 && total.AffectedRows == 1 {
 		t.markForReplay(&mutations[0])
+	}
+	if t.options.ChecksInserts {
+		if err := t.checkInsertsSince(ctx, savepoint); err != nil {
+			t.RollbackTo(savepoint)
+			return Result{}, err
+		}
 	}
 	return total, nil
 }
@@ -110,19 +90,26 @@ type transactionStorage Transaction
 func (s *transactionStorage) Get(schema *rowcodec.Schema, key []byte) ([]byte, error) {
 	t := (*Transaction)(s)
 	if t.isBlindInsert {
-		value, found := t.findLocal(key)
+		value, found := t.findLocal(schema, key, rowcodec.AllColumns)
 		if _, wasRead := t.reads[string(key)]; found || !wasRead {
 			t.isBlindInsert = !found
 			return value, nil
 		}
 		t.isBlindInsert = false
 	}
-	return t.Get(t.ctx, schema, key)
+	// lockMutations cannot know a row that is found through a unique index, or the new entry of an update.
+	if t.options.LocksRows && t.options.ChecksInserts && !t.locks.findLock(key).isHeld && !t.locks.hasEmptyPrefix(key) {
+		if err := t.lockRows(t.ctx, schema, newLockRequest(schema, rowlock.Exclusive, forScan), Wait, key); err != nil {
+			return nil, err
+		}
+	}
+	return t.getColumns(t.ctx, schema, key, rowcodec.AllColumns)
 }
 
 func (s *transactionStorage) Set(schema *rowcodec.Schema, key, _, value []byte) error {
 	s.size.addKey(len(key) + len(value))
-	s.writes.Add(key, value, writeAnnotation{schema: schema, isUnchecked: s.isBlindInsert})
+	isKnownAbsent := s.isBlindInsert && (s.locks.hasEmptyPrefix(key) || s.locks.findLock(key).wasAbsent)
+	s.writes.Add(key, value, writeAnnotation{schema: schema, isUnchecked: s.isBlindInsert, isKnownAbsent: isKnownAbsent})
 	return nil
 }
 
@@ -130,9 +117,13 @@ func (s *transactionStorage) Set(schema *rowcodec.Schema, key, _, value []byte) 
 // and reports a duplicate now instead of in Commit. The caller should then roll
 // back to a savepoint before that insert.
 func (t *Transaction) CheckInserts(ctx context.Context) error {
+	return t.checkInsertsSince(ctx, 0)
+}
+
+func (t *Transaction) checkInsertsSince(ctx context.Context, savepoint Savepoint) error {
 	var unchecked []*mutation.Write[writeAnnotation]
-	for index := range t.writes.Writes {
-		if write := &t.writes.Writes[index]; write.Annotation.isUnchecked {
+	for index := int(savepoint); index < len(t.writes.Writes); index++ {
+		if write := &t.writes.Writes[index]; write.Annotation.isUnchecked && !write.Annotation.isKnownAbsent {
 			unchecked = append(unchecked, write)
 		}
 	}
@@ -147,7 +138,7 @@ func (t *Transaction) CheckInserts(ctx context.Context) error {
 			return err
 		}
 		for index, value := range values {
-			if err := t.recordRead(schema, keys[index], value); err != nil {
+			if err := t.recordRead(schema, Row{keys[index], value}, rowcodec.AllColumns, false); err != nil {
 				return err
 			}
 			if value != nil {
@@ -208,15 +199,9 @@ func (t *Transaction) buildWorkload() workload {
 			m.Kind, m.Row = Delete, nil
 		}
 		work.addMutation(&m)
-		if added := work.mutations[len(work.mutations)-1]; m.Kind == Update {
-			added.MustChange = true
-			if !work.mutations[0].MustChange {
-				// The row may be hot, and the first key's partition is never locked.
-				copy(work.mutations[1:], work.mutations)
-				work.mutations[0] = added
-			}
-		}
+		work.mutations[len(work.mutations)-1].MustChange = m.Kind == Update
 	}
+	t.locks.choosePrimary(&work)
 	for index := range inserts {
 		work.addMutation(&inserts[index])
 	}

@@ -34,6 +34,12 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, respon
 		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodWrite, key: request.Key, request: request, response: response}
 		err := e.run(op)
+		if e.isAmbiguous && response.Failure.GetCode() == protocol.FailureCode_ROW_LOCKED {
+			response.Reset()
+			e = exchange{client: c, slot: s, method: e.method, key: e.key, request: request, response: response}
+			e.isAmbiguous, request.IgnoresLocks = true, true
+			err = e.run(op)
+		}
 		code := response.Failure.GetCode()
 		isRecorded := response.Failure == nil || code >= protocol.FailureCode_SQL_ERROR && code != protocol.FailureCode_EXPIRED
 		if e.isAmbiguous && (err != nil || !isRecorded) {

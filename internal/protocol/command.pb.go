@@ -538,11 +538,13 @@ func (x *Digest) GetHigh() uint64 {
 // RowCheck states what a transaction read at one key. The digest of an absent
 // row is zero.
 type RowCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	TableVersion  uint64                 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Digest        *Digest                `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TableId      uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableVersion uint64                 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	Key          []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Digest       *Digest                `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// A rowcodec.ColumnSet that the digest omits. Requires cluster version 2.
+	UnusedColumns uint64 `protobuf:"fixed64,5,opt,name=unused_columns,json=unusedColumns,proto3" json:"unused_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *RowCheck) GetDigest() *Digest {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *RowCheck) GetUnusedColumns() uint64 {
+	if x != nil {
+		return x.UnusedColumns
+	}
+	return 0
 }
 
 // RangeCheck states what a transaction read in a selection.
@@ -883,8 +892,15 @@ type WriteRequest struct {
 	// If nonzero, shortens the wait for admission, so that the refusal arrives before the
 	// router's deadline. It has no effect on evaluation and can differ between attempts.
 	QueueTimeoutMs uint32 `protobuf:"varint,16,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For the leader's row locks; they have no effect on evaluation, and require cluster version 2.
+	// The request releases the locks of this LockRequest.owner, unless it is a prepare.
+	LockOwner uint64 `protobuf:"fixed64,20,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	// The owner has locked all that the request depends on, so the next holders need not wait for its outcome.
+	PassesLocksOn bool `protobuf:"varint,21,opt,name=passes_locks_on,json=passesLocksOn,proto3" json:"passes_locks_on,omitempty"`
+	// An earlier attempt may have been applied, so this one must not be refused with ROW_LOCKED.
+	IgnoresLocks  bool `protobuf:"varint,22,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1046,6 +1062,27 @@ func (x *WriteRequest) GetQueueTimeoutMs() uint32 {
 		return x.QueueTimeoutMs
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetLockOwner() uint64 {
+	if x != nil {
+		return x.LockOwner
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetPassesLocksOn() bool {
+	if x != nil {
+		return x.PassesLocksOn
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIgnoresLocks() bool {
+	if x != nil {
+		return x.IgnoresLocks
+	}
+	return false
 }
 
 type isWriteRequest_Command interface {
@@ -1211,7 +1248,7 @@ func (x *LockHorizon) GetPreparedAt() int64 {
 // FailureDetail accompanies a Failure from evaluation.
 type FailureDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For SQL_ERROR: the MySQL error code, and the mutation that failed.
+	// For SQL_ERROR: the MySQL error code, and the mutation that failed. For ROW_LOCKED, only the latter.
 	SqlCode       uint32 `protobuf:"varint,1,opt,name=sql_code,json=sqlCode,proto3" json:"sql_code,omitempty"`
 	MutationIndex uint32 `protobuf:"varint,2,opt,name=mutation_index,json=mutationIndex,proto3" json:"mutation_index,omitempty"`
 	// For SCHEMA_STALE and SCHEMA_MISSING.
@@ -1588,7 +1625,9 @@ type ReadRequest struct {
 	// Replaces the scan, which remains for stores that do not know this field.
 	ChangeCheck *ChangeCheck `protobuf:"bytes,8,opt,name=change_check,json=changeCheck,proto3" json:"change_check,omitempty"`
 	// Replaces the scan. Requires cluster version 2.
-	List          *ListStep `protobuf:"bytes,15,opt,name=list,proto3" json:"list,omitempty"`
+	List *ListStep `protobuf:"bytes,15,opt,name=list,proto3" json:"list,omitempty"`
+	// Set by the store, for the read of one key for a LockRequest: asks for is_prefix_empty.
+	ProbedPrefix  []byte `protobuf:"bytes,20,opt,name=probed_prefix,json=probedPrefix,proto3" json:"probed_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1682,6 +1721,13 @@ func (x *ReadRequest) GetChangeCheck() *ChangeCheck {
 func (x *ReadRequest) GetList() *ListStep {
 	if x != nil {
 		return x.List
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetProbedPrefix() []byte {
+	if x != nil {
+		return x.ProbedPrefix
 	}
 	return nil
 }
@@ -1819,8 +1865,10 @@ type ReadResponse struct {
 	// vector that has other keys. Unlike examined_count, its sum does not depend on the partition boundaries.
 	ValidationCost uint64      `protobuf:"varint,20,opt,name=validation_cost,json=validationCost,proto3" json:"validation_cost,omitempty"`
 	List           *ListResult `protobuf:"bytes,21,opt,name=list,proto3" json:"list,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No key starts with ReadRequest.probed_prefix.
+	IsPrefixEmpty bool `protobuf:"varint,25,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1949,6 +1997,13 @@ func (x *ReadResponse) GetList() *ListResult {
 		return x.List
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetIsPrefixEmpty() bool {
+	if x != nil {
+		return x.IsPrefixEmpty
+	}
+	return false
 }
 
 // PreparedWrite is a change of one storage key.
@@ -2129,12 +2184,13 @@ const file_command_proto_rawDesc = "" +
 	"\rvector_length\x18\b \x01(\rR\fvectorLength\".\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\x06R\x03low\x12\x12\n" +
-	"\x04high\x18\x02 \x01(\x06R\x04high\"\x86\x01\n" +
+	"\x04high\x18\x02 \x01(\x06R\x04high\"\xad\x01\n" +
 	"\bRowCheck\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12(\n" +
-	"\x06digest\x18\x04 \x01(\v2\x10.hotsplit.DigestR\x06digest\"i\n" +
+	"\x06digest\x18\x04 \x01(\v2\x10.hotsplit.DigestR\x06digest\x12%\n" +
+	"\x0eunused_columns\x18\x05 \x01(\x06R\runusedColumns\"i\n" +
 	"\n" +
 	"RangeCheck\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12(\n" +
@@ -2163,7 +2219,7 @@ const file_command_proto_rawDesc = "" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\x9b\x05\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\x87\x06\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -2183,7 +2239,11 @@ const file_command_proto_rawDesc = "" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
 	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12(\n" +
-	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMsB\t\n" +
+	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMs\x12\x1d\n" +
+	"\n" +
+	"lock_owner\x18\x14 \x01(\x06R\tlockOwner\x12&\n" +
+	"\x0fpasses_locks_on\x18\x15 \x01(\bR\rpassesLocksOn\x12#\n" +
+	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocksB\t\n" +
 	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
@@ -2229,7 +2289,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
-	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\xe1\x02\n" +
+	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\x86\x03\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2239,7 +2299,8 @@ const file_command_proto_rawDesc = "" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
 	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x128\n" +
 	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\x12&\n" +
-	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\"A\n" +
+	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\x12#\n" +
+	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\"A\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"r\n" +
@@ -2247,7 +2308,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selections\"\xa9\x04\n" +
+	"selections\"\xd1\x04\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -2265,7 +2326,8 @@ const file_command_proto_rawDesc = "" +
 	"\rchange_cursor\x18\v \x01(\v2\x16.hotsplit.ChangeCursorR\fchangeCursor\x12!\n" +
 	"\fis_unchanged\x18\f \x01(\bR\visUnchanged\x12'\n" +
 	"\x0fvalidation_cost\x18\x14 \x01(\x04R\x0evalidationCost\x12(\n" +
-	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\"p\n" +
+	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
+	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\"p\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

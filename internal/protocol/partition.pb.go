@@ -95,6 +95,8 @@ const (
 	FailureCode_INVALID_REQUEST FailureCode = 7
 	// Not applied: the expected generation or required term does not match.
 	FailureCode_STALE_GENERATION FailureCode = 8
+	// Not applied: another transaction has a row lock. From cluster version 2.
+	FailureCode_ROW_LOCKED FailureCode = 12
 	// A mutation or a filter failed with a MySQL error.
 	FailureCode_SQL_ERROR FailureCode = 16
 	// The partition has a newer version of the table, or the table is dropped.
@@ -126,6 +128,7 @@ var (
 		6:  "DISK_FULL",
 		7:  "INVALID_REQUEST",
 		8:  "STALE_GENERATION",
+		12: "ROW_LOCKED",
 		16: "SQL_ERROR",
 		17: "SCHEMA_STALE",
 		18: "SCHEMA_MISSING",
@@ -145,6 +148,7 @@ var (
 		"DISK_FULL":           6,
 		"INVALID_REQUEST":     7,
 		"STALE_GENERATION":    8,
+		"ROW_LOCKED":          12,
 		"SQL_ERROR":           16,
 		"SCHEMA_STALE":        17,
 		"SCHEMA_MISSING":      18,
@@ -581,7 +585,7 @@ const file_partition_proto_rawDesc = "" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xb4\x02\n" +
+	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xc4\x02\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +
@@ -593,7 +597,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\x05\x12\r\n" +
 	"\tDISK_FULL\x10\x06\x12\x13\n" +
 	"\x0fINVALID_REQUEST\x10\a\x12\x14\n" +
-	"\x10STALE_GENERATION\x10\b\x12\r\n" +
+	"\x10STALE_GENERATION\x10\b\x12\x0e\n" +
+	"\n" +
+	"ROW_LOCKED\x10\f\x12\r\n" +
 	"\tSQL_ERROR\x10\x10\x12\x10\n" +
 	"\fSCHEMA_STALE\x10\x11\x12\x12\n" +
 	"\x0eSCHEMA_MISSING\x10\x12\x12\x14\n" +

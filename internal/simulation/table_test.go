@@ -32,7 +32,9 @@ const (
 	absent int64 = -1 << 62
 )
 
-var tableNames = []string{"registers", "counters", "orders", "items", "accounts", "ledger", "shifts", "seats"}
+var tableNames = []string{
+	"registers", "counters", "orders", "items", "accounts", "ledger", "shifts", "seats", "products", "purchases",
+}
 
 type rowID struct {
 	table            string

@@ -22,6 +22,7 @@ type workloads struct {
 	all       []workload
 	bank      *bankWorkload
 	orders    *orderWorkload
+	checkouts *checkoutWorkload
 	thinkTime time.Duration // The mean; zero while the clients are stopped.
 
 	clients   []*client
@@ -36,11 +37,17 @@ type client struct {
 }
 
 func newWorkloads(c *cluster) *workloads {
-	bank, orders := new(bankWorkload), new(orderWorkload)
-	return &workloads{cluster: c, bank: bank, orders: orders, all: []workload{new(registerWorkload), new(counterWorkload), orders, bank, new(skewWorkload)}}
+	bank, orders, checkouts := new(bankWorkload), new(orderWorkload), new(checkoutWorkload)
+	return &workloads{
+		cluster: c, bank: bank, orders: orders, checkouts: checkouts,
+		all: []workload{new(registerWorkload), new(counterWorkload), orders, bank, new(skewWorkload), checkouts},
+	}
 }
 
-func (w *workloads) loadRows(r *router) { w.bank.loadRows(r) }
+func (w *workloads) loadRows(r *router) {
+	w.bank.loadRows(r)
+	w.checkouts.loadRows(r)
+}
 
 func (w *workloads) start(thinkTime time.Duration) { w.thinkTime = thinkTime }
 

@@ -135,6 +135,7 @@ func testRevokedValueUpdatedInTransaction(t *testing.T, f *fixture, c *client) {
 	isolated.engine.watcher.Close()
 
 	c.mustRun("INSERT INTO t VALUES (100, 2, 0)")
+	isolated.mustRun("SET hotsplit_check_inserts = OFF") // The check would meet the newer version.
 	isolated.mustRun("BEGIN")
 	isolated.expect("INSERT INTO t (seller) VALUES (1)", "affected 1, id 2")
 	isolated.engine.watcher = c.engine.watcher

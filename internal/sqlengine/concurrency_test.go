@@ -63,7 +63,8 @@ func testAutoIncrementAcrossEngines(t *testing.T, f *fixture, c *client) {
 		c.mustRun(statement)
 		c.expect("SELECT n FROM t WHERE id = LAST_INSERT_ID()", "1")
 	}
-	// The client already knows the value of an insert in a transaction, so it must retry.
+	// The client already knows the value of an insert whose check is deferred, so it must retry.
+	c.mustRun("SET hotsplit_check_inserts = OFF")
 	neighbor := f.connect(t, 0, "root")
 	neighbor.mustRun("USE " + c.GetDatabase())
 	for _, competitor := range []*client{neighbor, other} {

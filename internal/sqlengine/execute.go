@@ -108,7 +108,7 @@ func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int,
 // startExecution returns the function to defer. It converts *err, and turns a
 // panic into an error, so that one statement cannot end the router.
 func (s *Session) startExecution(ctx context.Context, text string, err *error) (x *execution, finish func()) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(s.LimitLockWaits(ctx))
 	x = &execution{Session: s, ctx: ctx, startTime: time.Now(), snapshot: s.engine.watcher.Get()}
 	x.treeMemory.Memory = &s.memory
 	s.SetRunningText(&text)

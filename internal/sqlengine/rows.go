@@ -37,6 +37,7 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 		}()
 	}
 	statement := x.newStatement()
+	statement.QueryText = x.parsed.Text
 	relation, err := statement.CompileSelect(node)
 	if err != nil {
 		return err
@@ -203,9 +204,6 @@ func (x *execution) runAttempts(attempt func(*kvclient.Transaction) error) error
 	}
 	start := transaction.GetSavepoint()
 	err := attempt(transaction)
-	if err == nil && x.settings.checksInserts {
-		err = transaction.CheckInserts(x.ctx)
-	}
 	if err != nil {
 		transaction.RollbackTo(start)
 	}

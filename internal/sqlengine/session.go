@@ -103,6 +103,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 
 // Reset rolls back and restores every setting but the current database.
 func (s *Session) Reset() {
+	s.Rollback()
 	s.releaseSessionMemory()
 	s.namedLocks.ReleaseAll()
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}

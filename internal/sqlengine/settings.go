@@ -35,12 +35,12 @@ type settings struct {
 	keepsZeroID bool
 	location    *time.Location
 	collation   *rowcodec.Collation
-	// checksInserts makes an INSERT in a transaction report a duplicate key at
-	// once instead of at COMMIT. It is off by default because it adds a read to
-	// each INSERT; turn it on if the application handles error 1062 and continues
-	// the transaction. See journal/sql-engine.md.
-	checksInserts  bool
-	allowsFastPath bool
+	// defersInsertChecks, from hotsplit_check_inserts = OFF, reports the duplicate key of an INSERT
+	// in a transaction at COMMIT. It saves an order one round trip to a store. It is off because
+	// MySQL reports it at the INSERT; turn it on if keys are unique by construction. See journal/row-locks.md.
+	defersInsertChecks bool
+	lockWaitTimeout    time.Duration // Zero selects the default.
+	allowsFastPath     bool
 }
 
 // newSettings returns the settings of a client that logged in with collation.
@@ -92,7 +92,9 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 	case "transaction_isolation", "tx_isolation":
 		s.isolation = strings.ToUpper(value.Text())
 	case "hotsplit_check_inserts":
-		s.checksInserts = value.IsTrue()
+		s.defersInsertChecks = !value.IsTrue()
+	case "innodb_lock_wait_timeout":
+		s.lockWaitTimeout = time.Duration(min(max(value.Uint(), 1), 1<<30)) * time.Second
 	case "sql_mode":
 		return s.setSQLMode(value.String())
 	case "time_zone":

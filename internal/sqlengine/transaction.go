@@ -38,6 +38,9 @@ func (s *Session) GetTransaction() *kvclient.Transaction {
 	if s.transaction == nil && !s.settings.isAutocommit {
 		s.startTransaction()
 	}
+	if s.transaction != nil {
+		s.transaction.SetOptions(s.getTransactionOptions())
+	}
 	return s.transaction
 }
 
@@ -98,6 +101,7 @@ func (s *Session) Commit(ctx context.Context) error {
 		return nil
 	}
 	generatedKeys := s.generatedKeys
+	s.transaction = nil
 	s.Rollback()
 	err := transaction.Commit(ctx)
 	s.backoff.recordCommit(kvclient.IsConflict(err))
@@ -121,6 +125,9 @@ func (x *execution) commitImplicitly() error {
 
 // Rollback discards the open transaction, if any.
 func (s *Session) Rollback() {
+	if s.transaction != nil {
+		s.transaction.Rollback()
+	}
 	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
 }
 

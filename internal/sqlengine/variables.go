@@ -35,7 +35,8 @@ var variableDefaults = map[string]any{
 	"collation_server": rowcodec.DefaultCollationName, "collation_database": rowcodec.DefaultCollationName,
 	"group_concat_max_len": MaxPacketBytes, "local_infile": true, "secure_file_priv": nil, "query_cache_size": 0,
 	"performance_schema": false, "log_bin": false, "timestamp": 0,
-	"hotsplit_plan_cache": true, "hotsplit_check_inserts": false, "hotsplit_load_batch_rows": 0,
+	"hotsplit_plan_cache": true, "hotsplit_check_inserts": true, "hotsplit_load_batch_rows": 0,
+	"innodb_lock_wait_timeout": 50,
 }
 
 // fixedVariables would change results, so they accept only their defaults.
@@ -204,7 +205,7 @@ func (x *execution) installSettings(changed settings, overrides map[string]rowco
 	}
 	_, disablesCache := overrides["hotsplit_plan_cache"]
 	_, limitsSelects := overrides["sql_select_limit"]
-	changed.allowsFastPath = !disablesCache && !limitsSelects && !changed.checksInserts && !changed.keepsZeroID &&
+	changed.allowsFastPath = !disablesCache && !limitsSelects && !changed.keepsZeroID &&
 		changed.mode == syntax.Mode{} && changed.location == time.UTC
 	x.settings, x.systemVariables = changed, overrides
 	x.reportCharacterSet()

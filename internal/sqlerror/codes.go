@@ -75,6 +75,8 @@ const (
 	UnknownSystemVariable     Code = 1193
 	TransactionTooLarge       Code = 1197
 	LockWaitTimeout           Code = 1205
+	LockUnavailable           Code = 3572
+	UnresolvedTableLock       Code = 3568
 	WrongArguments            Code = 1210
 	Retryable                 Code = 1213
 	WrongUsage                Code = 1221

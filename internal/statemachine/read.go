@@ -140,7 +140,10 @@ func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadRes
 		isChanged, err := p.changes.findChange(iterator)
 		return &protocol.ReadResponse{IsUnchanged: !isChanged}, err
 	case scan == nil:
-		response, err = p.readKeys(iterator)
+		if response, err = p.readKeys(iterator); err == nil && p.request.ProbedPrefix != nil {
+			iterator.SetBounds(p.request.ProbedPrefix, hashvector.GetPrefixEnd(p.request.ProbedPrefix))
+			response.IsPrefixEmpty, err = !iterator.First(), iterator.Error()
+		}
 	case p.list != nil:
 		response, err = p.list.readStorage(iterator, p.OnScannedKey)
 	case p.ordered != nil:

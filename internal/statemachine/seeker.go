@@ -25,7 +25,7 @@ func NewSeeker(db *pebble.DB) *Seeker { return &Seeker{db: db} }
 
 // NewIterator returns the iterator with which a ReadPlan executes request.
 func (s *Seeker) NewIterator(request *protocol.ReadRequest) (*pebble.Iterator, error) {
-	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 {
+	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 || request.ProbedPrefix != nil {
 		return s.db.NewIter(nil)
 	}
 	return s.newFilteredIterator(&blocksummary.Filter{Key: request.Key})

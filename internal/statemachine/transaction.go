@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -21,12 +22,16 @@ const maxValidatedKeys = 1_000_000
 // returns its range digests instead, because a range may span partitions.
 func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
 	for _, check := range request.RowChecks {
-		if _, err := a.current.state.getSchemaForKey(check.TableId, check.TableVersion, check.Key); err != nil {
+		schema, err := a.current.state.getSchemaForKey(check.TableId, check.TableVersion, check.Key)
+		if err != nil {
 			return err
 		}
 		value, err := a.current.Get(nil, check.Key)
 		if err != nil {
 			return err
+		}
+		if schema != nil {
+			value = schema.ProjectRow(value, ^rowcodec.ColumnSet(check.UnusedColumns))
 		}
 		var digest protocol.Digest
 		if digest.AddRow(check.Key, value); !digest.Equals(check.Digest) {

@@ -128,6 +128,7 @@ func (r *replica) executeControl(entry *multiraft.Entry, control *protocol.Contr
 func (r *replica) applyMembership(entry *multiraft.Entry, membership *protocol.Descriptor) error {
 	next := r.state.Load().CloneVT()
 	wasSoleVoter := r.store.isSoleVoter(next.Partition)
+	r.recordFormerMembers(membership)
 	next.Partition = membership
 	err := r.commitState(entry, next, func() error { return nil })
 	if err != nil || wasSoleVoter == r.store.isSoleVoter(membership) {

@@ -49,6 +49,10 @@ func (s *Store) registerMetrics() {
 	}
 	addCounter("writes_total", "Write requests answered.", &m.writeCount)
 	addCounter("reads_total", "Read requests answered.", &m.readCount)
+	addCounter("lock_requests_total", "Row lock requests received.", &s.rowLocks.requestCount)
+	addCounter("lock_waits_total", "Row lock requests that waited in a queue.", &s.rowLocks.waitCount)
+	addCounter("expired_locks_total", "Row locks and waits that their router did not renew.", &s.rowLocks.expiredCount)
+	addGauge("locked_rows", "Keys with a row lock.", s.rowLocks.countLocks)
 	addCounter("splits_total", "Splits applied.", &m.splitCount)
 	addCounter("merges_total", "Merges applied.", &m.mergeCount)
 	addCounter("snapshots_total", "Snapshots installed.", &m.snapshotCount)

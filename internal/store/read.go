@@ -36,6 +36,7 @@ type read struct {
 	changeIndex  uint64
 	call         transport.Call
 	local        chan *protocol.ReadResponse // Replaces call for a caller in this process.
+	lockCall     *lockCall                   // Replaces call for the read of locked rows.
 }
 
 // Read executes request like the network handler.
@@ -219,7 +220,9 @@ func (q *read) reply(response *protocol.ReadResponse) {
 		r.recordLoad(getLoadKey(r.getPartition().Layout, &q.request), false, response.SizeVT())
 	}
 	q.store.metrics.readCount.Add(1)
-	if q.local != nil {
+	if q.lockCall != nil {
+		q.lockCall.finishRead(response)
+	} else if q.local != nil {
 		q.local <- response
 	} else {
 		q.call.Reply(response)

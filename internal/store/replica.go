@@ -74,6 +74,7 @@ type replica struct {
 	tracker atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues  queues
 	holds   writeHolds
+	locks   lockTransfer
 	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64

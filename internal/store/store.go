@@ -58,7 +58,7 @@ type Store struct {
 	workers       *workerpool.Scheduler
 	pointReaders  *workerpool.Pool
 	rowCache      *statemachine.RowCache
-	pool          *transport.Pool // For merges.
+	pool          *transport.Pool // For merges and row locks.
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
 
@@ -76,6 +76,7 @@ type Store struct {
 	gates       gates
 	bursts      burstSizer
 	metrics     metrics
+	rowLocks    rowLocks
 
 	valueSurveys valueSurveys
 	version      savedVersion
@@ -112,6 +113,7 @@ func Open(config Config) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.replicas.initialize()
+	s.rowLocks.initialize()
 	s.flusher.wakeup = make(chan struct{}, 1)
 	s.destroyer.initialize()
 	s.sources.sessions = map[uint64]*snapshotSession{}
@@ -150,6 +152,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runResumer)
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHeartbeats)
+	s.spawn(s.runLockExpiry)
 	s.spawn(s.runValueSurveys)
 	s.spawn(s.runWitnessRequests)
 	return s, nil
@@ -185,6 +188,8 @@ func (s *Store) closeFiles() error { return errors.Join(s.log.Close(), s.marker.
 func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodWrite, s.handleWrite)
 	server.Handle(protocol.MethodRead, s.handleRead)
+	server.Handle(protocol.MethodLock, s.handleLock)
+	handleTask(s, server, protocol.MethodTakeLocks, s.exportLocks)
 	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 		return s.Admin(ctx, request), nil
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowlock"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
@@ -16,6 +17,7 @@ type write struct {
 	isAdmitted bool
 	request    protocol.WriteRequest
 	proposal   multiraft.Proposal
+	locks      rowlock.Write
 	call       transport.Call
 	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
 
@@ -86,7 +88,15 @@ func (w *write) propose() {
 	// The partition may have split while the write waited for admission.
 	if r := w.replica; !r.getPartition().ContainsKey(w.request.Key) {
 		w.finish(&protocol.WriteResponse{Failure: w.store.newNotOwnerFailure(w.request.Key)})
-	} else if r.startPrefetch(&w.request, true); !r.group.Propose(&w.proposal) {
+	} else if w.usesRowLocks() {
+		w.proposeUnderLocks()
+	} else {
+		w.startReplication()
+	}
+}
+
+func (w *write) startReplication() {
+	if w.replica.startPrefetch(&w.request, true); !w.replica.group.Propose(&w.proposal) {
 		w.Refuse(false)
 	}
 }
@@ -97,6 +107,7 @@ func (w *write) Refuse(wasProposed bool) {
 }
 
 func (w *write) finish(response *protocol.WriteResponse) {
+	response = w.finishLocks(response)
 	w.release()
 	w.store.exports.pause.finishWrite(w)
 	if response.Failure != nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/bench"
@@ -41,15 +42,30 @@ type Driver struct {
 	MultiStatement bool
 	// StringKeys makes seller_id and order_id VARCHAR columns.
 	StringKeys bool
+	// DefersInsertChecks switches hotsplit_check_inserts off in each session.
+	DefersInsertChecks bool
 	// WithIndex adds a secondary index on (seller_id, created_at) to the orders.
 	WithIndex bool
 	// PartitionCount is hotsplit's initial number of partitions; zero selects its default.
 	PartitionCount int
 }
 
-// CreateSchema creates the database and its tables, in one table group if the
-// server has table groups.
+// Table is the part of a CREATE TABLE statement from the name to the closing parenthesis, and its partition key.
+type Table struct{ Definition, PartitionColumns string }
+
+// CreateSchema implements bench.Driver.
 func (d *Driver) CreateSchema(ctx context.Context) error {
+	const partitionColumns = "seller_id, order_id"
+	orders := fmt.Sprintf(createOrdersFormat, d.GetKeyType())
+	if d.WithIndex {
+		orders = strings.TrimSuffix(orders, ")") + ", KEY by_created_at (seller_id, created_at))"
+	}
+	items := fmt.Sprintf(createItemsFormat, d.GetKeyType())
+	return d.CreateTables(ctx, Table{orders, partitionColumns}, Table{items, partitionColumns})
+}
+
+// CreateTables creates the database and tables, in one table group if the server has table groups.
+func (d *Driver) CreateTables(ctx context.Context, tables ...Table) error {
 	if !databaseNamePattern.MatchString(d.Database) {
 		return fmt.Errorf("invalid --database %q: expected 1 to 48 letters, digits and underscores", d.Database)
 	}
@@ -69,25 +85,29 @@ func (d *Driver) CreateSchema(ctx context.Context) error {
 	if err := connection.ExecuteText("CREATE DATABASE `" + d.Database + "`"); err != nil {
 		return fmt.Errorf("%w; only the default database, %s, is replaced", err, DefaultDatabase)
 	}
-	partitionClause := " PARTITION BY KEY (seller_id, order_id)"
-	if d.PartitionCount > 0 {
-		partitionClause += fmt.Sprintf(" PARTITIONS %d", d.PartitionCount)
-	}
-	partitionClause += " TABLEGROUP = `" + d.Database + "`"
-	if err := connection.ExecuteText("CREATE TABLEGROUP `" + d.Database + "`"); GetErrorCode(err) == syntaxError {
-		partitionClause = ""
-	} else if err != nil {
+	err := connection.ExecuteText("CREATE TABLEGROUP `" + d.Database + "`")
+	hasGroups := GetErrorCode(err) != syntaxError
+	if hasGroups && err != nil {
 		return err
 	}
-	for _, format := range []string{createOrdersFormat, createItemsFormat} {
-		if err := errors.Join(ctx.Err(), connection.ExecuteText(fmt.Sprintf(format, "`"+d.Database+"`", d.GetKeyType())+partitionClause)); err != nil {
+	for _, table := range tables {
+		statement := "CREATE TABLE `" + d.Database + "`." + table.Definition
+		if hasGroups {
+			statement += d.formatPartitionClause(table)
+		}
+		if err := errors.Join(ctx.Err(), connection.ExecuteText(statement)); err != nil {
 			return err
 		}
 	}
-	if d.WithIndex {
-		return connection.ExecuteText("CREATE INDEX by_created_at ON `" + d.Database + "`.orders (seller_id, created_at)")
-	}
 	return nil
+}
+
+func (d *Driver) formatPartitionClause(table Table) string {
+	clause := " PARTITION BY KEY (" + table.PartitionColumns + ")"
+	if d.PartitionCount > 0 {
+		clause += fmt.Sprintf(" PARTITIONS %d", d.PartitionCount)
+	}
+	return clause + " TABLEGROUP = `" + d.Database + "`"
 }
 
 // GetKeyType returns the SQL type of seller_id and order_id.

@@ -6,11 +6,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/bench"
 )
 
-// The arguments of both formats are the database and the type of the key columns.
+// The argument of both formats is the type of the key columns.
 const (
-	createOrdersFormat = `CREATE TABLE %[1]s.orders (
-  seller_id %[2]s NOT NULL,
-  order_id %[2]s NOT NULL,
+	createOrdersFormat = `orders (
+  seller_id %[1]s NOT NULL,
+  order_id %[1]s NOT NULL,
   buyer_id BIGINT NOT NULL,
   total DECIMAL(12,2) NOT NULL,
   created_at DATETIME NOT NULL,
@@ -18,9 +18,9 @@ const (
   version INT NOT NULL,
   token BIGINT NOT NULL,
   PRIMARY KEY (seller_id, order_id))`
-	createItemsFormat = `CREATE TABLE %[1]s.order_items (
-  seller_id %[2]s NOT NULL,
-  order_id %[2]s NOT NULL,
+	createItemsFormat = `order_items (
+  seller_id %[1]s NOT NULL,
+  order_id %[1]s NOT NULL,
   item_index INT NOT NULL,
   product_id BIGINT NOT NULL,
   quantity INT NOT NULL,

@@ -68,6 +68,9 @@ func (c *change) compileMatches(where *ast.Where, orderBy ast.OrderBy, limit *as
 	}
 	c.checkPrivileges(privilege, where != nil || len(orderBy) > 0)
 	c.compileWhere(where)
+	for _, changed := range c.targets {
+		changed.readOptions.Lock = kvclient.ForUpdate
+	}
 	for _, joined := range c.from.tables {
 		for index, field := range joined.fields {
 			// Unnamed, so that ORDER BY resolves to the tables, and unconverted.

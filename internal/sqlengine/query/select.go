@@ -1,8 +1,6 @@
 package query
 
 import (
-	"strings"
-
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -33,9 +31,9 @@ func (s *scope) compileQuery(node ast.SelectStatement) *scalar.Relation {
 }
 
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
-	s.recordLock(node.Lock)
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)
+	s.recordLock(node.Lock, s.from.tables)
 	s.compileWhere(node.Where)
 
 	s.grouping = newGrouping(s)
@@ -68,17 +66,6 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	}
 	return &scalar.Relation{
 		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
-	}
-}
-
-// recordLock notes a locking clause. A transaction validates all of its reads, so
-// the clause matters only outside one.
-func (s *scope) recordLock(lock *ast.Lock) {
-	if lock == nil || lock.Type == "" {
-		return
-	}
-	if s.IsLocking = true; strings.HasSuffix(lock.Type, " skip locked") {
-		s.Fail(syntax.NewUnsupportedError("SKIP LOCKED: transactions are optimistic and hold no row locks"))
 	}
 }
 

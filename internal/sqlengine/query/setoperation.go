@@ -14,9 +14,8 @@ type rowCallback = func([]rowcodec.Value) error
 
 // compileSetOperation compiles UNION, INTERSECT or EXCEPT.
 func (s *scope) compileSetOperation(node *ast.SetOp) *scalar.Relation {
-	s.recordLock(node.Lock)
 	s.declareCommonTables(node.With)
-	left, right := s.compileSibling(node.Left, s.commonTables), s.compileSibling(node.Right, s.commonTables)
+	left, right := s.compileSibling(node.Left, s.commonTables), s.compileSibling(getRightOperand(node), s.commonTables)
 	if !s.checkColumnCounts(left, right) {
 		return left
 	}

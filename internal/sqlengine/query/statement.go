@@ -64,6 +64,8 @@ type Statement struct {
 	Client        *kvclient.Client
 	// Transaction is nil only for a query whose reads are not validated.
 	Transaction *kvclient.Transaction
+	// QueryText, if set for a SELECT, limits validation to the columns that it can read.
+	QueryText string
 	// IsAutocommit lets a write that reads nothing bypass Transaction.
 	IsAutocommit bool
 	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.
@@ -143,13 +145,6 @@ func (s *Statement) FilterRelation(relation *scalar.Relation, condition ast.Expr
 
 // ReadsStoredTables reports whether the compiled statement reads from the stores.
 func (s *Statement) ReadsStoredTables() bool { return len(s.storedTables) > 0 }
-
-func (s *Statement) getExecutor() kvclient.Executor {
-	if s.Transaction == nil {
-		return s.Client
-	}
-	return s.Transaction
-}
 
 // retainForWrite appends a copy of row to rows. It refuses early a number of rows
 // that no transaction could hold.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 )
@@ -39,6 +40,9 @@ type table struct {
 	limit int
 	// isOrdered says that the current run produces rows in order.
 	isOrdered bool
+
+	readOptions      kvclient.ReadOptions
+	hasUnusedColumns bool // readOptions.UnusedColumns is computed.
 
 	runCount int
 	cache    *rowCache

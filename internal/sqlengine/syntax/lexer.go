@@ -26,8 +26,11 @@ const (
 	ExtensionCommentPrefix = "/*!99999"
 )
 
-// forSharePattern matches the spelling of LOCK IN SHARE MODE that the library lacks.
-var forSharePattern = regexp.MustCompile(`^(?i)FOR\s+SHARE\b`)
+// ForShareMarker is the first table of a FOR UPDATE OF clause that stands for FOR SHARE, which the
+// library lacks. A table name cannot end with a space.
+const ForShareMarker = "for share "
+
+var forSharePattern = regexp.MustCompile(`^(?i)FOR\s+SHARE(\s+OF)?\b`)
 
 var temporalLiteralPattern = regexp.MustCompile(`^(?i)(DATE|TIME|TIMESTAMP)\s*('[-+0-9:./ T]+')`)
 
@@ -127,8 +130,11 @@ func (l *lexer) scanNext() error {
 		l.replaceWithSpace(1)
 		return nil
 	case character|0x20 == 'f' && forSharePattern.MatchString(rest):
-		l.output = append(l.output, "LOCK IN SHARE MODE"...)
-		l.position += len(forSharePattern.FindString(rest))
+		match := forSharePattern.FindStringSubmatch(rest)
+		if l.output = append(l.output, "FOR UPDATE OF `"+ForShareMarker+"`"...); match[1] != "" {
+			l.output = append(l.output, ',')
+		}
+		l.position += len(match[0])
 		return nil
 	case (character|0x20 == 'd' || character|0x20 == 't') && l.scanTemporalLiteral(rest):
 		return nil

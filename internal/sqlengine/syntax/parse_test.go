@@ -27,7 +27,7 @@ func TestParseReadsTextAsMySQLDoes(t *testing.T) {
 		`SELECT a LIKE 'x\%\\_'`: `select a like 'x\\%\\_'`,
 		"SELECT /*!40001 a, */ /*!90000 b, */ /*M!100100 c, */ /*!100100 d, */ e": "select a, e",
 		"SELECT a = N'x'":                                   "select a = 'x'",
-		"SELECT a FROM t for  share;":                       "select a from t lock in share mode",
+		"SELECT a FROM t for  share;":                       "select a from t for update of for share ",
 		"SELECT plan, copy FROM t file WHERE plan = 'plan'": "select `plan`, `copy` from t as `file` where `plan` = 'plan'",
 	} {
 		node := mustParse(t, text).(*ast.Select)

@@ -1,0 +1,62 @@
+package rowlock
+
+// grantWaiters grants the lock of e in queue order, as far as it can, and deletes e if it is unused.
+func (t *Table) grantWaiters(e *entry) {
+	if len(e.waiters) > 0 && e.waiters[0].preemptsIncrements {
+		t.revokeWaitingIncrements(e)
+	}
+	isFree := len(e.holders) == 0 && len(e.passedOn) == 0
+	if isFree {
+		e.hasFailedCommit = false
+	}
+	for len(e.waiters) > 0 {
+		// A waiter under a prefix repeats its request for its own key.
+		if first := e.waiters[0]; first.isUnderPrefix && isFree {
+			t.wakeWaiter(first)
+		} else if e.isGrantable(first) {
+			t.grantGroup(e)
+		} else {
+			break
+		}
+	}
+	if len(e.holders) == 0 && len(e.passedOn) == 0 && len(e.waiters) == 0 {
+		t.entries.Delete(indexItem{key: e.key})
+	}
+}
+
+func (t *Table) wakeWaiter(waiter *claim) {
+	waiter.entry.removeClaim(waiter)
+	t.woken = append(t.woken, waiter.owner.id)
+}
+
+// grantGroup grants the first waiter. Increment and Blind waiters do not read the row, so
+// those up to the next reader are regrouped by mode. In strict order a mix of both would
+// take one log write for every other waiter.
+func (t *Table) grantGroup(e *entry) {
+	group := []*claim{e.waiters[0]}
+	if mode := group[0].mode; mode == Increment || mode == Blind {
+		for _, waiter := range e.waiters[1:] {
+			if waiter.mode != Increment && waiter.mode != Blind {
+				break
+			}
+			if waiter.mode == mode && e.isGrantable(waiter) {
+				group = append(group, waiter)
+			}
+		}
+	}
+	for _, waiter := range group {
+		t.wakeWaiter(waiter)
+		e.addHolder(waiter)
+	}
+}
+
+// revokeWaitingIncrements lets a transaction read a row that it has incremented. With exclusive
+// locks it would have had the row first, and the other holders may be waiting for its other locks.
+func (t *Table) revokeWaitingIncrements(e *entry) {
+	for index := len(e.holders) - 1; index >= 0; index-- {
+		if c := e.holders[index]; c.mode == Increment && c.wait != nil && c.writeCount == 0 {
+			e.removeClaim(c)
+			t.dropIfIdle(c.owner)
+		}
+	}
+}
