@@ -51,7 +51,7 @@ func (s *lockSet) markRequest(request *protocol.WriteRequest) *protocol.WriteReq
 // acquireDuringCommit waits for one lock, and extends the deadline of op by the wait.
 func (s *lockSet) acquireDuringCommit(op *operation, key []byte, lock heldLock) error {
 	start := time.Now()
-	request := &protocol.LockRequest{Keys: [][]byte{key}, Mode: lock.mode, Increments: lock.increments, AcceptsProposed: true}
+	request := &protocol.LockRequest{Keys: [][]byte{key}, Mode: lock.mode, Increments: lock.increments}
 	_, err := s.acquireKey(op.ctx, request, getLockWaitTimeout(op.ctx))
 	op.deadline, op.isSheddable = op.deadline.Add(time.Since(start)), false
 	return err

@@ -79,8 +79,8 @@ func (s *lockSet) recordOutcome(request *protocol.LockRequest, key []byte, outco
 // acquireKey waits up to timeout for the only key of request, in the order of arrival.
 //
 // A deadlock is found by edge chasing. Each waiter publishes, on the locks that it holds, the
-// owners above its own id that it waits for. So only the largest id of a cycle returns to its
-// owner, which is the one victim.
+// owners that it waits for, and its own waiters learn those above its id. So only the largest
+// id of a cycle returns to its owner, which is the one victim.
 func (s *lockSet) acquireKey(
 	ctx context.Context, request *protocol.LockRequest, timeout time.Duration,
 ) (outcome *protocol.LockOutcome, err error) {
@@ -94,8 +94,7 @@ func (s *lockSet) acquireKey(
 			break
 		}
 		awaited, remaining := outcome.AwaitedOwners, time.Until(deadline)
-		position, isAwaited := slices.BinarySearch(awaited, s.owner)
-		if outcome = nil; isAwaited {
+		if outcome = nil; slices.Contains(awaited, s.owner) {
 			s.client.deadlocks.Inc()
 			err = errDeadlock
 			break
@@ -103,7 +102,7 @@ func (s *lockSet) acquireKey(
 			err = errLockWaitTimeout
 			break
 		}
-		s.publishWait(&protocol.LockWait{AwaitedOwners: awaited[position:]})
+		s.publishWait(&protocol.LockWait{AwaitedOwners: awaited})
 		// One confirmation after the statement began makes its read linearizable.
 		request.ConfirmsLeadership, request.KnownAwaitedOwners = false, awaited
 		request.PollTimeoutMs = toPollTimeout(min(remaining, renewalInterval))

@@ -265,7 +265,7 @@ type LockRequest struct {
 	PollTimeoutMs uint32 `protobuf:"varint,8,opt,name=poll_timeout_ms,json=pollTimeoutMs,proto3" json:"poll_timeout_ms,omitempty"`
 	// The row may be that of a commit which is proposed but not yet applied.
 	AcceptsProposed bool `protobuf:"varint,9,opt,name=accepts_proposed,json=acceptsProposed,proto3" json:"accepts_proposed,omitempty"`
-	// Revokes the LOCK_INCREMENT of holders that are waiting for another lock.
+	// Revokes the LOCK_INCREMENT of holders that wait for the owner.
 	PreemptsIncrements bool `protobuf:"varint,10,opt,name=preempts_increments,json=preemptsIncrements,proto3" json:"preempts_increments,omitempty"`
 	// The leader first confirms its term with a quorum, which makes the read linearizable.
 	ConfirmsLeadership bool `protobuf:"varint,11,opt,name=confirms_leadership,json=confirmsLeadership,proto3" json:"confirms_leadership,omitempty"`
@@ -419,7 +419,7 @@ func (x *LockRequest) GetKnownAwaitedOwners() []uint64 {
 // LockWait describes a waiting owner to those that wait for it.
 type LockWait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owners with a larger id for which it waits, directly or through smaller ids than theirs.
+	// Its latest LockOutcome.awaited_owners.
 	AwaitedOwners []uint64 `protobuf:"fixed64,1,rep,packed,name=awaited_owners,json=awaitedOwners,proto3" json:"awaited_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -475,7 +475,8 @@ type LockOutcome struct {
 	IsProposed bool `protobuf:"varint,5,opt,name=is_proposed,json=isProposed,proto3" json:"is_proposed,omitempty"`
 	// For LOCK_INCREMENT: the increments of the other holders.
 	OtherIncrements []*ColumnIncrement `protobuf:"bytes,6,rep,name=other_increments,json=otherIncrements,proto3" json:"other_increments,omitempty"`
-	// For a waiter with other locks: the holders and their LockWait.awaited_owners.
+	// For a waiter with other locks, ascending: the holders that wait themselves, and
+	// those of their LockWait.awaited_owners that are larger than they are.
 	AwaitedOwners []uint64 `protobuf:"fixed64,7,rep,packed,name=awaited_owners,json=awaitedOwners,proto3" json:"awaited_owners,omitempty"`
 	// Not granted, but the holder has prepared its commit and may already be acknowledged.
 	IsHolderPrepared bool `protobuf:"varint,8,opt,name=is_holder_prepared,json=isHolderPrepared,proto3" json:"is_holder_prepared,omitempty"`

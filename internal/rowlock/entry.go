@@ -95,9 +95,10 @@ func (e *entry) findClaim(o *owner) *claim {
 	return nil
 }
 
-// isReadableBy reports whether c can start from the row as the commits of passedOn leave it.
+// isReadableBy reports whether c can start from the row as the commits of passedOn leave it. A
+// commit that does not validate the row cannot: it would succeed before one of them is retried.
 func (e *entry) isReadableBy(c *claim) bool {
-	return len(e.passedOn) == 0 || c.acceptsProposed && !e.hasFailedCommit
+	return len(e.passedOn) == 0 || c.acceptsProposed && !e.hasFailedCommit && (c.mode == Exclusive || c.mode == Shared)
 }
 
 // isGrantable reports whether c is compatible with the locks of other owners.
@@ -185,9 +186,10 @@ func (e *entry) describeGrant(held *claim) *protocol.LockOutcome {
 func (e *entry) describeWait(waiter *claim) *protocol.LockOutcome {
 	outcome := &protocol.LockOutcome{}
 	if waiter.hasOtherLocks {
-		for _, c := range e.holders {
+		for _, c := range slices.Concat(e.passedOn, e.holders) {
 			if c.wait != nil && c.owner != waiter.owner {
-				outcome.AwaitedOwners = append(append(outcome.AwaitedOwners, c.owner.id), c.wait.AwaitedOwners...)
+				firstLarger, _ := slices.BinarySearch(c.wait.AwaitedOwners, c.owner.id)
+				outcome.AwaitedOwners = append(append(outcome.AwaitedOwners, c.owner.id), c.wait.AwaitedOwners[firstLarger:]...)
 			}
 		}
 	}

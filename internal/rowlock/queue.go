@@ -50,11 +50,11 @@ func (t *Table) grantGroup(e *entry) {
 	}
 }
 
-// revokeWaitingIncrements lets a transaction read a row that it has incremented. With exclusive
-// locks it would have had the row first, and the other holders may be waiting for its other locks.
+// revokeWaitingIncrements lets the first waiter read a row that it has incremented, although other
+// holders wait for it. With exclusive locks that deadlock would not have formed.
 func (t *Table) revokeWaitingIncrements(e *entry) {
 	for index := len(e.holders) - 1; index >= 0; index-- {
-		if c := e.holders[index]; c.mode == Increment && c.wait != nil && c.writeCount == 0 {
+		if c := e.holders[index]; c.mode == Increment && slices.Contains(c.wait.GetAwaitedOwners(), e.waiters[0].owner.id) {
 			e.removeClaim(c)
 			t.dropIfIdle(c.owner)
 		}

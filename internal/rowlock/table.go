@@ -149,7 +149,9 @@ func (t *Table) enqueue(waiter, held *claim) {
 	e, position := waiter.entry, len(waiter.entry.waiters)
 	t.Withdraw(waiter.owner.id)
 	if held != nil {
-		position = e.upgradeCount
+		if position = 0; held.mode == Increment {
+			position = e.upgradeCount
+		}
 		e.upgradeCount++
 	}
 	e.waiters, waiter.owner.waiting = slices.Insert(e.waiters, position, waiter), waiter

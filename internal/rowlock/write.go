@@ -69,7 +69,7 @@ func (t *Table) StartWrite(
 }
 
 func (w *Write) takeBlindLock(e *entry) bool {
-	c := &claim{entry: e, mode: Blind, acceptsProposed: true}
+	c := &claim{entry: e, mode: Blind}
 	if len(e.waiters) > 0 || !e.isGrantable(c) {
 		return false
 	}

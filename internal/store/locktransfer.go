@@ -26,7 +26,7 @@ type lockTransfer struct {
 	fetched atomic.Pointer[lockScope]
 	// Guarded by rowLocks.mu.
 	continuations []func()            // Of the fetch in progress.
-	formerMembers []*protocol.Replica // Those before the last removal of a replica.
+	formerMembers []*protocol.Replica // Removed at or shortly before removalTime.
 	removalTime   time.Duration
 }
 
@@ -47,7 +47,15 @@ func (r *replica) recordFormerMembers(next *protocol.Descriptor) {
 	if members := r.getPartition().Replicas; len(next.Replicas) < len(members) {
 		r.store.rowLocks.mu.Lock()
 		defer r.store.rowLocks.mu.Unlock()
-		r.locks.formerMembers, r.locks.removalTime = members, time.Since(r.store.start)
+		now := time.Since(r.store.start)
+		if now > r.locks.removalTime+rowlock.Lease {
+			r.locks.formerMembers = nil
+		}
+		for _, member := range members {
+			if next.FindReplicaOnStore(member.StoreId) == nil {
+				r.locks.formerMembers, r.locks.removalTime = append(r.locks.formerMembers, member), now
+			}
+		}
 	}
 }
 
