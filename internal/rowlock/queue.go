@@ -1,5 +1,7 @@
 package rowlock
 
+import "slices"
+
 // grantWaiters grants the lock of e in queue order, as far as it can, and deletes e if it is unused.
 func (t *Table) grantWaiters(e *entry) {
 	if len(e.waiters) > 0 && e.waiters[0].preemptsIncrements {

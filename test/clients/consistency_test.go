@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/cluster"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/testmysql"
 )
 
 const (
@@ -128,8 +129,10 @@ func TestGeneratedIDSkipsExplicitValues(t *testing.T) {
 		f.Execute(f.db, insert)
 		f.Execute(other, "INSERT INTO tickets SELECT MAX(id) + 1, 0 FROM tickets WHERE n = 1")
 	}
+	// By default the explicit insert would wait for the transaction.
+	deferring := testmysql.Open(t, f.FormatDSN(0, "shop")+"?hotsplit_check_inserts=OFF")
 	insertInTransaction := func(usesID bool) error {
-		transaction, err := f.db.BeginTx(t.Context(), nil)
+		transaction, err := deferring.BeginTx(t.Context(), nil)
 		requireNoError(t, err)
 		result, err := transaction.Exec(insert)
 		requireNoError(t, err)
