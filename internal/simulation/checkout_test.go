@@ -39,14 +39,22 @@ func getProductID(product int) rowID {
 	return rowID{table: "products", seller: max(hotSeller, int64(product)), id: int64(product)}
 }
 
-func (w *checkoutWorkload) loadRows(r *router) {
-	for product := range productCount {
-		_, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.Insert, getProductID(product), 0))
-		requireSuccess("load the products", err)
+// loadProducts runs with the first step, so that a scenario without clients has no products.
+func (w *checkoutWorkload) loadProducts(r *router) bool {
+	for product := 0; product < productCount && !w.isLoaded; product++ {
+		_, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.InsertIgnore, getProductID(product), 0))
+		if r.classify(err) != acknowledged {
+			return false
+		}
 	}
+	w.isLoaded = true
+	return true
 }
 
 func (w *checkoutWorkload) runStep(r *router) bool {
+	if !w.loadProducts(r) {
+		return false
+	}
 	p := &purchase{
 		id:       rowID{table: "purchases", seller: hotSeller, id: int64(len(w.purchases))},
 		products: chooseOne([]int{0}, []int{0}, []int{0, 1}, []int{0, 2}), seenCounts: map[int]int64{}, outcome: unknown,

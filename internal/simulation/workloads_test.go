@@ -44,10 +44,7 @@ func newWorkloads(c *cluster) *workloads {
 	}
 }
 
-func (w *workloads) loadRows(r *router) {
-	w.bank.loadRows(r)
-	w.checkouts.loadRows(r)
-}
+func (w *workloads) loadRows(r *router) { w.bank.loadRows(r) }
 
 func (w *workloads) start(thinkTime time.Duration) { w.thinkTime = thinkTime }
 

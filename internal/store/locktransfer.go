@@ -24,10 +24,15 @@ const (
 // term, and after a merge, the leader takes them from the other replicas' stores.
 type lockTransfer struct {
 	fetched atomic.Pointer[lockScope]
-	// Guarded by rowLocks.mu.
-	continuations []func()            // Of the fetch in progress.
-	formerMembers []*protocol.Replica // Removed at or shortly before removalTime.
-	removalTime   time.Duration
+	// continuations wait for the fetch in progress. Guarded by rowLocks.mu.
+	continuations []func()
+}
+
+// removedReplica may have led partition, and may have its locks until they expire.
+type removedReplica struct {
+	*protocol.Replica
+	partition *protocol.Descriptor
+	expiry    time.Duration
 }
 
 // lockScope is a term of a replica and the end of its span.
@@ -44,17 +49,12 @@ func (r *replica) hasRowLocks() bool {
 
 // recordFormerMembers keeps a leader that a move has removed reachable for fetchRowLocks.
 func (r *replica) recordFormerMembers(next *protocol.Descriptor) {
-	if members := r.getPartition().Replicas; len(next.Replicas) < len(members) {
-		r.store.rowLocks.mu.Lock()
-		defer r.store.rowLocks.mu.Unlock()
-		now := time.Since(r.store.start)
-		if now > r.locks.removalTime+rowlock.Lease {
-			r.locks.formerMembers = nil
-		}
-		for _, member := range members {
-			if next.FindReplicaOnStore(member.StoreId) == nil {
-				r.locks.formerMembers, r.locks.removalTime = append(r.locks.formerMembers, member), now
-			}
+	l, partition, now := &r.store.rowLocks, r.getPartition(), time.Since(r.store.start)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, member := range partition.Replicas {
+		if next.FindReplicaOnStore(member.StoreId) == nil {
+			l.removed = append(l.removed, removedReplica{member, partition, now + rowlock.Lease})
 		}
 	}
 }
@@ -69,9 +69,9 @@ func (r *replica) fetchRowLocks(continuation func()) {
 	if r.locks.continuations = append(r.locks.continuations, continuation); len(r.locks.continuations) > 1 {
 		return
 	}
-	for _, former := range r.locks.formerMembers {
-		if time.Since(s.start) < r.locks.removalTime+rowlock.Lease && partition.FindReplicaOnStore(former.StoreId) == nil {
-			members = append(slices.Clip(members), former)
+	for _, former := range l.removed {
+		if former.partition.Overlaps(partition) && partition.FindReplicaOnStore(former.StoreId) == nil {
+			members = append(slices.Clip(members), former.Replica)
 		}
 	}
 	// Not a task of the store: the continuations must run, and refuse their requests, even if it is closed.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,8 @@ type rowLocks struct {
 	mu    sync.Mutex
 	table *rowlock.Table // Guarded by mu.
 	// polls holds the unanswered request of each waiter, by owner. Guarded by mu.
-	polls map[uint64]*lockCall
+	polls   map[uint64]*lockCall
+	removed []removedReplica // Guarded by mu.
 
 	requestCount, waitCount, expiredCount atomic.Uint64
 }
@@ -53,7 +55,9 @@ func resumeLockCalls(calls []*lockCall) {
 func (s *Store) runLockExpiry() {
 	for l := &s.rowLocks; wait.Sleep(s.ctx, lockExpiryInterval) == nil; {
 		l.mu.Lock()
-		l.expiredCount.Add(uint64(l.table.Expire(time.Since(s.start))))
+		now := time.Since(s.start)
+		l.expiredCount.Add(uint64(l.table.Expire(now)))
+		l.removed = slices.DeleteFunc(l.removed, func(former removedReplica) bool { return former.expiry <= now })
 		resumeLockCalls(l.unlock())
 	}
 }
