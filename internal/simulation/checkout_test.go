@@ -21,6 +21,7 @@ const productCount = 3
 type checkoutWorkload struct {
 	// isWellBehaved keeps clients from losing locks, and from locking rows in an order that can deadlock.
 	isWellBehaved bool
+	isLoaded      bool
 	purchases     []*purchase
 	// minCounts holds a lower bound on each product's count, from the purchases that have ended.
 	minCounts [productCount]int64

@@ -94,6 +94,9 @@ func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statemen
 		return err
 	}
 	x.hasUsedTable = true
+	if statement.IsForUpdate && x.getCharacteristics().isReadOnly {
+		return errReadOnly
+	}
 	statement.Transaction = x.GetReadTransaction(statement.IsLocking)
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:

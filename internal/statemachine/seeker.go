@@ -25,10 +25,10 @@ func NewSeeker(db *pebble.DB) *Seeker { return &Seeker{db: db} }
 
 // NewIterator returns the iterator with which a ReadPlan executes request.
 func (s *Seeker) NewIterator(request *protocol.ReadRequest) (*pebble.Iterator, error) {
-	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 || request.ProbedPrefix != nil {
+	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 {
 		return s.db.NewIter(nil)
 	}
-	return s.newFilteredIterator(&blocksummary.Filter{Key: request.Key})
+	return s.newFilteredIterator(&blocksummary.Filter{Key: request.Key, Prefix: request.ProbedPrefix})
 }
 
 // newFilteredIterator returns an iterator that is bounded for a seek of filter.Key.

@@ -30,6 +30,7 @@ func (s *scope) recordLock(lock *ast.Lock, tables []*table) {
 	case strings.HasSuffix(lock.Type, " nowait"):
 		options.Policy = kvclient.NoWait
 	}
+	s.IsForUpdate = s.IsForUpdate || options.Lock == kvclient.ForUpdate
 	if len(names) > 0 {
 		tables = nil
 	}

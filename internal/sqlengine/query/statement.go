@@ -75,8 +75,8 @@ type Statement struct {
 	// IsPreparing means that the parameters are placeholders and nothing will run.
 	IsPreparing bool
 
-	// IsLocking is set by compilation for FOR UPDATE or FOR SHARE.
-	IsLocking bool
+	// IsLocking is set by compilation for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
+	IsLocking, IsForUpdate bool
 	// FoundRowCount includes the rows before an OFFSET, and with SQL_CALC_FOUND_ROWS those after the LIMIT.
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
