@@ -711,8 +711,10 @@ type LockClaim struct {
 	Mode             LockMode               `protobuf:"varint,4,opt,name=mode,proto3,enum=hotsplit.LockMode" json:"mode,omitempty"`
 	Increments       []*ColumnIncrement     `protobuf:"bytes,5,rep,name=increments,proto3" json:"increments,omitempty"`
 	RemainingLeaseMs uint32                 `protobuf:"varint,6,opt,name=remaining_lease_ms,json=remainingLeaseMs,proto3" json:"remaining_lease_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The waiter had a weaker lock when it arrived.
+	IsUpgrade     bool `protobuf:"varint,7,opt,name=is_upgrade,json=isUpgrade,proto3" json:"is_upgrade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockClaim) Reset() {
@@ -785,6 +787,13 @@ func (x *LockClaim) GetRemainingLeaseMs() uint32 {
 		return x.RemainingLeaseMs
 	}
 	return 0
+}
+
+func (x *LockClaim) GetIsUpgrade() bool {
+	if x != nil {
+		return x.IsUpgrade
+	}
+	return false
 }
 
 type TakeLocksResponse struct {
@@ -891,7 +900,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"has_waited\x18\x05 \x01(\bR\thasWaited\":\n" +
 	"\x10TakeLocksRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xa7\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xc6\x02\n" +
 	"\tLockClaim\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.hotsplit.LockClaim.StateR\x05state\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -900,7 +909,9 @@ const file_rowlock_proto_rawDesc = "" +
 	"\n" +
 	"increments\x18\x05 \x03(\v2\x19.hotsplit.ColumnIncrementR\n" +
 	"increments\x12,\n" +
-	"\x12remaining_lease_ms\x18\x06 \x01(\rR\x10remainingLeaseMs\"0\n" +
+	"\x12remaining_lease_ms\x18\x06 \x01(\rR\x10remainingLeaseMs\x12\x1d\n" +
+	"\n" +
+	"is_upgrade\x18\a \x01(\bR\tisUpgrade\"0\n" +
 	"\x05State\x12\v\n" +
 	"\aWAITING\x10\x00\x12\v\n" +
 	"\aHOLDING\x10\x01\x12\r\n" +

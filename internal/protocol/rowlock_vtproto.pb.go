@@ -213,6 +213,7 @@ func (m *LockClaim) CloneVT() *LockClaim {
 	r.Owner = m.Owner
 	r.Mode = m.Mode
 	r.RemainingLeaseMs = m.RemainingLeaseMs
+	r.IsUpgrade = m.IsUpgrade
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -559,6 +560,9 @@ func (this *LockClaim) EqualVT(that *LockClaim) bool {
 		}
 	}
 	if this.RemainingLeaseMs != that.RemainingLeaseMs {
+		return false
+	}
+	if this.IsUpgrade != that.IsUpgrade {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1108,6 +1112,16 @@ func (m *LockClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUpgrade {
+		i--
+		if m.IsUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RemainingLeaseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingLeaseMs))
 		i--
@@ -1403,6 +1417,9 @@ func (m *LockClaim) SizeVT() (n int) {
 	}
 	if m.RemainingLeaseMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingLeaseMs))
+	}
+	if m.IsUpgrade {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2796,6 +2813,26 @@ func (m *LockClaim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4259,6 +4296,26 @@ func (m *LockClaim) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

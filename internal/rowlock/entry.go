@@ -187,9 +187,13 @@ func (e *entry) describeWait(waiter *claim) *protocol.LockOutcome {
 	outcome := &protocol.LockOutcome{}
 	if waiter.hasOtherLocks {
 		for _, c := range slices.Concat(e.passedOn, e.holders) {
-			if c.wait != nil && c.owner != waiter.owner {
-				firstLarger, _ := slices.BinarySearch(c.wait.AwaitedOwners, c.owner.id)
-				outcome.AwaitedOwners = append(append(outcome.AwaitedOwners, c.owner.id), c.wait.AwaitedOwners[firstLarger:]...)
+			switch awaited := c.wait.GetAwaitedOwners(); {
+			case c.wait == nil || c.owner == waiter.owner:
+			case c.mode == Increment && waiter.preemptsIncrements: // It is revoked, never made the victim.
+				outcome.AwaitedOwners = append(outcome.AwaitedOwners, awaited...)
+			default:
+				firstLarger, _ := slices.BinarySearch(awaited, c.owner.id)
+				outcome.AwaitedOwners = append(append(outcome.AwaitedOwners, c.owner.id), awaited[firstLarger:]...)
 			}
 		}
 	}

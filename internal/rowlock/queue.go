@@ -4,8 +4,10 @@ import "slices"
 
 // grantWaiters grants the lock of e in queue order, as far as it can, and deletes e if it is unused.
 func (t *Table) grantWaiters(e *entry) {
-	if len(e.waiters) > 0 && e.waiters[0].preemptsIncrements {
-		t.revokeWaitingIncrements(e)
+	for _, waiter := range e.waiters[:e.upgradeCount] {
+		if waiter.preemptsIncrements {
+			t.revokeWaitingIncrements(waiter)
+		}
 	}
 	isFree := len(e.holders) == 0 && len(e.passedOn) == 0
 	if isFree {
@@ -52,11 +54,13 @@ func (t *Table) grantGroup(e *entry) {
 	}
 }
 
-// revokeWaitingIncrements lets the first waiter read a row that it has incremented, although other
+// revokeWaitingIncrements lets waiter read a row that it has incremented, although other
 // holders wait for it. With exclusive locks that deadlock would not have formed.
-func (t *Table) revokeWaitingIncrements(e *entry) {
+func (t *Table) revokeWaitingIncrements(waiter *claim) {
+	e := waiter.entry
 	for index := len(e.holders) - 1; index >= 0; index-- {
-		if c := e.holders[index]; c.mode == Increment && slices.Contains(c.wait.GetAwaitedOwners(), e.waiters[0].owner.id) {
+		c := e.holders[index]
+		if c.mode == Increment && slices.Contains(c.wait.GetAwaitedOwners(), waiter.owner.id) {
 			e.removeClaim(c)
 			t.dropIfIdle(c.owner)
 		}

@@ -31,13 +31,13 @@ func (t *Table) HasWrites(start, end []byte) bool {
 func (t *Table) Export(start, end []byte, now time.Duration) (exported []*protocol.LockClaim) {
 	for _, e := range t.listEntries(start, end) {
 		for _, c := range slices.Collect(e.iterateClaims) {
-			state := c.state
+			state, isUpgrade := c.state, c.state == waiting && e.upgradeCount > 0
 			if e.removeClaim(c); c.owner == nil {
 				continue
 			}
 			exported = append(exported, &protocol.LockClaim{
 				State: state, Key: e.key, Owner: c.owner.id, Mode: c.mode, Increments: c.increments,
-				RemainingLeaseMs: uint32(max(c.expiry-now, 0).Milliseconds()),
+				RemainingLeaseMs: uint32(max(c.expiry-now, 0).Milliseconds()), IsUpgrade: isUpgrade,
 			})
 			if t.dropIfIdle(c.owner); state == waiting {
 				t.woken = append(t.woken, c.owner.id)
@@ -70,6 +70,9 @@ func (t *Table) Import(claims []*protocol.LockClaim, now time.Duration) {
 		case c.state == holding && isNew && (len(e.holders) == 0 || c.mode == e.holders[0].mode && c.mode != Exclusive):
 			e.addHolder(c)
 		case c.state == waiting && o.waiting == nil:
+			if imported.IsUpgrade && e.upgradeCount == len(e.waiters) {
+				e.upgradeCount++
+			}
 			e.waiters, o.waiting = append(e.waiters, c), c
 		}
 		t.dropIfIdle(o)
