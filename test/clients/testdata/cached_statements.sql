@@ -20,7 +20,7 @@ INSERT INTO order_items VALUES (7, 1, 1, 9), (7, 1, 2, 3), (7, 1, 5, 3) ON DUPLI
 SELECT * FROM orders WHERE seller_id = 7 AND order_id = 2;
 SELECT * FROM orders WHERE seller_id = '7' AND order_id = 3.0;
 SELECT Total, `note` AS text, orders.status state FROM orders WHERE seller_id = 7 AND order_id = 2;
-SELECT o.*, o.total FROM shop.orders AS o WHERE o.seller_id = 9 AND o.order_id = 1 FOR UPDATE;
+/* engine */ SELECT o.*, o.total FROM shop.orders AS o WHERE o.seller_id = 9 AND o.order_id = 1 FOR UPDATE;
 SELECT total FROM ORDERS WHERE seller_id = 7 AND order_id = 2 AND status = 'PAID ';
 SELECT total FROM orders WHERE seller_id = 7 AND order_id = 2 AND note IS NULL;
 SELECT total FROM orders WHERE seller_id = 7 AND order_id = 99;
