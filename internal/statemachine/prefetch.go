@@ -28,13 +28,14 @@ const (
 // prefetch changes no result, and one that fails or is dropped only costs time. It is safe for
 // concurrent use. See journal/parallel-apply.md.
 type Prefetcher struct {
-	seeker  *Seeker
-	workers *workerpool.Pool
+	seeker    *Seeker
+	scheduler *workerpool.Scheduler
+	workers   *workerpool.Pool
 }
 
 // NewPrefetcher returns a Prefetcher, which must be closed before the database of seeker.
 func NewPrefetcher(seeker *Seeker, scheduler *workerpool.Scheduler) *Prefetcher {
-	return &Prefetcher{seeker, scheduler.NewPool(prefetchWorkerCount, maxQueuedPrefetches)}
+	return &Prefetcher{seeker, scheduler, scheduler.NewPool(prefetchWorkerCount, maxQueuedPrefetches)}
 }
 
 // Close waits for the prefetches that have started.
@@ -73,7 +74,11 @@ func (p *Prefetcher) StartLoading(layout *protocol.KeyLayout, misses []CacheMiss
 // Load is like StartLoading, but takes part in the work and waits for its end.
 func (p *Prefetcher) Load(layout *protocol.KeyLayout, misses []CacheMiss) {
 	job := p.newJob(layout, misses)
-	p.addWorkers(job, job.countChunks()-1)
+	workerCount := job.countChunks()
+	if !p.scheduler.IsDiskActive() {
+		workerCount = p.scheduler.CountUsefulCPUs(seekCost * time.Duration(len(job.misses)))
+	}
+	p.addWorkers(job, workerCount-1)
 	job.loadChunks()
 	job.unfinishedChunks.Wait()
 }

@@ -49,7 +49,7 @@ func (s *Store) collectEngineMetrics(output chan<- prometheus.Metric) {
 	defer s.tasks.Done()
 	sink, counters := metricSink{output: output}, &s.metrics.engine
 	sink.addPebbleMetrics(s.db.Metrics())
-	sink.addCounter("table_reads", "Random reads of table files, from the disk or the page cache.",
+	sink.addCounter("table_reads", "Random reads of table files that waited for the disk.",
 		float64(counters.readCount.Load()))
 	sink.addCounter("table_read_bytes", "Bytes of those reads.", float64(counters.readBytes.Load()))
 	sink.addCounter("table_read_seconds", "Duration of those reads.",

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/osutil"
 )
 
-// observedFS reports the reads of Pebble's table files to the store's worker pools and metrics.
+// observedFS tells the store's worker pools and metrics when a read of a table file waits for the disk.
 type observedFS struct {
 	vfs.FS
 	store *Store
@@ -19,19 +21,23 @@ func (f observedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &observedFile{file, f.store, slices.Contains(options, vfs.RandomReadsOption)}, nil
+	return &observedFile{file, f.store, file.Fd(), slices.Contains(options, vfs.RandomReadsOption)}, nil
 }
 
 func (f observedFS) Unwrap() vfs.FS { return f.FS }
 
 type observedFile struct {
 	vfs.File
-	store *Store
+	store      *Store
+	descriptor uintptr
 	// isRandom is false for compactions and long scans, which open a file again for sequential reads.
 	isRandom bool
 }
 
 func (f *observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.descriptor != vfs.InvalidFd && osutil.ReadFromPageCache(f.descriptor, buffer, offset) {
+		return len(buffer), nil
+	}
 	start := time.Since(f.store.start)
 	f.store.workers.BeginDiskRead()
 	byteCount, err := f.File.ReadAt(buffer, offset)

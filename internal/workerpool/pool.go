@@ -18,22 +18,36 @@ const (
 	// backlogPerWorker is the CPU time that is worth waking another thread for.
 	backlogPerWorker = 300 * time.Microsecond
 	// If no queued task has started for stallTimeout, the running ones cost more than estimated.
-	stallTimeout = 5 * time.Millisecond
+	stallTimeout     = 5 * time.Millisecond
+	diskActivePeriod = 100 * time.Millisecond
 )
 
 // Scheduler sizes the pools that share some CPUs and a disk. It is safe for concurrent use.
 type Scheduler struct {
-	cpuCount      int
-	diskReadCount atomic.Int64
-	lastPool      atomic.Pointer[Pool]
+	cpuCount        int
+	diskReadCount   atomic.Int64
+	start           time.Time
+	diskActiveUntil atomic.Int64 // A duration since start.
+	lastPool        atomic.Pointer[Pool]
 }
 
 // NewScheduler returns a Scheduler without pools.
-func NewScheduler(cpuCount int) *Scheduler { return &Scheduler{cpuCount: cpuCount} }
+func NewScheduler(cpuCount int) *Scheduler {
+	return &Scheduler{cpuCount: cpuCount, start: time.Now()}
+}
+
+// CountUsefulCPUs returns over how many CPUs work that costs backlog is worth spreading.
+func (s *Scheduler) CountUsefulCPUs(backlog time.Duration) int {
+	return min(1+int(backlog/backlogPerWorker), s.cpuCount)
+}
+
+// IsDiskActive reports whether a disk read has begun lately, so that more are likely.
+func (s *Scheduler) IsDiskActive() bool { return int64(time.Since(s.start)) < s.diskActiveUntil.Load() }
 
 // BeginDiskRead lets each pool run one more task until EndDiskRead. Any goroutine may call it.
 func (s *Scheduler) BeginDiskRead() {
 	s.diskReadCount.Add(1)
+	s.diskActiveUntil.Store(int64(time.Since(s.start) + diskActivePeriod))
 	for p := s.lastPool.Load(); p != nil; p = p.previous {
 		p.mu.Lock()
 		p.startTasks()
@@ -93,10 +107,9 @@ func (p *Pool) Submit(cost time.Duration, run func()) (isAccepted bool) {
 }
 
 func (p *Pool) canStartTask() bool {
-	cpuCount := p.scheduler.cpuCount
-	limit := min(1+int(p.backlog/backlogPerWorker), cpuCount)
+	limit := p.scheduler.CountUsefulCPUs(p.backlog)
 	if p.isStalled {
-		limit = cpuCount + 1
+		limit = p.scheduler.cpuCount + 1
 	}
 	return len(p.queue) > 0 && p.runningCount < min(limit+int(p.scheduler.diskReadCount.Load()), p.maxWorkerCount)
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package osutil
+
+// ReadFromPageCache returns false: on this platform any read may wait for the disk.
+func ReadFromPageCache(uintptr, []byte, int64) bool { return false }
