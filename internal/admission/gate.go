@@ -88,12 +88,14 @@ type Gate struct {
 	running, waiting Usage
 	queues           []*Queue // Those with waiters, in the order of their turns.
 	isStopped        bool
-	released         recentCount // Over targetDelay.
+	released         recentCount   // Over targetDelay.
+	sheddingUntil    time.Duration // The latest of its queues'.
+	limitFraction    float64
 }
 
 // NewGate returns a Gate. The caller must call Run.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, start: time.Now(), wakeup: make(chan struct{}, 1)}
+	return &Gate{limits: limits, start: time.Now(), wakeup: make(chan struct{}, 1), limitFraction: 1}
 }
 
 // Submit admits, queues or sheds request. limit becomes the limit on the running requests of queue.
@@ -133,12 +135,21 @@ func (g *Gate) Hold(queue *Queue, duration time.Duration) {
 	wait.Notify(g.wakeup)
 }
 
-// IsCongested reports whether many requests take longer than targetDelay. By Little's law
-// they do if more are in progress than have ended in that time.
+// IsCongested reports whether a queue is shedding, or many requests take longer than targetDelay.
+// By Little's law they do if more are in progress than have ended in that time.
 func (g *Gate) IsCongested() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.running.Count+g.waiting.Count > g.limits.UnshedCount+g.released.get(time.Since(g.start), targetDelay)
+	now := time.Since(g.start)
+	return now < g.sheddingUntil ||
+		g.running.Count+g.waiting.Count > g.limits.UnshedCount+g.released.get(now, targetDelay)
+}
+
+// ScaleQueueLimits sets the fraction of its limit on running requests that each queue may use.
+func (g *Gate) ScaleQueueLimits(fraction float64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.limitFraction = fraction
 }
 
 // CountRequests returns the numbers of admitted and of waiting requests.
@@ -183,6 +194,9 @@ func (g *Gate) hasCapacity(queue *Queue) bool {
 		}
 		queue.heldUntil, queue.standing = 0, standingDetector{} // The backlog of a hold is no overload.
 	}
+	if float64(queue.running.Count) > g.limitFraction*float64(queue.limit.Count) {
+		return false
+	}
 	isReserved := queue.running.Count < g.limits.ReservedCount && g.running.ByteCount <= g.limits.Running.ByteCount
 	return queue.running.isBelow(queue.limit) && (isReserved || g.running.isBelow(g.limits.Running))
 }
@@ -200,7 +214,7 @@ func (g *Gate) addWaiting(queue *Queue, count, byteCount int) {
 func (g *Gate) enqueue(queue *Queue, request Request) (isQueued, isSustained bool) {
 	now, limit := time.Since(g.start), g.limits.Waiting
 	if now < queue.sheddingUntil && g.waiting.Count >= g.limits.UnshedCount {
-		queue.sheddingUntil = now + sheddingPeriod
+		queue.sheddingUntil, g.sheddingUntil = now+sheddingPeriod, now+sheddingPeriod
 		return false, true
 	}
 	if !g.waiting.isBelow(limit) || !queue.waiting.isBelow(Usage{limit.Count / 2, limit.ByteCount / 2}) {

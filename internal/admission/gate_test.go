@@ -198,3 +198,33 @@ func TestStoppedGateAdmitsItsWaiters(t *testing.T) {
 	s.submit(queue, admission.Request{})
 	require.Len(t, s.admitted, 101)
 }
+
+func TestHeldQueueWaitsWhileOthersAreServed(t *testing.T) {
+	runServer(t, serviceTime, func(t *testing.T, s *server) {
+		var expiring, released, other admission.Queue
+		s.gate.Hold(&expiring, 500*time.Millisecond)
+		s.gate.Hold(&released, 500*time.Millisecond)
+		time.AfterFunc(100*time.Millisecond, func() { s.gate.Hold(&released, 0) })
+		var requests []*request
+		for _, queue := range []*admission.Queue{&expiring, &released, &other} {
+			requests = append(requests, s.submit(queue, admission.Request{}))
+		}
+		waitForOutcomes(requests)
+		for index, expected := range []time.Duration{500 * time.Millisecond, 100 * time.Millisecond, 0} {
+			require.Equal(t, expected+serviceTime, requests[index].latency)
+		}
+	})
+}
+
+func TestScaledLimitShortensTheWaitOfOtherQueues(t *testing.T) {
+	runServer(t, serviceTime, func(t *testing.T, s *server) {
+		s.gate.ScaleQueueLimits(1.0 / 8)
+		require.False(t, s.gate.IsCongested())
+		hot := s.offerLoad(make([]admission.Queue, 1), 4*capacity, 200*time.Millisecond)
+		require.True(t, s.gate.IsCongested())
+		_, maxLatencies := waitForOutcomes([]*request{s.submit(&admission.Queue{}, admission.Request{})})
+		require.LessOrEqual(t, maxLatencies[served], 6*serviceTime)
+		waitForOutcomes(hot)
+		require.False(t, s.gate.IsCongested())
+	})
+}

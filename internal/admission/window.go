@@ -128,7 +128,9 @@ func (w *Window) Leave(outcome Outcome) {
 	switch outcome {
 	case Answered:
 		b.answers.increment(now, windowPeriod)
-		b.sheddingLimit += 1.0 / answersPerProbe
+		if b.sheddingLimit += 1.0 / answersPerProbe; now >= b.nextProbe {
+			b.sheddingLimit++ // The store has stopped refusing, so the limit doubles with each round trip.
+		}
 	case Refused:
 		b.sheddingLimit--
 		b.startShedding(now)
@@ -183,11 +185,10 @@ func (b *backlog) admitHeld(now time.Duration) {
 
 func (b *backlog) startShedding(now time.Duration) {
 	count := float64(b.window.unansweredCount.Load())
-	if now >= b.sheddingUntil {
+	if now >= b.nextProbe {
 		b.sheddingLimit = count
 	}
-	// Answers arrive in batches, so count can be far below the limit that keeps the store busy.
-	b.sheddingLimit = min(max(b.sheddingLimit, 0), 2*count)
+	b.sheddingLimit = max(b.sheddingLimit, 0)
 	b.sheddingUntil, b.nextProbe = now+sheddingPeriod, now+probeInterval
 	for b.held.Len() > 0 {
 		b.remove(b.held.Front(), ErrShed)

@@ -29,7 +29,7 @@ func (s *reconfigureStep) holdIfCongested() {
 	})
 	gates, queues := &s.store.gates, &s.queues
 	if s.target.Urgent && isCopying && s.sizeBytes.Load() <= maxHeldBytes &&
-		time.Since(queues.holdTime) >= minHoldInterval && (gates.writes.IsCongested() || gates.reads.IsCongested()) {
+		time.Since(queues.holdTime) >= minHoldInterval && gates.isCongested() {
 		queues.holdTime = time.Now()
 		gates.hold(queues, maxHoldDuration)
 		s.store.logger.Info("holding requests during a move", "partition", s.id)

@@ -146,6 +146,7 @@ func Open(config Config) (*Store, error) {
 	for _, gate := range s.gates.list() {
 		s.spawn(func() { gate.Run(s.ctx) })
 	}
+	s.spawn(s.runSaturationControl)
 	s.spawn(s.runFlusher)
 	s.spawn(s.runDestroyer)
 	s.spawn(s.runMaintenance)
