@@ -177,6 +177,8 @@ type MemberProgress struct {
 	AppliedIndex uint64
 	CopiedBytes  uint64
 	TotalBytes   uint64
+	// IsSlow is set if the member's store hands over its leaderships.
+	IsSlow bool
 }
 
 // A node answers at most maxPollRate calls of PollProgress a second with heartbeats of their own.
@@ -201,7 +203,8 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 		g.wake() // Its ticks send heartbeats too, in one frame for all groups.
 	}
 	for _, m := range g.members {
-		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes}
+		isSlow := m.peer != nil && m.peer.live && m.peer.performance.isSlow
+		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes, isSlow}
 		if m.peer == nil && m.ReplicaId != g.replicaID {
 			progress.Live = false
 		} else if m.peer == nil {

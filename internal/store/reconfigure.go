@@ -158,11 +158,16 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 		}
 		return nil, false
 	}
-	if leader := s.target.LeaderStoreId; leader != 0 && leader != s.store.config.Identity.StoreId {
+	if leader := s.target.LeaderStoreId; leader != 0 && leader != s.store.config.Identity.StoreId && !s.isSlow(leader) {
 		s.transferLeadership()
 		return nil, false
 	}
 	return nil, true
+}
+
+// isSlow reports whether a store would hand the leadership on at once. The move then ends without it as leader.
+func (s *reconfigureStep) isSlow(storeID uint64) bool {
+	return slices.ContainsFunc(s.members, func(m multiraft.MemberProgress) bool { return m.StoreId == storeID && m.IsSlow })
 }
 
 // changesOneLearnerAtATime reports whether a member may be too old to apply several changes in one entry.
@@ -247,7 +252,7 @@ func (s *reconfigureStep) transferLeadership() {
 		return !member.Live || !member.IsNewVoter() || member.ReplicaId == s.replicaID
 	})
 	preferred := slices.IndexFunc(candidates, func(member multiraft.MemberProgress) bool { return member.StoreId == s.target.LeaderStoreId })
-	if preferred >= 0 {
+	if preferred >= 0 && !candidates[preferred].IsSlow {
 		candidates = candidates[preferred : preferred+1]
 	} else if !s.partition.IsJoint() && len(s.target.Replicas) > 0 {
 		return // Another leader would not reach the target either.
