@@ -58,6 +58,64 @@ func TestRandomEventsEndInAHealthyCluster(t *testing.T) {
 	}
 }
 
+// Any number of stores fail, fill up or slow down while sellers grow, shrink and have sales.
+func TestRandomOutagesLeaveLargeValuesSpread(t *testing.T) {
+	statistics := []*protocol.StoreStatistics{
+		nil, {CpuUtilization: 0.2}, {Congested: true}, {DiskFull: true}, {SlowReason: "slow disk"},
+	}
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const storeCount = 12
+			m := newModel(t, modelOptions{storeCount: storeCount, zoneCount: 3, config: spreadingConfig, seed: seed})
+			w := &workload{writesPerSecond: 1000, saleSellers: []uint64{0}}
+			m.startWorkload(w)
+			m.sellerBytes = make([]uint64, 3)
+			m.shouldFail = func(Operator) bool { return m.random.IntN(4) == 0 }
+			for range 60 {
+				stores := m.cluster.Stores[:1+m.random.IntN(storeCount)]
+				switch m.random.IntN(5) {
+				case 0:
+					w.saleSellers, w.saleWriteShare = []uint64{m.random.Uint64N(3)}, m.random.Float64()
+				case 1:
+					m.sellerBytes[m.random.IntN(3)] = m.random.Uint64N(200 << 20)
+				case 2:
+					stores[len(stores)-1].Statistics = statistics[m.random.IntN(len(statistics))]
+				default:
+					state := []StoreState{StoreUp, StoreUp, StoreUnavailable}[m.random.IntN(3)]
+					for index := range stores {
+						stores[index].State = state
+					}
+				}
+				m.runFor(time.Duration(m.random.IntN(3000)) * time.Millisecond)
+			}
+			for index := range m.cluster.Stores {
+				m.cluster.Stores[index].State, m.cluster.Stores[index].Statistics = StoreUp, nil
+			}
+			w.writesPerSecond, m.shouldFail, m.sellerBytes = 0, nil, []uint64{500 << 20}
+			m.runUntilQuiet(20*time.Minute, fullHoldDuration)
+			m.checkMembership(3, 3)
+			m.checkSpread(1, 1, storeCount)
+			pieces := m.listValuePartitions(0)
+			voterStoreCount, leaderStoreCount := countStores(pieces)
+			if len(pieces) < largeValuePieceCount || voterStoreCount < 9 || leaderStoreCount < largeValuePieceCount {
+				t.Errorf("%d pieces have voters on %d stores and leaders on %d", len(pieces), voterStoreCount, leaderStoreCount)
+			}
+		})
+	}
+}
+
+func TestSaleWithoutAnyActiveStore(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 6})
+	for index := range m.cluster.Stores {
+		m.cluster.Stores[index].State = StoreUnavailable
+	}
+	m.startWorkload(&workload{writesPerSecond: 1000, saleSellers: []uint64{saleSeller}, saleWriteShare: 0.5})
+	if m.runFor(5 * time.Second); len(m.started) > 0 {
+		t.Errorf("operators without a store:%s", formatOperators(m.started))
+	}
+}
+
 func TestPlannerIsDeterministic(t *testing.T) {
 	if first, second := runRandomEvents(t, 1), runRandomEvents(t, 1); first != second || first == "" {
 		t.Errorf("two runs of one seed differ or are empty:%s\n%s", first, second)
