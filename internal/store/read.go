@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
@@ -37,6 +35,8 @@ type read struct {
 	call         transport.Call
 	local        chan *protocol.ReadResponse // Replaces call for a caller in this process.
 	lockCall     *lockCall                   // Replaces call for the read of locked rows.
+	// scannedKeyCount is the number of keys that a scan has visited in the tables.
+	scannedKeyCount int
 }
 
 // Read executes request like the network handler.
@@ -150,7 +150,10 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 	if iterator != nil {
 		if q.request.Scan != nil {
 			burst := q.store.newBurst()
-			plan.OnScannedKey = burst.countSeek
+			plan.OnScannedKey = func() {
+				q.scannedKeyCount++
+				burst.countSeek()
+			}
 		}
 		response, err = plan.Execute(iterator)
 		err = errors.Join(err, iterator.Close())
@@ -199,25 +202,10 @@ func (q *read) finish(response *protocol.ReadResponse) {
 	q.reply(response)
 }
 
-// getLoadKey returns the key under which request counts as load: for a scan, the hashes that all
-// its keys share. Otherwise the lists of a split value would make each piece's first key hot.
-func getLoadKey(layout *protocol.KeyLayout, request *protocol.ReadRequest) []byte {
-	if request.Scan == nil {
-		return request.Key
-	}
-	for columnCount := int(layout.GetColumnCount()); columnCount > 0; columnCount-- {
-		length := hashvector.GetPrefixLength(layout, columnCount)
-		if length <= len(request.Key) && bytes.Compare(request.Scan.Selection.GetEnd(), hashvector.GetPrefixEnd(request.Key[:length])) <= 0 {
-			return request.Key[:length]
-		}
-	}
-	return nil
-}
-
 func (q *read) reply(response *protocol.ReadResponse) {
 	if r := q.replica; r != nil {
 		q.release()
-		r.recordLoad(getLoadKey(r.getPartition().Layout, &q.request), false, response.SizeVT())
+		r.recordRead(&q.request, q.scannedKeyCount, response.SizeVT())
 	}
 	q.store.metrics.readCount.Add(1)
 	if q.lockCall != nil {

@@ -51,6 +51,7 @@ func TestScanCountsAsLoadOnThePrefixThatItCovers(t *testing.T) {
 		"several sellers":   {hashvector.GetPrefixEnd(seller[:hashvector.GroupPrefixLength]), nil},
 	} {
 		request := &protocol.ReadRequest{Key: vector, Scan: &protocol.ScanRequest{Selection: &protocol.Selection{Start: vector, End: test.end}}}
-		require.Equal(t, test.expected, getLoadKey(layout, request), name)
+		prefix, _ := getScanPrefix(layout, request)
+		require.Equal(t, test.expected, prefix, name)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -106,16 +105,6 @@ func (r *replica) getRoute() *protocol.Route {
 
 func (r *replica) getAppliedState() *protocol.AppliedState {
 	return &protocol.AppliedState{ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load(), ChangeIndex: r.changeIndex}
-}
-
-func (r *replica) recordLoad(key []byte, isWrite bool, byteCount int) {
-	tracker := r.tracker.Load()
-	if tracker == nil {
-		tracker = hotspot.NewTracker(r.getPartition().Layout)
-		tracker.Report(time.Now()) // Starts the first measurement interval.
-		r.tracker.Store(tracker)
-	}
-	tracker.Record(key, isWrite, byteCount)
 }
 
 // stop ends the replica's service and leaves its data in place.

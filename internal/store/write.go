@@ -72,7 +72,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 		return failure
 	}
 	if w.request.GetSetSchema() == nil { // A schema reaches each partition once; the planner must not follow it.
-		r.recordLoad(w.request.Key, true, len(payload))
+		r.recordWrite(&w.request, len(payload))
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
 	if s.diskFull.Load() && !statemachine.IsValidation(&w.request) && !statemachine.IsCleanup(&w.request) {
