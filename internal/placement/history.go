@@ -145,7 +145,7 @@ func (h *partitionHistory) recordLoad(report *protocol.PartitionLoad, now, inter
 	if age > 0 {
 		weight = min(1, float64(interval)/float64(min(age, averagingTime)))
 	}
-	h.averageLoad = h.averageLoad.blend(current, weight)
+	h.averageLoad = h.averageLoad.blend(current.subtract(getBulkLoad(report)), weight)
 	if h.averageLoad.getTotal() < 1e-6 {
 		h.averageLoad = load{} // Arithmetic on denormal numbers is slow.
 	}

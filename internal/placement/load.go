@@ -20,6 +20,19 @@ func convertLoad(reported *protocol.PartitionLoad) load {
 	return load{write: hotspot.GetWriteLoad(reported), read: hotspot.GetReadLoad(reported), scan: reported.GetScanLoad()}
 }
 
+// getBulkLoad returns the load of large batches on single values, as in a restore.
+// It soon moves on, so balancing must not follow it.
+func getBulkLoad(reported *protocol.PartitionLoad) (bulk load) {
+	if reported.GetBatchedRowsPerSecond()*largeValuePieceCount > minBulkRowCount*reported.GetWritesPerSecond() {
+		for _, hot := range reported.HotPrefixes {
+			if hot.ColumnCount == 1 {
+				bulk.write += hot.Load - hot.ScanLoad
+			}
+		}
+	}
+	return bulk
+}
+
 func (l load) add(other load) load {
 	return load{l.write + other.write, l.read + other.read, l.scan + other.scan}
 }

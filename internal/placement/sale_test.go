@@ -246,8 +246,8 @@ func TestScanAndBulkLoadCauseNoHotSplit(t *testing.T) {
 		for ; seller < 30; seller++ {
 			m.runFor(time.Duration(1+seller%20) * time.Second)
 		}
-		if operators := m.takeOperators(); countOperators(operators, Split) > 0 {
-			t.Errorf("isWrite %v: expected no split, got:%s", isWrite, formatOperators(operators))
+		if operators := m.takeOperators(); countOperators(operators, Split) > 0 || (isWrite && len(operators) > 0) {
+			t.Errorf("isWrite %v: expected no split, and no operator for writes; got:%s", isWrite, formatOperators(operators))
 		}
 	}
 }
