@@ -176,7 +176,7 @@ func (t *Tracker) NotifyOnSurge(alarm chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.alarm, t.alarmUnitCount = alarm, 0
-	if t.surges.elevatedCount == 0 {
+	if t.surges.elevatedSeconds == 0 {
 		t.alarmUnitCount = t.surges.getElevatedUnitCount(usualInterval.Seconds())
 	}
 }
@@ -190,7 +190,6 @@ func (t *Tracker) Report(now time.Time) *protocol.PartitionLoad {
 	slope := t.endInterval(now)
 	average, seconds := &t.average, max(t.average.seconds, minSeconds)
 	totalLoad := average.unitCount / seconds
-	t.surges.setAverageLoad(totalLoad)
 	if totalLoad < minHotLoad/4.0 {
 		t.sketches = nil
 	}
@@ -221,8 +220,7 @@ func (t *Tracker) endInterval(now time.Time) (slope float64) {
 	t.recent.seconds, t.age = interval.Seconds(), t.age+interval
 	decayFactor := math.Exp(-float64(interval) / float64(decayTime))
 	if t.recent.seconds >= minSeconds {
-		var isSurging bool
-		if isSurging, slope = t.surges.addInterval(t.recent.unitCount, t.recent.seconds); isSurging {
+		if slope = t.surges.addInterval(t.recent.unitCount, t.recent.seconds, decayFactor); slope > 0 {
 			decayFactor = 0
 		}
 	}

@@ -191,7 +191,10 @@ func TestSurgeIsReportedAtItsPresentRateAndSlope(t *testing.T) {
 	report := f.runInterval(interval, 8000)
 	checkNear(t, "WritesPerSecond", report.WritesPerSecond, 8000, 1e-9)
 	checkNear(t, "Load", report.HotPrefixes[0].Load, 8000, 0.15)
-	checkNear(t, "GrowthPerSecond", report.GrowthPerSecond, 30_000.0/8000, 1e-9)
+	checkNear(t, "GrowthPerSecond", report.GrowthPerSecond, 35_000.0/8000, 1e-9)
+	for range 10 {
+		f.runInterval(interval, 8000)
+	}
 	require.Zero(t, f.runInterval(interval, 8000).GrowthPerSecond)
 }
 

@@ -185,13 +185,17 @@ func (r *round) listReceivers(source *store) (receivers []*store) {
 	return receivers
 }
 
+func (r *round) isOverloaded(s *store) bool {
+	return s.usage[loadDimension] > overloadFactor*r.meanUsage[loadDimension]
+}
+
 // recordFailedSearch delays the next search on source. If source stays
 // overloaded, its hottest partition is too large to place and is split.
 func (r *round) recordFailedSearch(source *store) {
 	history := source.history
 	history.nextSearchTime = r.now + balanceSearchInterval
 	history.overloadCount++
-	if source.usage[loadDimension] <= overloadFactor*r.meanUsage[loadDimension] {
+	if !r.isOverloaded(source) {
 		history.overloadCount = 0
 	}
 	if history.overloadCount < maxOverloadCount || len(source.partitions) == 0 {

@@ -3,6 +3,7 @@ package placement
 import (
 	"bytes"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -11,6 +12,9 @@ import (
 const (
 	// averagingTime is the time constant of the average loads.
 	averagingTime = 10 * time.Second
+	// An average that is off by shiftFraction, beyond its noise, follows the load within shiftAveragingTime.
+	shiftFraction      = 0.1
+	shiftAveragingTime = time.Second
 	// settlingTime is how long a partition's reports take to become accurate.
 	settlingTime = 1500 * time.Millisecond
 	// urgentDuration is how long the pieces of a hot or manual split are spread ahead of other work.
@@ -140,12 +144,15 @@ func (h *partitionHistory) recordLoad(report *protocol.PartitionLoad, now, inter
 	if age < 0 || (report == nil && age < settlingTime) {
 		return h.averageLoad
 	}
+	current := convertLoad(report)
+	lasting := current.subtract(getBulkLoad(report))
 	// A young history weighs all its reports equally instead of starting at zero.
-	current, weight := convertLoad(report), 1.0
-	if age > 0 {
-		weight = min(1, float64(interval)/float64(min(age, averagingTime)))
+	timeConstant := min(age, averagingTime)
+	before, after := h.averageLoad.getTotal(), lasting.getTotal()
+	if math.Abs(after-before) > shiftFraction*before+6*math.Sqrt(before)+minBalancedLoad/4 {
+		timeConstant = min(age, shiftAveragingTime)
 	}
-	h.averageLoad = h.averageLoad.blend(current.subtract(getBulkLoad(report)), weight)
+	h.averageLoad = h.averageLoad.blend(lasting, min(1, float64(interval+1)/float64(timeConstant+1)))
 	if h.averageLoad.getTotal() < 1e-6 {
 		h.averageLoad = load{} // Arithmetic on denormal numbers is slow.
 	}

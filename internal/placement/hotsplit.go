@@ -75,7 +75,7 @@ func (r *round) splitHotValues() {
 			r.cancelMove(p)
 		}
 		if r.canSplit(p, urgentClass) {
-			r.addValueSplit(p, cuts[p], true)
+			r.addValueSplit(p, cuts[p], slices.ContainsFunc(cuts[p], func(c cut) bool { return c.value.isUrgent }))
 		}
 	}
 }
@@ -112,12 +112,17 @@ func (r *round) needsCut(v *value, ownLoad load) bool {
 	return ownLoad.scale(largestShare).getCertainCost() >= r.getHotCost()
 }
 
+// getStepFactor predicts by how much a surge raises the value's share of the load.
+func (r *round) getStepFactor(v *value) float64 {
+	seconds := stepDuration.Seconds()
+	return max(1, min((1+v.growthPerSecond*seconds)/(1+r.growthPerSecond*seconds), maxGrowthFactor))
+}
+
 // getGrowthFactor predicts the value's final share of the load over its current share.
 func (r *round) getGrowthFactor(v *value) float64 {
-	stepFactor := (1 + v.growthPerSecond*stepDuration.Seconds()) / (1 + r.growthPerSecond*stepDuration.Seconds())
 	// A moving average lags a ramp by its slope times the time constant.
 	rise := 1 - r.getUsualCost(v)/v.totalLoad.getDivisibleCost()
-	return max(1, min(stepFactor, maxGrowthFactor), 1+rise*float64(rampDuration)/float64(averagingTime))
+	return max(r.getStepFactor(v), 1+rise*float64(rampDuration)/float64(averagingTime))
 }
 
 // getPieceCount returns the number of pieces for a whole value with the given divisible cost.

@@ -17,11 +17,14 @@ const (
 	minStoreCount = 12
 	// minHotCost is the least cost worth a split: 100 writes/s.
 	minHotCost = 100 * leaderWriteCost
-	// A value is hot from earlyFraction of the threshold if its stores are busy, since they would
-	// have no CPU time for the copies later. The same holds if it overloads a store with
-	// risingFactor times its average share of the load: it is then probably a sale.
-	earlyFraction = 0.25
-	risingFactor  = 3
+	// A value is hot from surgeFraction of the threshold if its slope takes it there within stepDuration.
+	surgeFraction = 0.25
+	// It is hot from earlyFraction if its stores are busy, since they would have no CPU time
+	// for the copies later, or if it overloads a store with risingFactor times its average
+	// share of the load. Its copies are then paced, unless a store has urgentOverloadFactor times the mean.
+	earlyFraction        = 0.4
+	risingFactor         = 3
+	urgentOverloadFactor = 1.5
 	// A value keeps its partitions from merging down to warmFraction of its threshold.
 	warmFraction = 0.7
 	// surgeReportDelay is about how long a lightly loaded partition takes to detect a surge.
@@ -80,10 +83,18 @@ func (r *round) classifyValue(v *value) {
 	earlyCost := max(minHotCost, earlyFraction*hotCost)
 	// On fewer stores, the pieces would stay on the stores that are busy.
 	canRelocate := len(r.activeStores) >= 2*len(v.partitions[0].voters)
-	overloadsStore := v.hasStore(func(s *store) bool { return s.currentLoad > overloadFactor*r.meanCurrentLoad })
-	v.hotCost = hotCost
-	if (canRelocate && v.hasStore((*store).isBusy)) || (overloadsStore && cost > risingFactor*r.getUsualCost(v)) {
-		v.hotCost = earlyCost
+	exceedsLoad := func(factor float64) bool {
+		return v.hasStore(func(s *store) bool { return s.currentLoad > factor*r.meanCurrentLoad })
+	}
+	overloadsStore, stepFactor := exceedsLoad(overloadFactor), r.getStepFactor(v)
+	switch {
+	case cost*stepFactor >= hotCost:
+		v.hotCost, v.isUrgent = max(minHotCost, surgeFraction*hotCost), true
+	case canRelocate && v.hasStore((*store).isBusy),
+		overloadsStore && cost > risingFactor*r.getUsualCost(v):
+		v.hotCost, v.isUrgent = earlyCost, exceedsLoad(urgentOverloadFactor)
+	default:
+		v.hotCost = hotCost
 	}
 	if !history.isHot {
 		history.hotStartTime = r.now
@@ -92,6 +103,9 @@ func (r *round) classifyValue(v *value) {
 	history.isHot = cost >= v.hotCost && !v.isBulkLoad
 	if history.isHot && r.now-history.hotStartTime >= pinReleaseDelay {
 		r.releasePins(v.span)
+	}
+	if history.isHot && stepFactor > overloadFactor {
+		r.postponeRoutineWork()
 	}
 	// A merge must not return the load to stores that it would make busy again.
 	isNearlyBusy := func(s *store) bool { return s.history.utilization > warmFraction*busyUtilization }
@@ -107,7 +121,7 @@ func (r *round) classifyValue(v *value) {
 		}
 		// The moves after its split may have failed, or another controller may have planned that split.
 		if history.isHot && overloadsStore && p.set != nil {
-			p.set.isUrgent = true
+			p.set.isHot, p.set.isUrgent = true, p.set.isUrgent || v.isUrgent
 		}
 	}
 }

@@ -18,7 +18,7 @@ const (
 	coldDuration = 90 * time.Second
 	// coldFraction limits the load on the merged leader, as a fraction of the
 	// mean store load. It is below blockingFraction.
-	coldFraction = 0.45
+	coldFraction = 0.35
 	// The merged size is at most 1/mergedSizeDivisor of the size limit.
 	mergedSizeDivisor = 2
 )

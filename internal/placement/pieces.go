@@ -15,8 +15,10 @@ type pieceSet struct {
 	partitions []partition
 	sizeBytes  uint64
 	totalLoad  float64
+	// A hot set is spread without delay, and an urgent one without the limit on copies too.
+	isHot, isUrgent bool
 	// isSplitting is set while more pieces are about to appear.
-	isUrgent, isSplitting bool
+	isSplitting bool
 	// counts is indexed by store.index. It and limits are set by round.countPieces.
 	counts []pieceCounts
 	limits pieceCounts

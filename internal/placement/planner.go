@@ -55,8 +55,8 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r.splitLargePartitions()
 	r.repairPartitions()
 	r.freeDiskSpace()
+	r.spreadPieceSets(routineClass)
 	if r.now >= r.routineStartTime {
-		r.spreadPieceSets(routineClass)
 		r.mergeColdPartitions()
 		r.balanceStores()
 	}

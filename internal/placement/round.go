@@ -12,7 +12,7 @@ import (
 // maxOperatorCount limits the running operators that are not urgent.
 const maxOperatorCount = 1024
 
-// routineDelay lets the average loads settle after the first round and after an urgent operator.
+// routineDelay lets the average loads settle after the first round, a surge or an urgent operator.
 const routineDelay = 2 * settlingTime
 
 // round is the working state of one call of PlanRound.
@@ -157,7 +157,9 @@ func (r *round) addRunningOperators() {
 		if operator.Right != nil {
 			operators[operator.Right.PartitionId] = operator
 		}
-		r.postponeRoutineWork(operator)
+		if operator.IsUrgent {
+			r.postponeRoutineWork()
+		}
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
@@ -267,14 +269,12 @@ func (r *round) addOperator(p *partition, operator Operator) {
 	p.history.hasPendingResult, p.history.pendingClass = true, getOperatorClass(&operator)
 	p.history.pendingGeneration, p.history.pendingLeaderID = p.descriptor.Generation, p.Route.LeaderStoreId
 	r.plan.Operators = append(r.plan.Operators, operator)
-	r.postponeRoutineWork(&operator)
-}
-
-func (r *round) postponeRoutineWork(operator *Operator) {
 	if operator.IsUrgent {
-		r.routineStartTime = r.now + routineDelay
+		r.postponeRoutineWork()
 	}
 }
+
+func (r *round) postponeRoutineWork() { r.routineStartTime = r.now + routineDelay }
 
 // addMove completes operator as a Move or TransferLeader to target and adds it.
 func (r *round) addMove(p *partition, target placement, operator Operator) {

@@ -12,9 +12,9 @@ import (
 // Fractions of the mean store load, compared with the divisible cost of a partition.
 const (
 	// A partition of ordinary values is split above maxRangeFraction, or above
-	// blockingFraction if its store is overloaded and no move helps.
+	// blockingFraction if its store is overloaded, and is busy or no move helps.
 	maxRangeFraction = 1.25
-	blockingFraction = 0.6
+	blockingFraction = 0.45
 )
 
 func (r *round) canSplit(p *partition, class operatorClass) bool {
@@ -35,6 +35,8 @@ func (r *round) splitLargePartitions() {
 			r.addOperator(p, Operator{Kind: Split, PieceBytes: p.SizeBytes/pieceCount + 1,
 				Reason: fmt.Sprintf("size %s is above the limit of %s",
 					humanize.IBytes(p.SizeBytes), humanize.IBytes(r.config.MaxPartitionBytes))})
+		} else if p.set == nil && p.leader != nil && p.leader.isBusy() && r.isOverloaded(p.leader) {
+			r.splitByLoad(p, blockingFraction)
 		} else if p.set == nil {
 			r.splitByLoad(p, maxRangeFraction)
 		}

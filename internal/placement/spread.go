@@ -10,8 +10,9 @@ import (
 func (r *round) spreadPieceSets(class operatorClass) {
 	for _, set := range r.pieceSets {
 		history := set.partitions[0].history
+		isDue := set.isHot || r.now >= max(r.routineStartTime, history.nextSpreadTime)
 		if len(set.partitions) < 2 || set.isSplitting || set.isUrgent != (class == urgentClass) ||
-			(!set.isUrgent && (r.now < history.nextSpreadTime || r.isAtOperatorLimit())) {
+			(!set.isUrgent && (!isDue || r.isAtOperatorLimit())) {
 			continue
 		}
 		if r.isMerging(set) || !r.spreadPieces(set, class) {

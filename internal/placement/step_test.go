@@ -145,15 +145,25 @@ func TestRiseOfAllSellersSplitsAtMostTheLargest(t *testing.T) {
 	}
 }
 
-func TestEightWarmSellersAreEachPlannedOnce(t *testing.T) {
-	m, w := startUniformModel(t, modelOptions{storeCount: 12}, 15_000)
-	w.saleSellers = []uint64{1, 2, 3, 4, 5, 6, 7, 8}
-	m.runStep(w, 0.35, 1)
-	m.runFor(2 * time.Second)
-	checkLoadRatio(m, 20*time.Second)
-	splitCount := countOperators(m.started, Split)
-	require.LessOrEqual(t, splitCount, len(w.saleSellers))
-	t.Logf("%d splits and %d moves", splitCount, m.checkSinglePlan(splitCount))
+func TestWarmSellersAreBalancedWithoutUrgentCopies(t *testing.T) {
+	for _, sellerCount := range []uint64{5, 8, 16} {
+		m, w := startUniformModel(t, modelOptions{storeCount: 12}, 15_000)
+		m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.9})
+		m.runFor(10 * time.Second)
+		w.saleSellers = nil
+		for seller := range sellerCount {
+			w.saleSellers = append(w.saleSellers, seller)
+		}
+		m.runStep(w, 0.35, 1)
+		m.runFor(10 * time.Second)
+		checkLoadRatio(m, 10*time.Second)
+		operators := m.takeOperators()
+		t.Logf("%d sellers: %d splits and %d moves", sellerCount, countOperators(operators, Split), countOperators(operators, Move))
+		require.LessOrEqual(t, countOperators(operators, Split), int(sellerCount))
+		if sellerCount > 5 {
+			require.False(t, slices.ContainsFunc(operators, func(operator Operator) bool { return operator.IsUrgent }))
+		}
+	}
 }
 
 func TestListsCauseNoSplit(t *testing.T) {

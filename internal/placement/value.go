@@ -36,6 +36,8 @@ type value struct {
 	isBulkLoad      bool
 	// hotCost is the divisible cost from which this value is hot.
 	hotCost float64
+	// isUrgent is set if the value is above the full threshold, or about to be.
+	isUrgent bool
 }
 
 // measureValues sums the load of each noticeable value over its partitions.
