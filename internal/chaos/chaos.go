@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/bench"
@@ -72,9 +73,10 @@ type OutcomeCounts [3]int
 
 // session is one run.
 type session struct {
-	config Config
-	driver *mysqlclient.Driver
-	start  time.Time
+	config        Config
+	driver        *mysqlclient.Driver
+	start         time.Time
+	isLoadStopped atomic.Bool // Before its scheduled end.
 
 	mu       sync.Mutex
 	report   Report                  // Guarded by mu.
@@ -146,6 +148,7 @@ func (s *session) run(ctx context.Context, injectFaults func(context.Context) er
 	var faultErr error
 	group.Go(func() {
 		if faultErr = injectFaults(loadCtx); faultErr != nil || s.config.Duration == 0 {
+			s.isLoadStopped.Store(true)
 			stopLoad()
 		}
 	})

@@ -43,7 +43,9 @@ func (f *FaultRecord) covers(request bench.FinishedRequest) bool {
 func (s *session) recordRequest(request bench.FinishedRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.requests = append(s.requests, request)
+	if !s.isLoadStopped.Load() { // The sale counts the requests that it abandons as failed.
+		s.requests = append(s.requests, request)
+	}
 }
 
 // checkDelays completes the fault records and applies Config.MaxDelay to each
