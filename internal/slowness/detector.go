@@ -20,6 +20,8 @@ const (
 	// A symptom counts once it has appeared in minBadPeriods of the last 8 periods, so that
 	// a flush, a garbage collection or an election moves nothing.
 	minBadPeriods = 6
+	// Redirects have no such noise, and the requests behind them fail after 1.9 s.
+	minUnreachablePeriods = 4
 	// saturatedUtilization is the CPU utilization from which requests queue for the CPU.
 	saturatedUtilization = 0.85
 
@@ -95,14 +97,14 @@ func (d *Detector) Observe(o Observation) {
 	// would saturate the next leader too; only the planner's splits and moves help.
 	isHot := o.CPUUtilization >= saturatedUtilization && d.GetReport().CPUCores > peerCores
 
-	if recordSymptom(&d.roundTripHistory, !isHot && isOutlier(roundTrip, peerRoundTrip)) {
+	if recordSymptom(&d.roundTripHistory, minBadPeriods, !isHot && isOutlier(roundTrip, peerRoundTrip)) {
 		d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
 	}
-	if recordSymptom(&d.logWriteHistory, !isHot && isOutlier(o.LogWrite, peerLogWrite)) {
+	if recordSymptom(&d.logWriteHistory, minBadPeriods, !isHot && isOutlier(o.LogWrite, peerLogWrite)) {
 		d.markSlow(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
 	}
 	// A router with a stale route follows each redirect with a request to the leader.
-	if recordSymptom(&d.redirectHistory, o.RedirectCount > 2*o.RequestCount) {
+	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, o.RedirectCount > 2*o.RequestCount) {
 		d.markSlow(o.Now, "routers cannot reach it")
 		d.awaitsRequest = true
 	} else if o.RequestCount > 0 {
@@ -124,11 +126,11 @@ func (d *Detector) markSlow(now time.Time, reason string) {
 }
 
 // recordSymptom adds a period to history, and reports whether the symptom is present and sustained.
-func recordSymptom(history *uint8, isPresent bool) bool {
+func recordSymptom(history *uint8, minCount int, isPresent bool) bool {
 	if *history <<= 1; isPresent {
 		*history |= 1
 	}
-	return isPresent && bits.OnesCount8(*history) >= minBadPeriods
+	return isPresent && bits.OnesCount8(*history) >= minCount
 }
 
 func isOutlier(delay, peerDelay time.Duration) bool {
