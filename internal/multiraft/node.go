@@ -107,6 +107,7 @@ type Node struct {
 	logQueue        *logQueue
 	logReader       logReader
 	performance     performanceMonitor
+	rejoin          rejoinState
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
 	appliers        *applyScheduler
@@ -143,6 +144,7 @@ func NewNode(config Config) *Node {
 
 // Start registers the Node's handlers and starts its goroutines.
 func (n *Node) Start(server *transport.Server) {
+	n.rejoin = rejoinState{deadline: time.Now().Add(rejoinQuietTime), hasBacklog: len(n.groups) > 0}
 	server.Handle(protocol.MethodRaft, n.handleBatch)
 	server.Handle(protocol.MethodConfirm, n.handleConfirm)
 	n.stopped.Go(n.runLogWriter)

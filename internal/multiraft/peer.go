@@ -192,6 +192,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	p.bootID = batch.FromBootId
 	if restarted || (batch.Healthy && !p.live) {
 		p.live = p.live || batch.Healthy
+		n.rejoin.extendDeadline(now)
 		n.notifyGroups(p, restarted)
 	}
 }
@@ -199,6 +200,9 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 func (n *Node) tickPeers(now time.Time) {
 	// After a pause of this process, the peers' heartbeats are still unread.
 	paused := now.Sub(n.lastTick) > peerTimeout/2
+	if paused {
+		n.rejoin.extendDeadline(now)
+	}
 	stalled := !paused && !n.logWriteStart.IsZero() && now.Sub(n.logWriteStart) > stallTimeout
 	if n.stalled.Swap(stalled) != stalled {
 		n.logAfterUnlock(slog.LevelWarn, "log write progress changed", "stalled", stalled)

@@ -586,7 +586,9 @@ type StoreStatistics struct {
 	Congested bool `protobuf:"varint,30,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Nonempty while the store hands over its leaderships and should get none, because
 	// it is much slower than its peers or routers cannot reach it.
-	SlowReason    string `protobuf:"bytes,20,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	SlowReason string `protobuf:"bytes,20,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// The store is working off the backlog of an outage, and should get no leadership yet.
+	IsCatchingUp  bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +719,13 @@ func (x *StoreStatistics) GetSlowReason() string {
 		return x.SlowReason
 	}
 	return ""
+}
+
+func (x *StoreStatistics) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
 }
 
 // StoreHeartbeatRequest is sent every 250 ms while any partition has load, and
@@ -988,7 +997,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
 	"\flarge_values\x18\n" +
 	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\x8f\x04\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xb5\x04\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -1005,7 +1014,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\x12\x1c\n" +
 	"\tcongested\x18\x1e \x01(\bR\tcongested\x12\x1f\n" +
 	"\vslow_reason\x18\x14 \x01(\tR\n" +
-	"slowReason\"\x8b\x03\n" +
+	"slowReason\x12$\n" +
+	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +

@@ -161,7 +161,7 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 	}
 	_, statistics.LogBytes = h.log.GetUsage()
 	statistics.DiskUsedBytes = statistics.LogBytes + h.metrics.tableBytes.Load()
-	statistics.SlowReason = h.node.GetSlowReason()
+	statistics.SlowReason, statistics.IsCatchingUp = h.node.GetSlowReason(), h.node.IsCatchingUp()
 	statistics.DiskFull, statistics.Stopping = h.diskFull.Load(), h.stopping.Load()
 }
 
