@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A delay is an outlier if it exceeds minDelay, and outlierFactor times the peers' median.
+	// A delay is an outlier if it exceeds outlierFactor times the peers' median by minDelay.
 	minDelay      = 30 * time.Millisecond
-	outlierFactor = 3
+	outlierFactor = 2
 	// A symptom counts once it has appeared in minBadPeriods of the last 8 periods, so that
 	// a flush, a garbage collection or an election moves nothing.
 	minBadPeriods = 6
@@ -134,7 +134,7 @@ func recordSymptom(history *uint8, minCount int, isPresent bool) bool {
 }
 
 func isOutlier(delay, peerDelay time.Duration) bool {
-	return peerDelay > 0 && delay > max(minDelay, outlierFactor*peerDelay)
+	return peerDelay > 0 && delay > minDelay+outlierFactor*peerDelay
 }
 
 func describeDelay(operations string, delay, peerDelay time.Duration) string {
