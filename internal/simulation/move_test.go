@@ -375,6 +375,7 @@ func TestLeaderThatMissedAMoveGrantsItsVote(t *testing.T) {
 // A saturated leader receives every member's progress late, although none of them lags.
 func TestMoveEndsAlthoughTheLeaderReceivesReportsLate(t *testing.T) {
 	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.CatchUpRetentionBytes = 1 << 30 }, func(s *scenario) {
+		s.getStore(1).saturatedSince = time.Now() // Otherwise it is slow, and hands over.
 		s.delayFrames(250*time.Millisecond, isRaftTo("store1"))
 		var stops []func()
 		for range 25 {

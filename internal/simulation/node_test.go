@@ -41,10 +41,11 @@ type node struct {
 	disk    *simdisk.Disk
 	memory  *simdisk.Disk // The tmpfs. Nil until the first start after a boot.
 	// earlyDisk is a copy from the time when the node may have been a sole voter, or nil.
-	earlyDisk   *simdisk.Disk
-	diskFaults  simdisk.Faults
-	clockOffset time.Duration
-	onLog       func(message string) // Runs on the goroutine that logs.
+	earlyDisk      *simdisk.Disk
+	diskFaults     simdisk.Faults
+	saturatedSince time.Time // From when the process reports a fully used CPU. Zero for never.
+	clockOffset    time.Duration
+	onLog          func(message string) // Runs on the goroutine that logs.
 
 	current    *instance // Nil while the process is not running.
 	startCount int
@@ -80,6 +81,13 @@ type service interface {
 }
 
 func (n *node) getTime() time.Time { return time.Now().Add(n.clockOffset) }
+
+func (n *node) getCPUTime() time.Duration {
+	if n.saturatedSince.IsZero() {
+		return 0
+	}
+	return time.Since(n.saturatedSince)
+}
 
 func (n *node) setDiskFaults(faults simdisk.Faults) {
 	n.diskFaults = faults
@@ -261,7 +269,10 @@ func runStore(i *instance) (err error) {
 	client.RelayRoutes(config.Server)
 	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
 	config.GetWitnesses, config.MarkerLocation = client.GetWitnesses, i.getMarkerLocation()
-	config.Now, config.GetCPUTime, config.Logger = i.getTime, func() time.Duration { return 0 }, i.logger
+	config.Now, config.GetCPUTime, config.Logger = i.getTime, i.getCPUTime, i.logger
+	if config.GetCPUUtilization == nil {
+		config.GetCPUUtilization = func() float64 { return min(float64(i.getCPUTime()), 1) }
+	}
 	if i.store, err = store.Open(config); err != nil {
 		return err
 	}
