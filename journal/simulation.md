@@ -102,7 +102,7 @@ What broke replay or the harness:
 27. Seed 506483 at 5b01838. A follower's descriptor was four generations old and did not name its leader, whose store was then lost.
     The follower still reported that leader as live two minutes later, and ignored the other voter's pre-votes, so the partition stayed unavailable.
     A change of liveness reached only the members in a descriptor, and now reaches a newer sender too.
-28. Seed 604403 at 12de930, **a safety defect, not fixed.** The first controller's Pebble manifest was truncated, and all controllers lost power. It restarted
+28. Seed 604403 at 12de930, **a safety defect,** fixed later; see sole-voters.md. The first controller's Pebble manifest was truncated, and all controllers lost power. It restarted
     with the log and descriptor of the cluster's first moments, at generation 2, in which it is the only voter. Recovery probes only other voters, so it led
     alone in term 3 and committed entries 5 to 9 over the 310 that its peers had applied. They later voted for its higher term, and nothing committed again.
     Why its log also ended at entry 4 was not traced. A sole voter could ask its learners and its `--join` peers for a newer membership before it leads, and

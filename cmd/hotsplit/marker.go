@@ -15,7 +15,8 @@ func (f *nodeFlags) prepareMarkerLocation(logger *slog.Logger) (restartmarker.Lo
 		return location, fmt.Errorf("invalid --runtime-dir: %w", err)
 	}
 	if err != nil {
-		logger.Warn("without a restart marker, replicas wait for all their peers after a restart; set --runtime-dir", "error", err)
+		logger.Warn("without a restart marker, replicas wait for all their peers after a restart; set --runtime-dir",
+			"error", err)
 	}
 	return location, nil
 }

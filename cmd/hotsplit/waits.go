@@ -21,7 +21,8 @@ import (
 // leaderSearchInterval is how long status waits for a leader before it asks the controllers why there is none.
 const leaderSearchInterval = time.Second
 
-var errControllersWaiting = fmt.Errorf("%w until the missing one returns or is forgotten", controlclient.ErrUnavailable)
+var errControllersWaiting = fmt.Errorf("%w until the missing one returns or is forgotten",
+	controlclient.ErrUnavailable)
 
 // waitView is a node that does not answer, and for which replicas wait.
 type waitView struct {
@@ -37,7 +38,8 @@ func newWaitView(node *protocol.NodeAddress) waitView {
 		return waitView{Node: "controller", Address: node.Address, Remedy: "hotsplit controller forget " + node.Address}
 	}
 	return waitView{
-		Node: fmt.Sprint("store ", node.StoreId), Address: node.Address, Remedy: fmt.Sprint("hotsplit store forget ", node.StoreId),
+		Node: fmt.Sprint("store ", node.StoreId), Address: node.Address,
+		Remedy: fmt.Sprint("hotsplit store forget ", node.StoreId),
 	}
 }
 
@@ -77,7 +79,8 @@ func (s *adminSession) listStoreWaits(ctx context.Context, status *protocol.Clus
 	var nodes []*protocol.NodeAddress
 	isUp := map[uint64]bool{}
 	for _, store := range status.Stores {
-		isUp[store.StoreId] = store.State == protocol.StoreState_STORE_UP || store.State == protocol.StoreState_STORE_DRAINING
+		isUp[store.StoreId] = store.State == protocol.StoreState_STORE_UP ||
+			store.State == protocol.StoreState_STORE_DRAINING
 		if isUp[store.StoreId] && store.Statistics.GetRecoveringCount() > 0 {
 			nodes = append(nodes, &protocol.NodeAddress{StoreId: store.StoreId, Address: store.Address})
 		}
@@ -189,10 +192,14 @@ func listQuorumWaits(group *protocol.Descriptor, isUp map[uint64]bool) (waits []
 }
 
 // listWitnessWaits returns the addresses of --join that are no members, and for which a sole voter waits.
-func (s *adminSession) listWitnessWaits(ctx context.Context, probe *protocol.ProbeControllerResponse) (waits []waitView) {
+func (s *adminSession) listWitnessWaits(
+	ctx context.Context, probe *protocol.ProbeControllerResponse,
+) (waits []waitView) {
 	group := probe.Route.Partition
 	for _, address := range probe.InitialAddresses {
-		isMember := slices.ContainsFunc(group.Replicas, func(member *protocol.Replica) bool { return member.Address == address })
+		isMember := slices.ContainsFunc(group.Replicas, func(member *protocol.Replica) bool {
+			return member.Address == address
+		})
 		if isMember || group.FindSoleVoter(nil) == nil {
 			continue
 		}

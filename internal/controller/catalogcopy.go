@@ -15,7 +15,8 @@ import (
 // catalogCopyInterval is how often the copies follow changes that no statement waits for.
 const catalogCopyInterval = time.Second
 
-var errCatalogNotCopied = errors.New("the change is committed, but has reached neither all controllers nor half of the stores")
+var errCatalogNotCopied = errors.New(
+	"the change is committed, but has reached neither all controllers nor half of the stores")
 
 // catalogCopier writes the catalog copies from which a standby answers.
 //
@@ -143,7 +144,8 @@ func (s *service) sendCatalogCopy(
 	defer close(outcomes)
 	reportQuorum := sync.OnceFunc(func() { outcomes <- true })
 	hasSaved, request := map[uint64]bool{}, &protocol.SurveyRequest{ClusterId: s.clusterID, NewCopy: written}
-	for storeID := range s.controller.client.SurveyNodes(ctx, slices.Concat(written.Controllers, written.Stores), request) {
+	nodes := slices.Concat(written.Controllers, written.Stores)
+	for storeID := range s.controller.client.SurveyNodes(ctx, nodes, request) {
 		if hasSaved[storeID] = true; hasWriteQuorum(written, sharedStoreID, hasSaved) {
 			reportQuorum()
 		}
@@ -163,8 +165,8 @@ func (s *service) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy {
 		VoterIds: route.GetPartition().ListVoterStoreIDs(),
 	}
 	for _, state := range s.listStores() {
-		if !state.record.Forgotten {
-			next.Stores = append(next.Stores, &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address})
+		if record := state.record; !record.Forgotten {
+			next.Stores = append(next.Stores, &protocol.NodeAddress{StoreId: record.StoreId, Address: record.Address})
 		}
 	}
 	return next

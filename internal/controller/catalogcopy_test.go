@@ -35,7 +35,8 @@ func TestCatalogQuorumsShareTwoNodes(t *testing.T) {
 		for savedBits, hasSaved := range sets {
 			for answeredBits, hasAnswered := range sets {
 				if hasWriteQuorum(written, sharedStoreID, hasSaved) && hasReadQuorum(known, hasAnswered) {
-					require.GreaterOrEqual(t, len(sets[savedBits&answeredBits]), 2, "saved on %v, read from %v", hasSaved, hasAnswered)
+					require.GreaterOrEqual(t, len(sets[savedBits&answeredBits]), 2, "saved on %v, read from %v",
+						hasSaved, hasAnswered)
 					pairCount++
 				}
 			}

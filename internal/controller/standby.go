@@ -21,7 +21,8 @@ const (
 	standbyRouteLifetime = 2 * time.Second
 )
 
-var errNoReadQuorum = errors.New("not the leader, and too few controllers or stores answer to read the catalog without one")
+var errNoReadQuorum = errors.New(
+	"not the leader, and too few controllers or stores answer to read the catalog without one")
 
 // standby lets routers start while the group has no leader because a member is
 // missing. It reads the catalog from its copies, and the routes from the stores.
@@ -94,7 +95,9 @@ func (s *standby) getSurvey(ctx context.Context, notBefore time.Time) survey {
 	}
 	defer s.lock.release()
 	if !s.last.startTime.After(notBefore) {
-		s.last = survey{startTime: time.Now(), newest: s.last.newest, directory: newDirectory(func(*protocol.Route, bool) {})}
+		s.last = survey{
+			startTime: time.Now(), newest: s.last.newest, directory: newDirectory(func(*protocol.Route, bool) {}),
+		}
 		s.last.err = s.last.collectAnswers(context.WithoutCancel(ctx), s.controller)
 	}
 	return s.last
@@ -106,7 +109,8 @@ func (s *survey) collectAnswers(ctx context.Context, c *Controller) error {
 	isAsked, hasAnswered := map[uint64]bool{}, map[uint64]bool{}
 	for {
 		var nodes []*protocol.NodeAddress
-		for _, node := range slices.Concat(route.GetPartition().ListNodes(), s.newest.GetControllers(), s.newest.GetStores()) {
+		known := slices.Concat(route.GetPartition().ListNodes(), s.newest.GetControllers(), s.newest.GetStores())
+		for _, node := range known {
 			if !isAsked[node.StoreId] {
 				nodes, isAsked[node.StoreId] = append(nodes, node), true
 			}

@@ -10,7 +10,9 @@ import (
 )
 
 // getWitnesses tells restarted replicas what the directory holds for their partitions.
-func (s *service) getWitnesses(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+func (s *service) getWitnesses(
+	ctx context.Context, request *protocol.WitnessRequest,
+) (*protocol.WitnessResponse, error) {
 	if err := s.checkClusterID(&protocol.StoreIdentity{ClusterId: request.ClusterId}); err != nil {
 		return nil, err
 	}
@@ -73,7 +75,9 @@ func (s *service) saveSoleVoterRoute(ctx context.Context, partition *protocol.De
 
 // getOwnWitness is the store.WitnessFunc of the controller group, whose witnesses are the
 // controllers at the initial addresses. A sole voter needs an answer from each of them.
-func (c *Controller) getOwnWitness(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+func (c *Controller) getOwnWitness(
+	ctx context.Context, request *protocol.WitnessRequest,
+) (*protocol.WitnessResponse, error) {
 	response := &protocol.WitnessResponse{}
 	for _, query := range request.Queries {
 		partition := query.Partition
@@ -84,7 +88,8 @@ func (c *Controller) getOwnWitness(ctx context.Context, request *protocol.Witnes
 			known := probe.GetRoute().GetPartition()
 			if probe == nil {
 				silentAddresses = append(silentAddresses, addresses[index])
-			} else if probe.Identity.GetClusterId() == request.ClusterId && known.GetGeneration() > witness.Partition.Generation {
+			} else if probe.Identity.GetClusterId() == request.ClusterId &&
+				known.GetGeneration() > witness.Partition.Generation {
 				witness.Partition = known
 			}
 		}
@@ -101,14 +106,17 @@ func (c *Controller) getOwnWitness(ctx context.Context, request *protocol.Witnes
 		}
 		c.witnessWarnings.Do(func() {
 			c.config.Logger.Warn("the only voter waits for the other controllers of --join, which may have joined after "+
-				"this disk was copied; start them, or restart this controller without them in --join", "addresses", silentAddresses)
+				"this disk was copied; start them, or restart this controller without them in --join",
+				"addresses", silentAddresses)
 		})
 	}
 	return response, nil
 }
 
 func (c *Controller) listWitnessAddresses() []string {
-	return slices.DeleteFunc(slices.Clone(c.config.InitialAddresses), func(address string) bool { return address == c.config.Address })
+	return slices.DeleteFunc(slices.Clone(c.config.InitialAddresses), func(address string) bool {
+		return address == c.config.Address
+	})
 }
 
 // checkHasWitness refuses to add a controller to a sole voter that would not ask it after a restart.
@@ -117,6 +125,8 @@ func (c *Controller) checkHasWitness(address string) error {
 	if route.GetPartition().FindSoleVoter(nil) == nil || len(c.listWitnessAddresses()) > 0 {
 		return nil
 	}
-	return sqlerror.New(sqlerror.WrongArguments, "join controller %[1]s: the only controller, %[2]s, lists no other in --join, "+
-		"so an old copy of its disk would lead beside the group; restart it with --join %[2]s,%[1]s first", address, c.config.Address)
+	return sqlerror.New(sqlerror.WrongArguments,
+		"join controller %[1]s: the only controller, %[2]s, lists no other in --join, "+
+			"so an old copy of its disk would lead beside the group; restart it with --join %[2]s,%[1]s first",
+		address, c.config.Address)
 }

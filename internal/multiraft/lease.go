@@ -42,7 +42,8 @@ func (l *leaseState) hasLease(status *Status, now time.Time) bool {
 	current := l.held.Load()
 	// The voters do not refuse the target of a leadership transfer, and its message
 	// can arrive at any later time in the term.
-	return current != nil && current.status == status && now.Before(current.expiry) && l.transferTerm.Load() != status.Term
+	return current != nil && current.status == status && now.Before(current.expiry) &&
+		l.transferTerm.Load() != status.Term
 }
 
 // grant promises to refuse elections.

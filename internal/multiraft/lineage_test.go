@@ -39,7 +39,8 @@ func (p *lineageProcess) exchangeBatches(other *lineageProcess) (batches []*prot
 
 func TestPeerConfirmsNoLineageThatAnotherHasFollowed(t *testing.T) {
 	marker := newBegunMarker()
-	first, observer := &lineageProcess{lineage: newLineage(marker)}, &lineageProcess{lineage: newLineage(newBegunMarker())}
+	first, observer := &lineageProcess{lineage: newLineage(marker)},
+		&lineageProcess{lineage: newLineage(newBegunMarker())}
 	first.addClaim(scriptPartitionID, restartmarker.Replica{ReplicaID: localID})
 	delayedBatches := first.exchangeBatches(observer)
 

@@ -55,9 +55,10 @@ func TestNode(t *testing.T) {
 
 func startNodeScript(t *testing.T) *nodeScript {
 	s := &nodeScript{network: simnet.New(), readOutcome: make(chan string, 1)}
-	log, err := raftlog.Open(raftlog.Options{FS: simdisk.New(), Directory: "/log", SegmentBytes: 64 << 10, OnSync: func(uint64) {
-		time.Sleep(time.Duration(s.syncDelay.Load()))
-	}})
+	log, err := raftlog.Open(raftlog.Options{
+		FS: simdisk.New(), Directory: "/log", SegmentBytes: 64 << 10,
+		OnSync: func(uint64) { time.Sleep(time.Duration(s.syncDelay.Load())) },
+	})
 	require.NoError(t, err)
 	host, server := s.startServer(t, localID)
 	s.node = NewNode(Config{
@@ -110,7 +111,8 @@ func (s *nodeScript) execute(c command) string {
 	case "start":
 		var err error
 		s.group, err = s.node.AddGroup(GroupConfig{
-			Partition: c.getPartition("members"), AppliedIndex: 1, AppliedTerm: 1, StateMachine: s, Campaign: c.HasArg("campaign"),
+			Partition: c.getPartition("members"), AppliedIndex: 1, AppliedTerm: 1, StateMachine: s,
+			Campaign: c.HasArg("campaign"),
 		})
 		require.NoError(c.t, err)
 	case "receive":

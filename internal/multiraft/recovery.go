@@ -130,12 +130,16 @@ func (r *recovery) tick(local localState, now time.Time) recoveryActions {
 	return actions
 }
 
-func (r *recovery) receiveReport(local localState, storeID uint64, report *protocol.RaftNotice, now time.Time) recoveryActions {
+func (r *recovery) receiveReport(
+	local localState, storeID uint64, report *protocol.RaftNotice, now time.Time,
+) recoveryActions {
 	r.reports[storeID] = report
 	return r.evaluate(local, now)
 }
 
-func (r *recovery) receiveWitness(local localState, witness *protocol.MembershipWitness, now time.Time) recoveryActions {
+func (r *recovery) receiveWitness(
+	local localState, witness *protocol.MembershipWitness, now time.Time,
+) recoveryActions {
 	r.witness, r.lastProbe = witness, time.Time{}
 	return r.tick(local, now)
 }
@@ -145,7 +149,9 @@ func (r *recovery) receiveWitness(local localState, witness *protocol.Membership
 func (r *recovery) discardWitness() { r.witness, r.lastProbe = nil, time.Time{} }
 
 func (r *recovery) isSoleVoter(partition *protocol.Descriptor) bool {
-	return partition.FindSoleVoter(func(storeID uint64) bool { return r.forgotten[storeID] }).GetReplicaId() == r.replicaID
+	return partition.FindSoleVoter(func(storeID uint64) bool {
+		return r.forgotten[storeID]
+	}).GetReplicaId() == r.replicaID
 }
 
 // canUseSubstitute reports whether the replica is one of two voters and has a learner; see substitution.

@@ -55,7 +55,9 @@ func (s *recoveryScript) execute(c command) string {
 			Unverified: c.HasArg("unverified"), LineageConfirmed: c.HasArg("lineage-confirmed"),
 		}, s.now))
 	case "witness":
-		witness := &protocol.MembershipWitness{Partition: c.getPartition("members"), MinGeneration: c.getUint("min-generation")}
+		witness := &protocol.MembershipWitness{
+			Partition: c.getPartition("members"), MinGeneration: c.getUint("min-generation"),
+		}
 		if c.HasArg("substitution-by") {
 			witness.Substitution = &protocol.Substitution{VoterId: c.getUint("substitution-by")}
 		}

@@ -24,7 +24,9 @@ type substitution struct {
 
 // findAbsentVoter returns the voter that learnerID may replace for voterID, or nil.
 func findAbsentVoter(members []*member, voterID, learnerID uint64) *member {
-	others := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.IsOldVoter() || m.ReplicaId == voterID })
+	others := slices.DeleteFunc(slices.Clone(members), func(m *member) bool {
+		return !m.IsOldVoter() || m.ReplicaId == voterID
+	})
 	if len(others) != 1 || others[0].isLive() {
 		return nil
 	}
@@ -67,7 +69,9 @@ func (g *Group) tickSubstitution(now time.Time) bool {
 	if g.hasLiveQuorum() || g.recovery.isActive() || g.id == protocol.ControllerPartitionID {
 		return false
 	}
-	index := slices.IndexFunc(g.members, func(m *member) bool { return findAbsentVoter(g.members, g.replicaID, m.ReplicaId) != nil })
+	index := slices.IndexFunc(g.members, func(m *member) bool {
+		return findAbsentVoter(g.members, g.replicaID, m.ReplicaId) != nil
+	})
 	if index >= 0 && now.Sub(g.substitution.lastRequest) >= probeInterval {
 		g.substitution.lastRequest = now
 		g.requestWitness(&protocol.Substitution{
@@ -82,7 +86,8 @@ func (g *Group) receiveGrant(grant *protocol.Substitution) {
 		return
 	}
 	if g.setSubstitute(grant.LearnerId); g.substitution.learnerID != 0 {
-		g.node.config.Logger.Info("a learner substitutes for the absent voter", "partition", g.id, "learner", grant.LearnerId)
+		g.node.config.Logger.Info("a learner substitutes for the absent voter",
+			"partition", g.id, "learner", grant.LearnerId)
 		g.raiseTerm(g.hardState.Term + 1) // The learner repeats its acknowledgements only in a new term.
 		g.wake()
 	}

@@ -23,7 +23,7 @@ func (l *Log) SealIfIdle() error {
 func (l *Log) seal() error {
 	w := &l.writer
 	if w.failure != nil || w.sealRecordNumber == w.lastRecordNumber {
-		return nil
+		return nil //nolint:nilerr // Write reports the failure.
 	}
 	err := l.writeRecord(nil, l.segments[0].sequence, reserveNone)
 	if errors.Is(err, ErrDiskFull) {

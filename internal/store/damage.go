@@ -73,6 +73,7 @@ func (s *Store) checkSoleCopy(partition *protocol.Descriptor, applied *protocol.
 	if !s.isSoleVoter(partition) || isNew || (stored.BaseIndex <= applied.Index && applied.Index <= stored.LastIndex) {
 		return nil
 	}
-	return fmt.Errorf("partition %d has no other voter, its tables end at entry %d and its log holds entries (%d, %d]: %w",
+	return fmt.Errorf(
+		"partition %d has no other voter, its tables end at entry %d and its log holds entries (%d, %d]: %w",
 		partition.PartitionId, applied.Index, stored.BaseIndex, stored.LastIndex, ErrSoleCopyDamaged)
 }

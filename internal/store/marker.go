@@ -23,7 +23,9 @@ func (s *Store) openMarker() {
 
 // beginIncarnation compares the log with the marker, and records this start in both.
 func (s *Store) beginIncarnation() error {
-	found := restartmarker.LogPosition{Incarnation: s.log.GetIncarnation(), RecordNumber: s.log.GetRecoveredRecordNumber()}
+	found := restartmarker.LogPosition{
+		Incarnation: s.log.GetIncarnation(), RecordNumber: s.log.GetRecoveredRecordNumber(),
+	}
 	started := restartmarker.LogPosition{Incarnation: rand.Uint64() | 1, RecordNumber: found.RecordNumber}
 	if err := s.log.SaveIncarnation(started.Incarnation); errors.Is(err, raftlog.ErrDiskFull) {
 		started.Incarnation = 0 // The store must start to free space. The next start proves nothing.

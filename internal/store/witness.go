@@ -19,7 +19,8 @@ type WitnessFunc func(context.Context, *protocol.WitnessRequest) (*protocol.Witn
 func trustDescriptors(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
 	response := &protocol.WitnessResponse{}
 	for _, query := range request.Queries {
-		response.Witnesses = append(response.Witnesses, &protocol.MembershipWitness{PartitionId: query.Partition.PartitionId})
+		response.Witnesses = append(response.Witnesses,
+			&protocol.MembershipWitness{PartitionId: query.Partition.PartitionId})
 	}
 	return response, nil
 }

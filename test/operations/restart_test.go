@@ -99,7 +99,8 @@ func TestNodesRestartWhileAPeerIsDown(t *testing.T) {
 	s := startShop(t, cluster.Options{})
 	s.runCommand("settings", "--store-dead-timeout", "1h")
 	cluster.KillNodes(s.Stores[2], s.Controllers[2])
-	for index, stop := range []func(*cluster.Node){(*cluster.Node).Kill, func(n *cluster.Node) { require.NoError(t, n.Stop()) }} {
+	terminate := func(node *cluster.Node) { require.NoError(t, node.Stop()) }
+	for index, stop := range []func(*cluster.Node){(*cluster.Node).Kill, terminate} {
 		stop(s.Stores[index])
 		s.measureStart(readAllPartitions, s.Stores[index])
 		stop(s.Controllers[index])
@@ -221,7 +222,9 @@ func TestSoleCopyWithAChangedByteServesNothing(t *testing.T) {
 			}
 			require.NoError(t, node.Start())
 			refusal := regexp.MustCompile("only copy has lost|only voter lacks")
-			require.Eventually(t, func() bool { return refusal.MatchString(node.ReadLogTail(50)) }, waitTimeout, 20*time.Millisecond)
+			require.Eventually(t, func() bool {
+				return refusal.MatchString(node.ReadLogTail(50))
+			}, waitTimeout, 20*time.Millisecond)
 			_, err = db.Exec("SELECT COUNT(*) FROM notes")
 			require.Error(t, err)
 		})
@@ -238,5 +241,27 @@ func TestDemotedStoreReturnsAsAnotherDies(t *testing.T) {
 	s.waitForOrders()
 	s.Restart(s.Stores[1])
 	s.waitUntilReplicated()
+	s.verifyOrders()
+}
+
+func TestDiskOfASoleControllerUndoesNothing(t *testing.T) {
+	s := startShop(t, cluster.Options{})
+	first, others := s.Controllers[0], s.Controllers[1:]
+	for _, node := range others {
+		s.runCommand("controller", "remove", node.Address)
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	restoreDisk := s.copyDisk(first)
+	s.Restart(others...)
+	s.Execute(s.db, "CREATE TABLE items (id BIGINT PRIMARY KEY)")
+
+	s.cutPower(slices.Concat(s.Controllers, s.Stores)...)
+	s.Routers[0].Kill()
+	restoreDisk()
+	require.NoError(t, s.StartNodes(slices.Concat(s.Controllers[:1], s.Stores, s.Routers)...))
+	s.waitForStatusText(others[0].Address + " is missing")
+	s.measureStart("DROP TABLE items", others...)
+	require.NoError(t, s.WaitUntilReady(t.Context()))
 	s.verifyOrders()
 }

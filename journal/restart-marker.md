@@ -1,0 +1,48 @@
+# Proving a restart current
+
+## Problem
+
+Every start counted as a possible rollback (old-disks.md). With one of three replicas down, any restart of a second blocked
+its partitions until an operator acted.
+
+## Design
+
+A file on tmpfs holds the number of the last synced log record. It is updated after the sync and before `Write` returns.
+
+| Hole | Closure | Test that fails without it |
+|---|---|---|
+| An old log grows past the number | A random incarnation in both log and marker | `TestOnlyTheMarkedLogContinuesALineage` (by reading) |
+| A second restart during recovery | The marker lists the replicas that reached their floor; children inherit an entry once | `TestRolledBackDiskIsNotTrustedAfterASecondRestart` |
+| The disk runs elsewhere, is rolled back, and returns | A quorum confirms the lineage | `TestDiskThatRanElsewhereIsNotTrustedByItsOldMarker` |
+| Only the tables are rolled back | A replica loses its entry before its log is reset or dropped | `TestCurrentLogWithOldTablesIsNotTrusted` |
+| Clones and containers | The name binds cluster, store, address and kernel boot id; the file is locked; the directory must be private tmpfs | Tests of `internal/restartmarker` (by reading) |
+| A sole voter | Its entry is ignored; see sole-voters.md | `recovery/claim.txt` (by reading) |
+
+## Options
+
+| Option | Result |
+|---|---|
+| A memory-mapped marker | Not built. One `pwrite` follows each sync anyway, works on the simulated file system, and fails with an error on a full tmpfs. Its cost was not measured alone. |
+| A flush and ingest counter for the tables | Not built. Votes and acknowledgements are all in the log. Old tables either replay from it or force a reset, and the reset is detected. |
+| One bit for the whole store | Not built. One learner that is catching up would void the proof of all replicas. |
+| Peers record each start | Not built. A peer that was down misses starts that were proven. One id for a chain of proven starts has no such gap. |
+| Peers record the lineage in their logs | Not built. After a peer's own unproven start the record is worthless, so its marker is durable enough and needs no sync. |
+| A peer records whatever lineage it hears | Wrong. The false claim would be confirmed at its second probe. A peer erases its record on any other lineage, and sets it only on the answer to a fresh challenge, which a store gives once all its entries are verified. |
+| A graceful stop first demotes a dead peer | Not built. It helps only a reboot within the dead timeout of the peer's failure. |
+
+## Result
+
+Three controllers, three stores and one router on 14 shared CPUs, at a load average of 55 to 76 on 32 cores, under
+`bench flash-sale --rate 3000`. One store and one controller stay down. Times are from the start of the process to the first
+query over all partitions, or to the first `CREATE DATABASE`.
+
+| Restart | Before, 600 partitions | 600 partitions, two runs | 8 partitions |
+|---|---|---|---|
+| Store, SIGKILL | Over 10 s | 1.4 s, 2.7 s | 1.9 s |
+| Store, SIGTERM | Over 10 s | 1.0 s, 1.4 s | 0.7 s |
+| Controller, SIGKILL | Over 10 s | 0.3 s, 0.3 s | 0.3 s |
+| Controller, SIGTERM | Over 10 s | 0.1 s, 0.4 s | 0.4 s |
+| All five processes | Over 10 s | 1.2 s, 2.3 s | 1.4 s |
+
+No run gave a wrong answer. The 2.7 s was not traced. With a log of 61 MB at 5,000 requests/s, a killed store took 0.66 s to
+open, and the longest request 0.88 s.
