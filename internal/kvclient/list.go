@@ -35,6 +35,8 @@ type list struct {
 	rows                    []scannedRow
 	firstPieces, lastPieces []pieceCursor
 
+	isShared, hasBusyPiece bool // In any round; see listDemand.
+
 	needsScan                 bool
 	scan                      *keyScan // Of the current round, if needsScan.
 	scanCount, shortScanCount int
@@ -70,6 +72,20 @@ type listEntry struct {
 type phantom struct {
 	key   []byte
 	piece *listPiece
+}
+
+// waitForResult returns nil once l has its result. After an error the group may still own it.
+func (l *list) waitForResult(op *operation) error {
+	timer := time.NewTimer(time.Until(op.deadline))
+	defer timer.Stop()
+	select {
+	case err := <-l.done:
+		return err
+	case <-timer.C:
+	case <-op.ctx.Done():
+	}
+	l.isCanceled.Store(true)
+	return op.checkDeadline("the partitions of a list did not answer in time")
 }
 
 // getWatchLimit returns how many rows to watch, so that a few deletions need no further round.

@@ -37,12 +37,18 @@ type listGroupID struct {
 	prefix       string
 }
 
+func getListGroupID(selection *protocol.Selection) listGroupID {
+	return listGroupID{selection.TableId, selection.TableVersion, string(selection.Start)}
+}
+
 // listScheduler holds a Client's running listGroups.
 type listScheduler struct {
-	listCount, roundCount, holdCount prometheus.Counter
+	listCount, roundCount, holdCount, forwardCount prometheus.Counter
 
-	mu     sync.Mutex
-	groups map[listGroupID]*listGroup // Guarded by mu.
+	mu        sync.Mutex
+	groups    map[listGroupID]*listGroup // Guarded by mu.
+	demands   map[listGroupID]listDemand // Guarded by mu.
+	sweepTime time.Time                  // When idle demands were last removed. Guarded by mu.
 }
 
 func newListScheduler(metrics promauto.Factory) *listScheduler {
@@ -50,10 +56,12 @@ func newListScheduler(metrics promauto.Factory) *listScheduler {
 		return metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &listScheduler{
-		groups:     map[listGroupID]*listGroup{},
-		listCount:  newCounter("hotsplit_kv_lists_total", "Lists that one response of one partition could not answer."),
-		roundCount: newCounter("hotsplit_kv_list_rounds_total", "Rounds of requests that those lists shared."),
-		holdCount:  newCounter("hotsplit_kv_list_holds_total", "Times that a starved list delayed the writes of its rows."),
+		groups:       map[listGroupID]*listGroup{},
+		demands:      map[listGroupID]listDemand{},
+		forwardCount: newCounter("hotsplit_kv_lists_forwarded_total", "Lists that a store ran with those of other routers."),
+		listCount:    newCounter("hotsplit_kv_lists_total", "Lists that this router ran in rounds."),
+		roundCount:   newCounter("hotsplit_kv_list_rounds_total", "Rounds of requests that those lists shared."),
+		holdCount:    newCounter("hotsplit_kv_list_holds_total", "Times that a starved list delayed the writes of its rows."),
 	}
 }
 
@@ -84,7 +92,7 @@ func (c *Client) newListGroup(schema *rowcodec.Schema, selection *protocol.Selec
 
 // submitList adds l to the group of its span.
 func (c *Client) submitList(schema *rowcodec.Schema, l *list) {
-	id := listGroupID{l.selection.TableId, l.selection.TableVersion, string(l.selection.Start)}
+	id := getListGroupID(l.selection)
 	c.lists.mu.Lock()
 	defer c.lists.mu.Unlock()
 	g := c.lists.groups[id]

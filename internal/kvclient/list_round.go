@@ -275,7 +275,7 @@ func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) erro
 	}
 	phantoms := result.GetPhantoms()
 	for _, l := range g.lists {
-		if !l.checksPhantoms {
+		if l.isShared, l.hasBusyPiece = l.isShared || len(g.lists) > 1, l.hasBusyPiece || result.GetIsBusy(); !l.checksPhantoms {
 			continue
 		}
 		addPhantom := func(row protocol.PackedRow) { l.phantoms = append(l.phantoms, phantom{row.Key, piece}) }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -74,9 +73,7 @@ func (s *listSource) runList() (*list, error) {
 	}
 	l := &list{selection: s.selection, limit: s.limit}
 	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
-		l.startScan()
-		err = s.waitForList(l, func() { s.client.submitList(s.schema, l) })
-		if !errors.Is(err, errNeedsPages) {
+		if err = s.runSharedList(l); !errors.Is(err, errNeedsPages) {
 			return l, err
 		}
 	}
@@ -100,16 +97,7 @@ func (s *listSource) waitForList(l *list, start func()) error {
 	l.selection, l.done = s.selection.CloneVT(), make(chan error, 1)
 	s.client.lists.listCount.Inc()
 	start()
-	timer := time.NewTimer(time.Until(s.op.deadline))
-	defer timer.Stop()
-	select {
-	case err := <-l.done:
-		return err
-	case <-timer.C:
-	case <-s.ctx.Done():
-	}
-	l.isCanceled.Store(true)
-	return s.op.checkDeadline("the partitions of a list did not answer in time")
+	return l.waitForResult(&s.op)
 }
 
 // readPages finds the rows of l with an ordered scan. Unless they are the result, it returns a

@@ -2,6 +2,9 @@ package protocol
 
 import "time"
 
+// MethodRelayList is served by stores: RelayListRequest, RelayListResponse.
+const MethodRelayList Method = 18
+
 // Bits of one element of ListResult.KeyStates.
 const (
 	// KeyIsChanged marks a row that may have been written after the cursor.

@@ -279,7 +279,9 @@ type ListResult struct {
 	// Packed values, one for each key with KeyHasValue.
 	Rows []byte `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	// The writes after the cursor are unknown, so the phantom checks prove nothing.
-	IsCursorLost  bool `protobuf:"varint,5,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
+	IsCursorLost bool `protobuf:"varint,5,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
+	// The partition answers so many steps that routers should forward their lists to a relay.
+	IsBusy        bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *ListResult) GetIsCursorLost() bool {
 	return false
 }
 
+func (x *ListResult) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
 var File_list_proto protoreflect.FileDescriptor
 
 const file_list_proto_rawDesc = "" +
@@ -376,7 +385,7 @@ const file_list_proto_rawDesc = "" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xbf\x01\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xd8\x01\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +
@@ -384,7 +393,8 @@ const file_list_proto_rawDesc = "" +
 	"\n" +
 	"key_states\x18\x03 \x01(\fR\tkeyStates\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\fR\x04rows\x12$\n" +
-	"\x0eis_cursor_lost\x18\x05 \x01(\bR\fisCursorLostB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\x0eis_cursor_lost\x18\x05 \x01(\bR\fisCursorLost\x12\x17\n" +
+	"\ais_busy\x18\x06 \x01(\bR\x06isBusyB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_list_proto_rawDescOnce sync.Once

@@ -130,6 +130,7 @@ func (m *ListResult) CloneVT() *ListResult {
 	}
 	r := new(ListResult)
 	r.IsCursorLost = m.IsCursorLost
+	r.IsBusy = m.IsBusy
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ListKeys, len(rhs))
 		for k, v := range rhs {
@@ -342,6 +343,9 @@ func (this *ListResult) EqualVT(that *ListResult) bool {
 		return false
 	}
 	if this.IsCursorLost != that.IsCursorLost {
+		return false
+	}
+	if this.IsBusy != that.IsBusy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -603,6 +607,16 @@ func (m *ListResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsCursorLost {
 		i--
 		if m.IsCursorLost {
@@ -773,6 +787,9 @@ func (m *ListResult) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCursorLost {
+		n += 2
+	}
+	if m.IsBusy {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1523,6 +1540,26 @@ func (m *ListResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCursorLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2267,6 +2304,26 @@ func (m *ListResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCursorLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

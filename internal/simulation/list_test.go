@@ -173,13 +173,31 @@ func pauseBriefly(n *node) {
 	time.Sleep(rand.N(50 * time.Millisecond))
 }
 
+// startForwarding lists without pauses until the routers forward their lists to a relay.
+func (w *listWorkload) startForwarding(c *cluster) {
+	c.workloads.requireProgress()
+	c.intercept = func(frame simnet.Frame) bool {
+		if frame.Method == protocol.MethodRelayList {
+			c.counts["relayed-lists"]++
+		}
+		return false
+	}
+	for _, n := range c.routers {
+		defer runInBackground(func() { w.runList(n.current.router, drawListQuery()) })()
+	}
+	waitFor("forward lists", func() bool { return c.counts["relayed-lists"] > 50 })
+}
+
 func TestListsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 3, func() {
+	runSeeds(t, 4, func() {
 		options := drawOptions()
 		options.settings.MaxPartitionBytes = 1 << 30
-		c := startCluster(options)
-		c.startListClients(&listWorkload{}, 3, 30*time.Millisecond)
+		c, w := startCluster(options), &listWorkload{}
+		c.startListClients(w, 3, 30*time.Millisecond)
+		if rand.IntN(2) == 0 {
+			w.startForwarding(c)
+		}
 		j := &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
 		j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond)}
 		c.network.SetConditions(j.conditions)

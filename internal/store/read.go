@@ -198,6 +198,8 @@ func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadRespon
 func (q *read) finish(response *protocol.ReadResponse) {
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)
+	} else {
+		q.replica.listRate.countStep(response.List, q.store.start)
 	}
 	q.reply(response)
 }

@@ -70,10 +70,11 @@ type replica struct {
 	// an entry of its own term, and openView refuses. Guarded by mu.
 	partialWriteCount int
 
-	tracker atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
-	queues  queues
-	holds   writeHolds
-	locks   lockTransfer
+	tracker  atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
+	queues   queues
+	holds    writeHolds
+	listRate listRate
+	locks    lockTransfer
 	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64

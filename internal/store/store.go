@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/multiraft"
 	"github.com/hotsplit/hotsplit/internal/osutil"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -58,7 +59,8 @@ type Store struct {
 	workers       *workerpool.Scheduler
 	pointReaders  *workerpool.Pool
 	rowCache      *statemachine.RowCache
-	pool          *transport.Pool // For merges and row locks.
+	pool          *transport.Pool // For merges, row locks and relayed lists.
+	listRelay     *kvclient.ListRelay
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
 
@@ -112,6 +114,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
+	s.listRelay = kvclient.NewListRelay(s.pool, config.Now)
 	s.replicas.initialize()
 	s.rowLocks.initialize()
 	s.flusher.wakeup = make(chan struct{}, 1)
@@ -198,6 +201,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
 	handleTask(s, server, protocol.MethodExport, s.serveExport)
 	handleTask(s, server, protocol.MethodPin, s.servePin)
+	transport.HandleUnary(server, protocol.MethodRelayList, s.listRelay.ServeList)
 	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)
 	handleTask(s, server, protocol.MethodMergeStep, s.serveMergeStep)
 }
@@ -273,6 +277,7 @@ func (s *Store) Close() error {
 	isHealthy := s.ctx.Err() == nil
 	s.cancel()
 	s.node.Close()
+	s.listRelay.Close()
 	s.pool.Close()
 	s.pulls.pool.Close()
 	for _, r := range s.replicas.list() {
