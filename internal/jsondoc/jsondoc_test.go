@@ -17,7 +17,8 @@ func FuzzDocument(f *testing.F) {
 			return
 		}
 		again, err := Parse(document.FormatIndented(), nil)
-		if err != nil || Compare(document, again) != 0 || !bytes.Equal(document.AppendHashKey(nil), again.AppendHashKey(nil)) ||
+		if err != nil || Compare(document, again) != 0 ||
+			!bytes.Equal(document.AppendHashKey(nil), again.AppendHashKey(nil)) ||
 			!document.Contains(&again, func() bool { return false }) {
 			t.Fatalf("%q changes to %s when printed and parsed: %v", text, &again, err)
 		}

@@ -99,7 +99,10 @@ func (f *fields) cutField(text string, specifier byte) (rest string, ok bool) {
 
 // cutMonthName reads a word. The month is 0 unless the word starts exactly one name.
 func cutMonthName(text string, isAbbreviated bool) (month int, rest string) {
-	rest = strings.TrimLeftFunc(text, func(character rune) bool { return character|0x20 >= 'a' && character|0x20 <= 'z' })
+	rest = strings.TrimLeftFunc(
+		text,
+		func(character rune) bool { return character|0x20 >= 'a' && character|0x20 <= 'z' },
+	)
 	word := text[:len(text)-len(rest)]
 	for candidate := time.January; candidate <= time.December; candidate++ {
 		name := candidate.String()

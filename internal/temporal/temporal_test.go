@@ -12,7 +12,11 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, format string) {
 		if parsed, status := ParseDateTime(text, time.UTC); status.HasValue() {
 			canonical := Format(parsed.WallClock, "%Y-%m-%d %T.%f")
-			if again, status := ParseDateTime(canonical, time.UTC); status != Valid || again.WallClock != parsed.WallClock {
+			if again, status := ParseDateTime(
+				canonical,
+				time.UTC,
+			); status != Valid ||
+				again.WallClock != parsed.WallClock {
 				t.Errorf("%q is %s, which parses to %v with status %d", text, canonical, again.WallClock, status)
 			}
 			Format(parsed.WallClock, format)

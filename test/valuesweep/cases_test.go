@@ -149,7 +149,8 @@ func (s *sweep) sweepQueries(t *testing.T) {
 			first := w.IntN(len(table.samples) + 1)
 			text := strings.NewReplacer("$table", table.name, "$other", choose(w, s.tables).name,
 				"$rows", fmt.Sprintf("a.id BETWEEN %d AND %d", first, first+w.IntN(8))).Replace(template)
-			isOrdinary := table.getClass() == 'n' && table.columnType != "DOUBLE" && !strings.Contains(template, "$other")
+			isOrdinary := table.getClass() == 'n' && table.columnType != "DOUBLE" &&
+				!strings.Contains(template, "$other")
 			w.check(testCase{statement: statement{text: text}, isOrdinary: isOrdinary})
 		})
 	}
@@ -193,7 +194,10 @@ func (s *sweep) sweepWrites(t *testing.T) {
 				"INSERT INTO $table VALUES (1, 1, NULL) ON DUPLICATE KEY UPDATE v = @",
 				"INSERT INTO $table SELECT 1, -1, @ FROM samples",
 				"UPDATE $table SET v = @ WHERE shard = 1 AND id = 1",
-				"UPDATE $table SET v = " + choose(w, []string{"v + @", "v * @", "v / @", "CONCAT(v, @)", "IFNULL(@, v)"}) +
+				"UPDATE $table SET v = " + choose(
+					w,
+					[]string{"v + @", "v * @", "v / @", "CONCAT(v, @)", "IFNULL(@, v)"},
+				) +
 					" WHERE shard = 1 AND id = 1",
 				"DELETE FROM $table WHERE shard = 1 AND " + choose(w, conditions),
 				"DELETE FROM $table WHERE shard = 1 AND id = 1 AND " + choose(w, conditions),

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -64,8 +66,15 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if len(s.windows.functions) > 0 {
 		result.runInput = func(emit func() error) error { return s.windows.run(runFiltered, emit) }
 	}
+	usesTemporaryTable := len(s.grouping.keys) > 0 || result.isDistinct || len(s.windows.functions) > 0
+	for index, projection := range result.projections {
+		if usesTemporaryTable && !slices.Contains(projection.Sources, s.grouping.results) {
+			result.projections[index] = projection.Materialize()
+		}
+	}
 	return &scalar.Relation{
 		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
+		IsMergeable: !usesTemporaryTable && !s.grouping.isNeeded() && node.Limit == nil && len(s.from.tables) > 0,
 	}
 }
 

@@ -130,7 +130,7 @@ func (s *Statement) Evaluate(node ast.Expr) (rowcodec.Value, error) {
 	if err := s.Err(); err != nil {
 		return rowcodec.Value{}, err
 	}
-	return compiled.Evaluate()
+	return compiled.GetUnrounded().Evaluate()
 }
 
 // FilterRelation returns the rows of relation for which condition is true.

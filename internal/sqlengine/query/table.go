@@ -76,7 +76,8 @@ func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table
 func (s *Statement) newDerivedTable(alias string, relation *scalar.Relation) *table {
 	derived := &table{Statement: s, relation: relation, source: scalar.NewSource(alias, len(relation.Fields))}
 	for index, field := range relation.Fields {
-		derived.fields = append(derived.fields, scalar.Field{Name: field.Name, Expression: scalar.NewColumn(derived.source, index, field.GetDerivedType())})
+		column := relation.NewDerivedColumn(derived.source, index)
+		derived.fields = append(derived.fields, scalar.Field{Name: field.Name, Expression: column})
 	}
 	return derived
 }

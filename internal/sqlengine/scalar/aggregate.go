@@ -220,6 +220,11 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 		}
 		a.operands = append(a.operands, key)
 	}
+	if a.isDistinct || len(node.OrderBy) > 0 {
+		for index, operand := range a.operands {
+			a.operands[index] = operand.Materialize()
+		}
+	}
 	separator := node.Separator.SeparatorString
 	if node.Separator.DefaultSeparator {
 		separator = ","

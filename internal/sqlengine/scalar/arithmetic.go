@@ -19,8 +19,14 @@ const (
 )
 
 func (c Compiler) compileBinary(node *ast.BinaryExpr) *Expression {
-	if interval, ok := node.Right.(*ast.IntervalExpr); ok && (node.Operator == ast.PlusStr || node.Operator == ast.MinusStr) {
-		return c.newDateAdd(c.Compile(node.Left), c.Compile(interval.Expr), interval.Unit, node.Operator == ast.MinusStr)
+	if interval, ok := node.Right.(*ast.IntervalExpr); ok &&
+		(node.Operator == ast.PlusStr || node.Operator == ast.MinusStr) {
+		return c.newDateAdd(
+			c.Compile(node.Left),
+			c.Compile(interval.Expr),
+			interval.Unit,
+			node.Operator == ast.MinusStr,
+		)
 	}
 	if interval, ok := node.Left.(*ast.IntervalExpr); ok && node.Operator == ast.PlusStr {
 		return c.newDateAdd(c.Compile(node.Right), c.Compile(interval.Expr), interval.Unit, false)
@@ -82,6 +88,8 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 	for index, operand := range operands {
 		if operatorText == ast.IntDivStr && operand.getNumericType().isFloating() {
 			operand = c.toDecimal(operand)
+		} else if operatorText == ast.DivStr && operand.Kind == rowcodec.KindDecimal {
+			operand = operand.getBranchValue() // Its own scale decides the digits of the quotient.
 		}
 		operand = c.toNumeric(operand)
 		operands[index], hasExtraDigits = operand.GetUnrounded(), hasExtraDigits || operand.unrounded != nil
@@ -121,7 +129,8 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 
 // checkDigitCount refuses a decimal that MySQL would cut off, because it exceeds maxDigitGroupCount.
 func checkDigitCount(value Value) error {
-	if value.Text() != "" && countDigitGroups(value.CountDigits()-value.Scale())+countDigitGroups(value.Scale()) > maxDigitGroupCount {
+	if value.Text() != "" &&
+		countDigitGroups(value.CountDigits()-value.Scale())+countDigitGroups(value.Scale()) > maxDigitGroupCount {
 		return sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range: %s", value)
 	}
 	return nil
@@ -150,13 +159,21 @@ func divideUnrounded(left, right Value) (Value, error) {
 		return rowcodec.NewDecimal(0, 0), nil
 	}
 	roundUp := func(scale int) int { return countDigitGroups(scale) * digitGroupLength }
-	scale := max(roundUp(left.Scale())+roundUp(right.Scale()), roundUp(left.Scale()+right.Scale()+rowcodec.DivisionScaleIncrement))
+	scale := max(
+		roundUp(left.Scale())+roundUp(right.Scale()),
+		roundUp(left.Scale()+right.Scale()+rowcodec.DivisionScaleIncrement),
+	)
 	scale = min(scale, roundUp(rowcodec.MaxDecimalScale))
 	dividend := new(big.Int).Mul(left.GetCoefficient(), getPowerOfTen(scale+right.Scale()))
 	divisor := new(big.Int).Mul(right.GetCoefficient(), getPowerOfTen(left.Scale()))
 	quotient := rowcodec.NewBigDecimal(dividend.Quo(dividend, divisor), scale)
 	if quotient.CountDigits()-scale > rowcodec.MaxDecimalPrecision {
-		return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range in '%s / %s'", left, right)
+		return Value{}, sqlerror.New(
+			sqlerror.ArithmeticOverflow,
+			"DECIMAL value is out of range in '%s / %s'",
+			left,
+			right,
+		)
 	}
 	return quotient, nil
 }
@@ -184,6 +201,9 @@ func (c Compiler) compileUnary(node *ast.UnaryExpr) *Expression {
 			return c.failUnsupported(node)
 		}
 		if operand.coercibility == coercibilityExplicit {
+			if characterSet == "binary" {
+				return c.failUnsupported(node)
+			}
 			return operand
 		}
 		return c.newCharacterSetCast(operand, characterSet, coercibilityLiteral)

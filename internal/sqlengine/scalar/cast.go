@@ -50,7 +50,12 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 			return data
 		}
 		return newPadding(false)(c, []*Expression{
-			c.newTruncation(data, length), NewConstant(rowcodec.NewInt(int64(length))), NewConstant(rowcodec.NewBytes([]byte{0})),
+			c.newTruncation(
+				data,
+				length,
+			),
+			NewConstant(rowcodec.NewInt(int64(length))),
+			NewConstant(rowcodec.NewBytes([]byte{0})),
 		})
 	case "date":
 		return c.newTemporalCast(c.toDateTime(operand), dateType)
@@ -103,7 +108,9 @@ func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Exp
 	if precision <= 0 {
 		precision = defaultPrecision
 	}
-	if _, err := rowcodec.NewType(&protocol.ColumnType{Kind: protocol.TypeKind_TYPE_DECIMAL, Length: uint64(precision), Scale: uint32(scale)}); err != nil {
+	if _, err := rowcodec.NewType(
+		&protocol.ColumnType{Kind: protocol.TypeKind_TYPE_DECIMAL, Length: uint64(precision), Scale: uint32(scale)},
+	); err != nil {
 		return c.Fail(err)
 	}
 	resultType := Type{Kind: rowcodec.KindDecimal, Scale: scale}

@@ -114,7 +114,12 @@ func convertCharacterSet(operand *Expression, target Type) *Expression {
 		case target.Collation.CanRepresent(text):
 			return rowcodec.NewString(text), nil
 		case from == "binary":
-			return Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: %.40q", to, text)
+			return Value{}, sqlerror.New(
+				sqlerror.InvalidCharacterString,
+				"Invalid %s character string: %.40q",
+				to,
+				text,
+			)
 		}
 		return Value{}, newCollationMixError(target.Collation)
 	})
@@ -154,7 +159,8 @@ func newCaseConversion(convert func(rune) rune) callBuilder {
 			}
 			return resultType.newText(strings.Map(func(character rune) rune {
 				converted := convert(character)
-				if character < utf8.RuneSelf || converted == character || hasCasePair(resultType.Collation, character, converted) {
+				if character < utf8.RuneSelf || converted == character ||
+					hasCasePair(resultType.Collation, character, converted) {
 					return converted
 				}
 				return character

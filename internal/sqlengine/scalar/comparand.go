@@ -34,6 +34,8 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*other = c.newTemporalCast(c.toDateComparand(*other), dateType)
 	case kind.HasDate() && !otherKind.IsNumber():
 		*other = c.toDateComparand(*other)
+		*dominant, *other = c.compareAsStored(*dominant, *other)
+		*other, *dominant = c.compareAsStored(*other, *dominant)
 	case (*dominant).isTemporal() && (*dominant).isColumn() && (*other).isKnown():
 		*dominant, *other = c.convertTemporalConstant(*dominant, *other)
 	case kind.IsNumber() && otherKind.IsNumber():
@@ -80,7 +82,8 @@ func comparesExactly(number, text *Expression) bool {
 		return number.isColumn() || number.Kind == rowcodec.KindDecimal
 	}
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, number.SchemaColumnIndex) }
-	return number.isColumn() && (hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.Indexes, hasColumn))
+	return number.isColumn() &&
+		(hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.Indexes, hasColumn))
 }
 
 // isBlankLiteral reports whether operand is a string that, as a double, is 0 without a warning.
@@ -122,6 +125,24 @@ func (c Compiler) toDateComparand(operand *Expression) *Expression {
 	})
 }
 
+// compareAsStored moves the time zone conversion from a TIMESTAMP column to a constant, so
+// that keys and stores can be used. That is exact unless the clock skips or repeats the constant.
+func (c Compiler) compareAsStored(column, constant *Expression) (_, _ *Expression) {
+	// The row of LOAD DATA holds unconverted fields.
+	if !column.isConverted || c.FieldVariables != nil {
+		return column, constant
+	}
+	value := c.getConstantValue(constant)
+	first, exists := temporal.ToInstant(value.Time(), c.Location, false)
+	second, _ := temporal.ToInstant(value.Time(), c.Location, true)
+	if value.IsNull() || !exists || !first.Equal(second) {
+		return column, constant
+	}
+	stored := NewColumn(column.Source, column.ColumnIndex, column.Type)
+	stored.location = nil
+	return stored, NewConstant(rowcodec.NewDateTime(first, temporal.MaxScale))
+}
+
 // convertTemporalConstant converts a number that is compared with a date or time column, or a
 // string that is compared with a time column. An invalid one is an error.
 func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *Expression) {
@@ -156,6 +177,8 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 	for index, operand := range operands {
 		switch {
 		case len(operands) == 2 && hasJSON:
+		case hasJSON && !operands[0].IsJSON && operands[0].Kind != rowcodec.KindNull:
+			c.Fail(syntax.NewUnsupportedError("JSON in an IN list for a value that is not JSON; use ->>"))
 		case hasJSON:
 			operands[index] = c.toJSONValue(operand)
 		case hasDate && !hasNumber:
@@ -175,7 +198,8 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	}
 	subject := operands[0]
 	// Each bound is converted for the column, which stays usable as a key.
-	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() && operands[2].IsConstant()
+	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() &&
+		operands[2].IsConstant()
 	hasJSONBound := operands[1].IsJSON || operands[2].IsJSON
 	if hasJSONBound && keepsColumn || (hasJSONBound || subject.IsJSON) && hasDate {
 		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))

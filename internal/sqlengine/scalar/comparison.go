@@ -15,9 +15,13 @@ import (
 const minHashedCandidateCount = 8
 
 var comparisonOperators = map[string]expression.Operator{
-	ast.EqualStr: expression.Equal, ast.NotEqualStr: expression.NotEqual, ast.NullSafeEqualStr: expression.NullSafeEqual,
-	ast.LessThanStr: expression.Less, ast.LessEqualStr: expression.LessOrEqual,
-	ast.GreaterThanStr: expression.Greater, ast.GreaterEqualStr: expression.GreaterOrEqual,
+	ast.EqualStr:         expression.Equal,
+	ast.NotEqualStr:      expression.NotEqual,
+	ast.NullSafeEqualStr: expression.NullSafeEqual,
+	ast.LessThanStr:      expression.Less,
+	ast.LessEqualStr:     expression.LessOrEqual,
+	ast.GreaterThanStr:   expression.Greater,
+	ast.GreaterEqualStr:  expression.GreaterOrEqual,
 }
 
 func (c Compiler) compileComparison(node *ast.ComparisonExpr) *Expression {
@@ -104,7 +108,8 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 // getTolerance returns the difference below which MySQL takes two numbers for equal:
 // half a unit of the last digit if one is a double and both have fixed scales.
 func getTolerance(left, right Type) float64 {
-	if left.Kind != rowcodec.KindDouble && right.Kind != rowcodec.KindDouble || left.isFloating() || right.isFloating() {
+	if left.Kind != rowcodec.KindDouble && right.Kind != rowcodec.KindDouble || left.isFloating() ||
+		right.isFloating() {
 		return 0
 	}
 	return 0.5 / math.Pow10(max(left.Scale, right.Scale))
@@ -214,7 +219,10 @@ func (c Compiler) hashCandidates(in *Expression, left []*Expression, candidates 
 	hashTypes := getHashTypes(ListTypes(left), ListTypes(candidates[0]))
 	for _, candidate := range candidates {
 		if hashTypes == nil || !slices.Equal(hashTypes, getHashTypes(ListTypes(left), ListTypes(candidate))) ||
-			slices.ContainsFunc(candidate, func(item *Expression) bool { return !item.IsConstant() || item.unrounded != nil }) {
+			slices.ContainsFunc(
+				candidate,
+				func(item *Expression) bool { return !item.IsConstant() || item.unrounded != nil },
+			) {
 			return
 		}
 	}

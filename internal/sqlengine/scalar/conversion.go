@@ -157,7 +157,11 @@ func (e *Environment) readNumber(value Value) (Value, error) {
 	switch {
 	case isComplete:
 	case value.Kind() == rowcodec.KindHex:
-		err = sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT UNSIGNED value is out of range in x'%.30x'", value.Text())
+		err = sqlerror.New(
+			sqlerror.ArithmeticOverflow,
+			"BIGINT UNSIGNED value is out of range in x'%.30x'",
+			value.Text(),
+		)
 	case !isBlank(value):
 		err = e.warnTruncated("DOUBLE", value)
 	}

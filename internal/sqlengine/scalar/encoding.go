@@ -153,7 +153,11 @@ func newRandomBytes(_ Compiler, arguments []*Expression) *Expression {
 	const maxLength = 1024
 	return newStrictFunction(bytesType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
 		if length := values[0].Int(); length < 1 || length > maxLength {
-			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "length %d is out of range in 'random_bytes'", length)
+			return Value{}, sqlerror.New(
+				sqlerror.ArithmeticOverflow,
+				"length %d is out of range in 'random_bytes'",
+				length,
+			)
 		}
 		data := make([]byte, values[0].Int())
 		_, err := rand.Read(data)

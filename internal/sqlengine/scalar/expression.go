@@ -75,35 +75,6 @@ type Expression struct {
 	hasSubquery bool
 }
 
-// Field is a named result column.
-type Field struct {
-	Name string
-	*Expression
-}
-
-// NewField returns a field that only describes a column.
-func NewField(name string, fieldType Type) Field {
-	return Field{name, &Expression{Type: fieldType}}
-}
-
-// Relation is a compiled query.
-type Relation struct {
-	Fields []Field
-	// Projections, unless nil, are the expressions that Run evaluates for Fields.
-	Projections []*Expression
-	// OuterSources are the tables of enclosing queries that the rows depend on.
-	OuterSources []*Source
-	// Run calls emit for each row. The row is valid only during the call.
-	Run func(emit func(row []Value) error) error
-}
-
-// ReplaceField makes the rows hold convert(field) in place of the field at index, if r has Projections.
-func (r *Relation) ReplaceField(index int, convert func(*Expression) *Expression) {
-	if r.Projections != nil {
-		r.Projections[index] = convert(r.Projections[index])
-	}
-}
-
 // NewConstant returns a literal.
 func NewConstant(value Value) *Expression {
 	return &Expression{Type: getValueType(value), Evaluate: func() (Value, error) { return value, nil }}
@@ -215,6 +186,14 @@ func (e *Expression) GetUnrounded() *Expression {
 		return e.unrounded
 	}
 	return e
+}
+
+// Materialize returns e as MySQL stores it in a temporary table: a decimal from IF gets the scale of its type.
+func (e *Expression) Materialize() *Expression {
+	if e.Kind != rowcodec.KindDecimal || e.Source != nil {
+		return e
+	}
+	return newUnaryFunction(e.Type, e, e.Cast)
 }
 
 // PrepareForColumn returns e as MySQL reads it for an assignment to column.

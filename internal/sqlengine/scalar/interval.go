@@ -48,7 +48,10 @@ func (c Compiler) compileDateAdd(node *ast.FuncExpr, isSubtraction bool) *Expres
 }
 
 // convertIntervalCount returns count as an integer number of steps, and the fractional digits of a step.
-func (c Compiler) convertIntervalCount(count *Expression, unit intervalUnit) (_ *Expression, step intervalUnit, scale int) {
+func (c Compiler) convertIntervalCount(
+	count *Expression,
+	unit intervalUnit,
+) (_ *Expression, step intervalUnit, scale int) {
 	switch unit {
 	case intervalUnits["microsecond"]:
 		return c.toInteger(count), unit, temporal.MaxScale
@@ -88,18 +91,22 @@ func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubt
 	case operand.Kind == rowcodec.KindDate && step.isWholeDays():
 		resultType = dateType
 	}
-	sum := newStrictFunction(resultType, []*Expression{c.toDateTime(operand), count}, func(values []Value) (Value, error) {
-		sum, ok := step.addTo(values[0].Time(), values[1].Int())
-		switch {
-		case sum.Year() == 0 || values[0].Time().Year() == 0:
-			return Value{}, errYearZero
-		case !ok:
-			return Value{}, c.warnDateOverflow()
-		case values[0].Kind() == rowcodec.KindDate && step.isWholeDays():
-			return rowcodec.NewDate(sum), nil
-		}
-		return showFullFraction(rowcodec.NewDateTime(sum, 0)), nil
-	})
+	sum := newStrictFunction(
+		resultType,
+		[]*Expression{c.toDateTime(operand), count},
+		func(values []Value) (Value, error) {
+			sum, ok := step.addTo(values[0].Time(), values[1].Int())
+			switch {
+			case sum.Year() == 0 || values[0].Time().Year() == 0:
+				return Value{}, errYearZero
+			case !ok:
+				return Value{}, c.warnDateOverflow()
+			case values[0].Kind() == rowcodec.KindDate && step.isWholeDays():
+				return rowcodec.NewDate(sum), nil
+			}
+			return showFullFraction(rowcodec.NewDateTime(sum, 0)), nil
+		},
+	)
 	if !operand.isTemporal() {
 		text := c.toText(sum)
 		text.uncast = sum
@@ -152,7 +159,9 @@ func subtractDates(end, start time.Time) int64 {
 
 func newDateDifference(_ Compiler, arguments []*Expression) *Expression {
 	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
-		return rowcodec.NewInt(int64(temporal.GetDayNumber(values[0].Time()) - temporal.GetDayNumber(values[1].Time()))), nil
+		return rowcodec.NewInt(
+			int64(temporal.GetDayNumber(values[0].Time()) - temporal.GetDayNumber(values[1].Time())),
+		), nil
 	})
 }
 
@@ -204,7 +213,10 @@ func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 			return Value{}, nil
 		}
 		microseconds, limit := subtractDates(values[0].Time(), values[1].Time()), temporal.MaxTime.Microseconds()
-		result := rowcodec.NewTime(time.Duration(min(max(microseconds, -limit), limit))*time.Microsecond, resultType.Scale)
+		result := rowcodec.NewTime(
+			time.Duration(min(max(microseconds, -limit), limit))*time.Microsecond,
+			resultType.Scale,
+		)
 		if result.Int() != microseconds {
 			err = c.warnTruncated("time", result)
 		}

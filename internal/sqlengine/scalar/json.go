@@ -207,7 +207,9 @@ func newJSONType(c Compiler, arguments []*Expression) *Expression {
 		case node.Kind == jsondoc.Number && opaque&opaqueNumber != 0,
 			node.Kind == jsondoc.Number && opaque&opaqueSigned != 0 && number.ToDouble() >= 1<<32,
 			node.Kind == jsondoc.String && opaque&opaqueTemporal != 0:
-			return Value{}, syntax.NewUnsupportedError("JSON_TYPE of a value made from a decimal, a large integer or a date")
+			return Value{}, syntax.NewUnsupportedError(
+				"JSON_TYPE of a value made from a decimal, a large integer or a date",
+			)
 		case node.Kind != jsondoc.Number:
 		case number.Kind() == rowcodec.KindInt && number.Int() < 1<<32:
 			name = "INTEGER"

@@ -3,6 +3,7 @@ package scalar
 import (
 	"cmp"
 	"strconv"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/jsondoc"
@@ -110,7 +111,15 @@ func newJSONResult(document *jsondoc.Node) (Value, error) {
 
 // getJSONNode parses a value of the JSON type, which is always valid. NULL becomes null.
 func getJSONNode(value Value) jsondoc.Node {
-	node, _ := jsondoc.Parse(cmp.Or(value.Text(), "null"), nil)
+	text := cmp.Or(value.Text(), "null")
+	// A sort comes here for each comparison, mostly with plain scalars.
+	switch first := text[0]; {
+	case first == '-' || first-'0' <= 9:
+		return jsondoc.Node{Kind: jsondoc.Number, Text: text}
+	case first == '"' && !strings.Contains(text, `\`):
+		return jsondoc.Node{Kind: jsondoc.String, Text: strings.Trim(text, `"`)}
+	}
+	node, _ := jsondoc.Parse(text, nil)
 	return node
 }
 

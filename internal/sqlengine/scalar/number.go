@@ -25,7 +25,10 @@ var numberFunctions = map[string]builtin{
 	"mod": {"nn", func(c Compiler, arguments []*Expression) *Expression {
 		return c.newArithmetic(ast.ModStr, arguments[0], arguments[1])
 	}},
-	"pi":         {"", func(Compiler, []*Expression) *Expression { return NewConstant(rowcodec.NewFixedDouble(math.Pi, 6)) }},
+	"pi": {
+		"",
+		func(Compiler, []*Expression) *Expression { return NewConstant(rowcodec.NewFixedDouble(math.Pi, 6)) },
+	},
 	"sqrt":       {"f", newMathFunction(math.Sqrt)},
 	"exp":        {"f", newMathFunction(precisemath.Exp)},
 	"sin":        {"f", newAngleFunction(precisemath.Sin)},

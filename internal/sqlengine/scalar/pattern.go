@@ -112,7 +112,10 @@ func (m characterMatcher) hasPrefix(text, prefix string) bool {
 
 func newStringOrder(c Compiler, arguments []*Expression) *Expression {
 	// MySQL first converts a constant to the type of such an operand.
-	if slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Kind.HasDate() || e.isColumn() && e.Collation == nil }) {
+	if slices.ContainsFunc(
+		arguments,
+		func(e *Expression) bool { return e.Kind.HasDate() || e.isColumn() && e.Collation == nil },
+	) {
 		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date, or of a column that is not a string"))
 	}
 	collation := c.resolveCollation(arguments)
@@ -127,8 +130,10 @@ func newFindInSet(c Compiler, arguments []*Expression) *Expression {
 		if getText(values[1]) == "" {
 			return rowcodec.NewInt(0), nil
 		}
-		return rowcodec.NewInt(1 + int64(slices.IndexFunc(strings.Split(getText(values[1]), ","), func(item string) bool {
-			return collation.Compare(item+",", getText(values[0])+",") == 0 // Trailing spaces count.
-		}))), nil
+		return rowcodec.NewInt(
+			1 + int64(slices.IndexFunc(strings.Split(getText(values[1]), ","), func(item string) bool {
+				return collation.Compare(item+",", getText(values[0])+",") == 0 // Trailing spaces count.
+			})),
+		), nil
 	})
 }

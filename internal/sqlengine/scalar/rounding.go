@@ -41,14 +41,18 @@ func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
 	if scale := c.getConstantValue(digitCount); !scale.IsNull() && resultType.Kind == rowcodec.KindDecimal {
 		resultType.Scale = int(min(max(scale.Int(), 0), int64(resultType.Scale)))
 	}
-	return newStrictFunction(resultType, []*Expression{operand.GetUnrounded(), digitCount}, func(values []Value) (Value, error) {
-		const maxDigitCount = 309 // A larger power of ten is infinite too.
-		scale := int(min(max(values[1].Int(), -maxDigitCount), maxDigitCount))
-		if !values[0].Kind().IsExact() {
-			return newFiniteDouble(r.applyToDouble(values[0].Float(), scale))
-		}
-		return r.applyToExact(values[0], scale, resultType)
-	})
+	return newStrictFunction(
+		resultType,
+		[]*Expression{operand.GetUnrounded(), digitCount},
+		func(values []Value) (Value, error) {
+			const maxDigitCount = 309 // A larger power of ten is infinite too.
+			scale := int(min(max(values[1].Int(), -maxDigitCount), maxDigitCount))
+			if !values[0].Kind().IsExact() {
+				return newFiniteDouble(r.applyToDouble(values[0].Float(), scale))
+			}
+			return r.applyToExact(values[0], scale, resultType)
+		},
+	)
 }
 
 func (r rounding) applyToDouble(number float64, scale int) float64 {
@@ -73,7 +77,10 @@ func (r rounding) applyToExact(value Value, scale int, resultType Type) (Value, 
 	if droppedCount := value.Scale() - scale; droppedCount > 0 {
 		divisor := getPowerOfTen(droppedCount)
 		quotient, remainder := new(big.Int).QuoRem(coefficient, divisor, new(big.Int))
-		coefficient = quotient.Mul(quotient.Add(quotient, big.NewInt(int64(r.getAdjustment(remainder, divisor)))), divisor)
+		coefficient = quotient.Mul(
+			quotient.Add(quotient, big.NewInt(int64(r.getAdjustment(remainder, divisor)))),
+			divisor,
+		)
 	}
 	switch {
 	case resultType.Kind == rowcodec.KindDecimal:
@@ -83,5 +90,10 @@ func (r rounding) applyToExact(value Value, scale int, resultType Type) (Value, 
 	case resultType.Kind == rowcodec.KindUint && coefficient.IsUint64():
 		return rowcodec.NewUint(coefficient.Uint64()), nil
 	}
-	return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in 'round(%s,%d)'", value, scale)
+	return Value{}, sqlerror.New(
+		sqlerror.ArithmeticOverflow,
+		"BIGINT value is out of range in 'round(%s,%d)'",
+		value,
+		scale,
+	)
 }

@@ -53,7 +53,7 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 	for index, field := range relation.Fields {
 		relation.ReplaceField(index, (*Expression).GetUnrounded)
 		columnType := field.Type
-		columnType.Schema, columnType.isBoolean = nil, false
+		columnType.Schema = nil
 		columns[index] = newOperation(columnType, newOuterOperand(relation), func() (Value, error) {
 			row, err := readRow()
 			return row[index], err

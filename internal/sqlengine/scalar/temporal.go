@@ -56,7 +56,10 @@ func newTemporalValue(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) > 1 {
 		return c.Fail(syntax.NewUnsupportedError("TIMESTAMP with two arguments"))
 	}
-	return c.newTemporalCast(arguments[0], Type{Kind: max(arguments[0].Kind, rowcodec.KindDateTime), Scale: arguments[0].Scale})
+	return c.newTemporalCast(
+		arguments[0],
+		Type{Kind: max(arguments[0].Kind, rowcodec.KindDateTime), Scale: arguments[0].Scale},
+	)
 }
 
 // newUnixTimestamp builds UNIX_TIMESTAMP, which is 0 for a date that is invalid or out of range.
@@ -98,7 +101,11 @@ func newFromUnixTime(c Compiler, arguments []*Expression) *Expression {
 
 // toMicroseconds truncates an exact number of seconds. The result is math.MaxInt64 on overflow.
 func toMicroseconds(seconds Value) int64 {
-	truncated, _ := roundToZero.applyToExact(seconds, temporal.MaxScale, Type{Kind: rowcodec.KindDecimal, Scale: temporal.MaxScale})
+	truncated, _ := roundToZero.applyToExact(
+		seconds,
+		temporal.MaxScale,
+		Type{Kind: rowcodec.KindDecimal, Scale: temporal.MaxScale},
+	)
 	if microseconds, fits := truncated.GetSmallCoefficient(); fits {
 		return microseconds
 	}
@@ -126,7 +133,8 @@ func newZoneConversion(_ Compiler, arguments []*Expression) *Expression {
 			return Value{}, nil
 		}
 		wallClock := values[0].Time()
-		if instant, _ := temporal.ToInstant(wallClock, from, false); instant.Unix() > 0 && instant.Unix() <= maxUnixSeconds {
+		instant, _ := temporal.ToInstant(wallClock, from, false)
+		if instant.Unix() > 0 && instant.Unix() <= maxUnixSeconds {
 			wallClock = temporal.ToWallClock(instant, to)
 		}
 		return rowcodec.NewDateTime(wallClock, resultType.Scale), nil

@@ -3,7 +3,6 @@ package scalar
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"time"
 
@@ -109,7 +108,8 @@ func MergeTypes(types ...Type) Type {
 		if other.Kind == rowcodec.KindNull {
 			continue
 		}
-		isJSON, isFloat, isFloating = isJSON && other.IsJSON, isFloat && other.mergesToFloat(), isFloating || other.isFloating()
+		isJSON = isJSON && other.IsJSON
+		isFloat, isFloating = isFloat && other.mergesToFloat(), isFloating || other.isFloating()
 		if result.Kind == rowcodec.KindNull || other.location == nil {
 			result.location = other.location
 		}
@@ -279,65 +279,4 @@ func AppendRowHashKey(key []byte, types []Type, row []Value) []byte {
 		key = types[index].AppendHashKey(key, row[index])
 	}
 	return key
-}
-
-// NewValue converts nil, a Value, a Go number, bool, string, byte slice or time.
-func NewValue(native any) Value {
-	switch native := native.(type) {
-	case nil:
-		return Value{}
-	case Value:
-		return native
-	case bool:
-		return rowcodec.NewBoolean(native)
-	case string:
-		return rowcodec.NewString(native)
-	case []byte:
-		return rowcodec.NewBytes(native)
-	case float32:
-		return rowcodec.NewDouble(float64(native))
-	case float64:
-		return rowcodec.NewDouble(native)
-	case time.Time:
-		return rowcodec.NewDateTime(native, 0)
-	case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64:
-		number, _ := rowcodec.ParseNumber(fmt.Sprint(native))
-		return number
-	}
-	return rowcodec.NewString(fmt.Sprint(native))
-}
-
-// NewTable returns a relation of rows of NewValue operands, with inferred types.
-func NewTable(columnNames []string, nativeRows [][]any) *Relation {
-	types := make([]Type, len(columnNames))
-	rows := make([][]Value, len(nativeRows))
-	for rowIndex, nativeRow := range nativeRows {
-		rows[rowIndex] = make([]Value, len(columnNames))
-		for index, native := range nativeRow {
-			rows[rowIndex][index] = NewValue(native)
-			types[index] = MergeTypes(types[index], getValueType(rows[rowIndex][index]))
-		}
-	}
-	relation := &Relation{Run: func(emit func([]Value) error) error { return EmitRows(rows, emit) }}
-	for index, name := range columnNames {
-		if types[index].Kind == rowcodec.KindNull {
-			types[index] = textType
-		}
-		for _, row := range rows {
-			// Only a double beyond the range of DECIMAL can fail, and doubles merge to DOUBLE.
-			row[index], _ = types[index].Cast(row[index])
-		}
-		relation.Fields = append(relation.Fields, NewField(name, types[index]))
-	}
-	return relation
-}
-
-// EmitRows calls emit for each row.
-func EmitRows(rows [][]Value, emit func([]Value) error) error {
-	for _, row := range rows {
-		if err := emit(row); err != nil {
-			return err
-		}
-	}
-	return nil
 }

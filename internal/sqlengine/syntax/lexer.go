@@ -32,8 +32,6 @@ const ForShareMarker = "for share "
 
 var forSharePattern = regexp.MustCompile(`^(?i)FOR\s+SHARE(\s+OF)?\b`)
 
-var temporalLiteralPattern = regexp.MustCompile(`^(?i)(DATE|TIME|TIMESTAMP)\s*('[-+0-9:./ T]+')`)
-
 var quantifierPattern = regexp.MustCompile(`^(?i)(ANY|SOME|ALL)\s*\(`)
 
 type tokenKind uint8
@@ -136,8 +134,8 @@ func (l *lexer) scanNext() error {
 		}
 		l.position += len(match[0])
 		return nil
-	case (character|0x20 == 'd' || character|0x20 == 't') && l.scanTemporalLiteral(rest):
-		return nil
+	case (character|0x20 == 'd' || character|0x20 == 't') && l.isAtTemporalLiteral(rest):
+		return l.scanTemporalLiteral(rest)
 	case (character|0x20 == 'a' || character|0x20 == 's') && l.scanQuantifier(rest):
 		return nil
 	case isWordByte(character):
@@ -155,20 +153,6 @@ func (l *lexer) scanNext() error {
 		l.output = append(l.output, ' ')
 	}
 	return l.recordToken(scanned)
-}
-
-// scanTemporalLiteral rewrites DATE 'text' as DATE('text'), and likewise TIME and
-// TIMESTAMP, because the library drops the keyword. It reports whether it did.
-func (l *lexer) scanTemporalLiteral(rest string) bool {
-	match := temporalLiteralPattern.FindStringSubmatch(rest)
-	if match == nil || l.position > 0 && strings.ContainsRune(".@", rune(l.input[l.position-1])) {
-		return false
-	}
-	l.output = append(l.output, match[1]+"("+match[2]+")"...)
-	l.position += len(match[0])
-	l.tokenCount++
-	l.expressionTokens++
-	return true
 }
 
 // scanQuantifier rewrites "= ANY (subquery)", which the library lacks, as the function call

@@ -1,0 +1,68 @@
+# Values and conversions, measured against MySQL 8.4
+
+## Problem
+
+`DELETE ... WHERE created_at > '2030-01-01T00:00:00Z'` deleted every row: the date parser rejected the `Z`, and a
+string that was no date compared below all dates. About twenty other faults were reported in JSON, time zones, decimals
+and casts. The differential test had missed all of them, because it generates clean values and its reference is MariaDB.
+
+So the measurement came first. `test/valuesweep` fills expression templates with about 400 sample values. On the code as
+it was, 4,138 of 39,224 cases differed from MySQL 8.4.2. About 570 of those were compound interval units, which the
+parser refuses and which left the sweep afterwards.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Patch the reported cases | Not tried: they were a few of several thousand |
+| Keep go-mysql-server's functions and convert their arguments first | This was the old design. `JSON_SET`, `DATE_FORMAT`, `WEEK` and `CRC32` were wrong inside the library, where no conversion reaches |
+| Make each conversion a typed node, and write the functions here | Chosen |
+
+| Step | Cases | Differences | Refused | Excluded |
+|---|---|---|---|---|
+| Before | 39,224 | 4,138 | 315 | |
+| Typed conversions; packages `temporal` and `jsondoc` | 38,648 | 336 | 693 | |
+| Rules for `IN`, `BETWEEN`, doubles as text, assignments | 149,460 | 254 | 4,646 | |
+| Literals checked at compile time; package `precisemath` | 187,128 | 88 | 5,991 | 96 |
+| Further refusals | 222,976 | 33 | 7,227 | 159 |
+| Derived tables, `TIMESTAMP` bounds | 233,252 | 21 | 7,364 | 208 |
+
+From the third row on, each run has a new seed. The samples and acceptance rules changed between the rows too. Each new
+seed still finds about one difference in 10,000 cases, each an odd mix of types such as `NULLIF` of a string and a `TIME`
+column. `excluded.txt` lists those that were examined and left, mostly because MySQL contradicts itself there.
+
+## Decisions
+
+- **The stores' conversion is frozen.** `Column.Convert` runs when a replica applies an assignment. If a new release
+  accepted `Z` there and an old one did not, replicas would diverge during an upgrade. Routers now convert constants with
+  `ConvertInput` and send only the conversions in which both agree. The price is a second, strict date parser.
+- **`Z` in a session that is not in UTC.** Reading it as UTC is what the sender means, but a query would then silently
+  return other rows than on MySQL. Queries follow MySQL, with its warning, and writes fail as in MySQL. In UTC both
+  readings agree, so `Z` works everywhere.
+- **JSON stays text**, since format 1 stores it so. A mark on the value says that it is a document. The types of dates and
+  decimals inside a document are lost: within a statement `JSON_TYPE` then refuses, after storing it cannot know.
+- **A repeated hour** is a mark on the local datetime, like Python's `fold`, so that only sorting, grouping, storing and
+  `UNIX_TIMESTAMP` had to learn about it.
+- **Transcendental functions** use pairs of doubles. Of 500 random arguments, package math differed from MySQL in 497 for
+  `POW(1.05, x)`, 146 for `SIN` and 74 for `EXP`; now in 1, 0 and 0. `LOG10` is the worst, with 12.
+
+## Speed
+
+100,000 rows of one seller, five alternating runs on a busy machine, in ms with about 10 ms of client start.
+
+| Query | Before | After |
+|---|---|---|
+| `SUM(m * q + 1)` | 196-239 | 174-281 |
+| `j->>'$.n' LIKE ...` | 736-1,000 | 354-603 |
+| `JSON_SET` | 739-993 | 314-490 |
+| `DATE_FORMAT` | 411-547 | 254-310 |
+| `POW` and `SIN` | 320-442 | 675-775 |
+| One hour of an indexed `TIMESTAMP`, session at +08:00 | 181-219 | 20-31 |
+
+## Wrong guesses
+
+- That MySQL rounds a quotient before comparing it. `1/3 = 0.3333` is false in MySQL 8.4.
+- That `ROUND(1/3, 6)` has six digits. MySQL 8.4 never extends the scale.
+- That MySQL is a consistent oracle for ISO 8601. It reads `HOUR('2024-03-05T10:20:30')` as 0, and honours an offset in
+  `WHERE` but not in the select list. The sweep also accepts MySQL's answer for the same instant in MySQL's own spelling.
+- That `time.Time.ZoneBounds` always advances. After 2037 it did not, and the loop that loads MySQL's zone tables never ended.
