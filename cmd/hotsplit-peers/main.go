@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"strings"
@@ -25,6 +26,7 @@ import (
 type comparison struct {
 	environment      peers.Environment
 	workloadName     string
+	script           string
 	systems          []string
 	firstRates       map[string]int
 	connectionCounts map[string]int
@@ -53,6 +55,7 @@ func main() {
 	}
 	flags := command.Flags()
 	flags.StringVar(&c.workloadName, "workload", "mix", "mix (30% orders, 20% updates, 50% point reads), insert (single rows) or read (point reads)")
+	flags.StringVar(&c.script, "run", "", "instead of a workload, run this shell `command` with $SYSTEM and $PORT set")
 	flags.StringSliceVar(&c.systems, "systems", []string{"hotsplit", "mariadb-semisync", "mariadb"}, "any of "+strings.Join(peers.ListNames(), ", "))
 	flags.StringToIntVar(&c.firstRates, "first-rate", map[string]int{}, fmt.Sprintf("requests/s at which each system's first search starts, such as etcd=20000 (default %d)", defaultFirstRate))
 	flags.StringToIntVar(&c.connectionCounts, "connections", map[string]int{"mariadb-semisync": 256, "mariadb-threads": 256}, "connections to each system; one that is not listed gets one per 25 requests/s, 64 to 2048")
@@ -100,6 +103,9 @@ func (c *comparison) buildWorkload() (bench.Workload, error) {
 }
 
 func (c *comparison) run(ctx context.Context) error {
+	if c.script != "" {
+		return c.runScript(ctx)
+	}
 	workload, err := c.buildWorkload()
 	if err != nil {
 		return err
@@ -142,18 +148,44 @@ func (c *comparison) runRound(ctx context.Context, name string, workload bench.W
 	return bench.SearchHeldRate(ctx, firstRate, c.precision, runAtRate)
 }
 
-// runTrial runs workload on a new, empty system.
-func (c *comparison) runTrial(ctx context.Context, name string, workload bench.Workload) (result *bench.Result, err error) {
+// startSystem starts a new, empty system. stop also removes its data.
+func (c *comparison) startSystem(ctx context.Context, name string) (system *peers.System, stop func(), err error) {
 	environment := c.environment
 	if environment.Directory, err = os.MkdirTemp(c.environment.Directory, "hotsplit-peers-"); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	system, err := peers.Start(ctx, name, environment)
+	system, err = peers.Start(ctx, name, environment)
+	return system, func() {
+		system.Stop()
+		os.RemoveAll(environment.Directory)
+	}, err
+}
+
+func (c *comparison) runScript(ctx context.Context) error {
+	for index := range c.roundCount * len(c.systems) {
+		name := c.systems[index%len(c.systems)]
+		system, stop, err := c.startSystem(ctx, name)
+		if err != nil {
+			return err
+		}
+		fmt.Println(name)
+		command := exec.CommandContext(ctx, "sh", "-c", c.script)
+		command.Env = append(os.Environ(), "SYSTEM="+name, fmt.Sprint("PORT=", system.FirstPort))
+		command.Stdout, command.Stderr = os.Stdout, os.Stderr
+		err = command.Run()
+		if stop(); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (c *comparison) runTrial(ctx context.Context, name string, workload bench.Workload) (result *bench.Result, err error) {
+	system, stop, err := c.startSystem(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(environment.Directory)
-	defer system.Stop()
+	defer stop()
 	run, err := bench.NewRun(system.Driver, bench.Config{Workload: workload, ConnectionCount: c.connectionCounts[name], Settle: time.Second, StopAtFailedGate: true, ServerPIDs: system.PIDs})
 	if err != nil {
 		return nil, err

@@ -117,6 +117,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 			if err := a.locks.acquirePrepareLocks(op, entry); err != nil {
 				return nil, err
 			}
+			a.locks.passPrimaryOn(op, work, entry)
 			a.begin(entry)
 		}
 		if work, err = a.prepareSecondaries(op, work); err != nil {

@@ -39,13 +39,43 @@ func (s *lockSet) markRequest(request *protocol.WriteRequest) *protocol.WriteReq
 	if s == nil {
 		return request
 	}
-	isUnlocked := func(key []byte) bool { return !s.hasEmptyPrefix(key) && !s.findLock(key).isHeld }
-	request.LockOwner = s.owner
-	// A commit that can fail validation keeps its locks, or its successors would fail with it.
-	request.PassesLocksOn = len(request.RangeChecks) == 0 &&
-		!slices.ContainsFunc(request.RowChecks, func(check *protocol.RowCheck) bool { return isUnlocked(check.Key) }) &&
-		!slices.ContainsFunc(request.Mutations, func(m *protocol.Mutation) bool { return isUnlocked(m.Key) })
+	request.LockOwner, request.HasPredecessor = s.owner, s.hasPredecessor
+	request.PassesLocksOn = s.coversWorkload(&workload{
+		mutations: request.Mutations, rowChecks: request.RowChecks, rangeChecks: request.RangeChecks,
+	})
 	return request
+}
+
+// coversWorkload reports whether work depends only on locked rows. A commit that can fail
+// validation keeps its locks to the end, or its successors would fail with it.
+func (s *lockSet) coversWorkload(work *workload) bool {
+	isUnlocked := func(key []byte) bool { return !s.hasEmptyPrefix(key) && !s.findLock(key).isHeld }
+	return len(work.rangeChecks) == 0 &&
+		!slices.ContainsFunc(work.rowChecks, func(check *protocol.RowCheck) bool { return isUnlocked(check.Key) }) &&
+		!slices.ContainsFunc(work.mutations, func(m *protocol.Mutation) bool { return isUnlocked(m.Key) })
+}
+
+// passPrimaryOn lets the next owner lock a hot primary row while the other partitions of work
+// prepare, if nothing can block or fail those. The message is only a hint, and has no answer.
+func (s *lockSet) passPrimaryOn(op *operation, work *workload, primary *partitionmap.Entry) {
+	key := work.getFirstKey()
+	if s.findLock(key).contention == 0 || len(work.mutations) == 0 || !s.coversWorkload(work) {
+		return
+	}
+	var last *protocol.Mutation
+	for _, m := range work.mutations {
+		if s.findLock(m.Key).mode != rowlock.Exclusive {
+			return
+		} else if bytes.Equal(m.Key, key) {
+			last = m
+		}
+	}
+	if last.Kind == Put {
+		request := &protocol.LockRequest{Action: protocol.LockRequest_PASS_ON, Owner: s.owner, Keys: [][]byte{key}, Row: last.Row}
+		leader, _ := primary.GetLeader()
+		s.client.config.Pool.Send(leader.Address, protocol.MethodLock, request)
+		op.isSheddable = false
+	}
 }
 
 // acquireDuringCommit waits for one lock, and extends the deadline of op by the wait.

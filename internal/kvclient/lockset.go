@@ -33,7 +33,8 @@ type lockSet struct {
 	// emptyPrefix is the latest locked prefix that had no row.
 	emptyPrefix []byte
 	// waitCount counts the locks that were granted after a wait.
-	waitCount int
+	waitCount      int
+	hasPredecessor bool // A lock was granted with LockOutcome.is_proposed.
 
 	// The fields below are written under mu by the owning goroutine, which reads them without it.
 	mu         sync.Mutex

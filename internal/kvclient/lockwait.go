@@ -71,6 +71,7 @@ func (s *lockSet) recordOutcome(request *protocol.LockRequest, key []byte, outco
 			lock.mode = rowlock.Exclusive
 		}
 		s.setLock(key, lock)
+		s.hasPredecessor = s.hasPredecessor || lock.isProposed
 	case outcome == nil:
 		s.setLock(key, previous) // The release must reach this key.
 	}

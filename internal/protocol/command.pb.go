@@ -898,9 +898,11 @@ type WriteRequest struct {
 	// The owner has locked all that the request depends on, so the next holders need not wait for its outcome.
 	PassesLocksOn bool `protobuf:"varint,21,opt,name=passes_locks_on,json=passesLocksOn,proto3" json:"passes_locks_on,omitempty"`
 	// An earlier attempt may have been applied, so this one must not be refused with ROW_LOCKED.
-	IgnoresLocks  bool `protobuf:"varint,22,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IgnoresLocks bool `protobuf:"varint,22,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
+	// The owner has a lock that was passed on, so the commit of the previous holder must be proposed first.
+	HasPredecessor bool `protobuf:"varint,23,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1081,6 +1083,13 @@ func (x *WriteRequest) GetPassesLocksOn() bool {
 func (x *WriteRequest) GetIgnoresLocks() bool {
 	if x != nil {
 		return x.IgnoresLocks
+	}
+	return false
+}
+
+func (x *WriteRequest) GetHasPredecessor() bool {
+	if x != nil {
+		return x.HasPredecessor
 	}
 	return false
 }
@@ -2219,7 +2228,7 @@ const file_command_proto_rawDesc = "" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\x87\x06\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\xb0\x06\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -2243,7 +2252,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\x14 \x01(\x06R\tlockOwner\x12&\n" +
 	"\x0fpasses_locks_on\x18\x15 \x01(\bR\rpassesLocksOn\x12#\n" +
-	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocksB\t\n" +
+	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocks\x12'\n" +
+	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessorB\t\n" +
 	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +

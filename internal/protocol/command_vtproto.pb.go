@@ -277,6 +277,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.LockOwner = m.LockOwner
 	r.PassesLocksOn = m.PassesLocksOn
 	r.IgnoresLocks = m.IgnoresLocks
+	r.HasPredecessor = m.HasPredecessor
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1094,6 +1095,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 		return false
 	}
 	if this.IgnoresLocks != that.IgnoresLocks {
+		return false
+	}
+	if this.HasPredecessor != that.HasPredecessor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2347,6 +2351,18 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HasPredecessor {
+		i--
+		if m.HasPredecessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IgnoresLocks {
 		i--
@@ -3865,6 +3881,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IgnoresLocks {
+		n += 3
+	}
+	if m.HasPredecessor {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6289,6 +6308,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresLocks = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPredecessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10681,6 +10720,26 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresLocks = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPredecessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

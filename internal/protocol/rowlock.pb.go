@@ -88,6 +88,8 @@ const (
 	LockRequest_WITHDRAW LockRequest_Action = 3
 	// Ends the owner's locks on the keys.
 	LockRequest_UNLOCK LockRequest_Action = 4
+	// Lets the next owner lock the key while this one prepares a commit that writes row.
+	LockRequest_PASS_ON LockRequest_Action = 5
 )
 
 // Enum value maps for LockRequest_Action.
@@ -98,6 +100,7 @@ var (
 		2: "RELEASE",
 		3: "WITHDRAW",
 		4: "UNLOCK",
+		5: "PASS_ON",
 	}
 	LockRequest_Action_value = map[string]int32{
 		"ACQUIRE":  0,
@@ -105,6 +108,7 @@ var (
 		"RELEASE":  2,
 		"WITHDRAW": 3,
 		"UNLOCK":   4,
+		"PASS_ON":  5,
 	}
 )
 
@@ -277,8 +281,10 @@ type LockRequest struct {
 	Wait *LockWait `protobuf:"bytes,14,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The store also answers a waiter once LockOutcome.awaited_owners differs from this.
 	KnownAwaitedOwners []uint64 `protobuf:"fixed64,15,rep,packed,name=known_awaited_owners,json=knownAwaitedOwners,proto3" json:"known_awaited_owners,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For PASS_ON.
+	Row           []byte `protobuf:"bytes,16,opt,name=row,proto3" json:"row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -412,6 +418,13 @@ func (x *LockRequest) GetWait() *LockWait {
 func (x *LockRequest) GetKnownAwaitedOwners() []uint64 {
 	if x != nil {
 		return x.KnownAwaitedOwners
+	}
+	return nil
+}
+
+func (x *LockRequest) GetRow() []byte {
+	if x != nil {
+		return x.Row
 	}
 	return nil
 }
@@ -849,7 +862,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x0fColumnIncrement\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
-	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\"\xa8\x05\n" +
+	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\"\xc7\x05\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -868,14 +881,16 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x0fhas_other_locks\x18\f \x01(\bR\rhasOtherLocks\x12\x16\n" +
 	"\x06prefix\x18\r \x01(\fR\x06prefix\x12&\n" +
 	"\x04wait\x18\x0e \x01(\v2\x12.hotsplit.LockWaitR\x04wait\x120\n" +
-	"\x14known_awaited_owners\x18\x0f \x03(\x06R\x12knownAwaitedOwners\"G\n" +
+	"\x14known_awaited_owners\x18\x0f \x03(\x06R\x12knownAwaitedOwners\x12\x10\n" +
+	"\x03row\x18\x10 \x01(\fR\x03row\"T\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +
 	"\aRELEASE\x10\x02\x12\f\n" +
 	"\bWITHDRAW\x10\x03\x12\n" +
 	"\n" +
-	"\x06UNLOCK\x10\x04\"1\n" +
+	"\x06UNLOCK\x10\x04\x12\v\n" +
+	"\aPASS_ON\x10\x05\"1\n" +
 	"\bLockWait\x12%\n" +
 	"\x0eawaited_owners\x18\x01 \x03(\x06R\rawaitedOwners\"\xb3\x02\n" +
 	"\vLockOutcome\x12\x1d\n" +

@@ -28,9 +28,10 @@ type claim struct {
 	acceptsProposed, preemptsIncrements, hasOtherLocks bool
 	isUnderPrefix                                      bool // It asked for a longer key than the entry's.
 
-	wait       *protocol.LockWait // Set while the owner waits for another lock.
-	writeCount int                // The owner's writes that are proposed and not finished.
-	isPrepared bool
+	wait           *protocol.LockWait // Set while the owner waits for another lock.
+	writeCount     int                // The owner's writes that are proposed and not finished.
+	isPrepared     bool
+	isWriteDelayed bool // See IsOutOfOrder.
 	// If isWritten, the commit that passed the lock on writes row, or deletes it if that is nil.
 	isWritten bool
 	row       []byte

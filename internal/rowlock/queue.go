@@ -17,6 +17,7 @@ func (t *Table) grantWaiters(e *entry) {
 		// A waiter under a prefix repeats its request for its own key.
 		if first := e.waiters[0]; first.isUnderPrefix && isFree {
 			t.wakeWaiter(first)
+			t.dropIfIdle(first.owner)
 		} else if e.isGrantable(first) {
 			t.grantGroup(e)
 		} else {

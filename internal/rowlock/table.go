@@ -131,6 +131,7 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 	case held != nil && held.includes(requested) && (held.state == passedOn || e.isReadableBy(requested)):
 	case (len(e.waiters) == 0 || held != nil && held.mode != Increment) && e.isGrantable(requested):
 		e.addHolder(requested)
+		t.grantWaiters(e) // Its mode may have changed.
 	case request.PollTimeoutMs == 0:
 		return &protocol.LockOutcome{IsHolderPrepared: len(e.waiters) == 0 && len(e.holders) == 1 && e.holders[0].isPrepared}
 	default:
@@ -140,7 +141,10 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 	if o.waiting != nil && o.waiting.entry == e {
 		return e.describeWait(o.waiting)
 	}
-	return e.describeGrant(e.findClaim(o))
+	if held = e.findClaim(o); held == nil { // The prefix that it waited for is free.
+		return t.Acquire(request, key, now)
+	}
+	return e.describeGrant(held)
 }
 
 // enqueue adds a waiter. One that already has a weaker lock goes before the others, which
@@ -198,12 +202,18 @@ func (t *Table) Withdraw(ownerID uint64) {
 	}
 }
 
+// findLock returns the owner's lock on exactly key, or nil.
+func (t *Table) findLock(ownerID uint64, key []byte) *claim {
+	if e := t.findEntry(key); e != nil && len(e.key) == len(key) {
+		return e.findClaim(t.owners[ownerID])
+	}
+	return nil
+}
+
 // Unlock ends the owner's lock on key.
 func (t *Table) Unlock(ownerID uint64, key []byte) {
-	if e := t.findEntry(key); e != nil && len(e.key) == len(key) {
-		if held := e.findClaim(t.owners[ownerID]); held != nil {
-			t.endClaim(held, false)
-		}
+	if held := t.findLock(ownerID, key); held != nil {
+		t.endClaim(held, false)
 	}
 }
 
@@ -233,6 +243,7 @@ func (t *Table) endClaim(c *claim, isCommitted bool) {
 	}
 	e := c.entry
 	e.hasFailedCommit = e.hasFailedCommit || c.state == passedOn && !isCommitted
+	t.wakeSuccessor(c)
 	if e.removeClaim(c); c.owner != nil {
 		t.dropIfIdle(c.owner)
 	}

@@ -10,6 +10,9 @@ import (
 // locks a further row of a write in progress gets a conflict instead of waiting.
 const maxImplicitLocks = 64
 
+// maxPassedOn limits the unfinished commits on one row, and so those that one failure can fail.
+const maxPassedOn = 128
+
 // Write is a write request between its proposal and its outcome. The zero value has not started.
 type Write struct {
 	claims     []*claim
@@ -64,6 +67,7 @@ func (t *Table) StartWrite(
 		if c.writeCount++; passesOn {
 			t.passOn(c)
 		}
+		t.wakeSuccessor(c)
 	}
 	return Admitted, 0
 }
@@ -86,9 +90,41 @@ func (c *claim) recordMutation(m *protocol.Mutation) bool {
 		m.Kind == protocol.MutationKind_MUTATION_DELETE && len(m.Filter) == 0
 }
 
+// PassOn gives the owner's exclusive lock on key to the next one, before the commit that writes row is proposed.
+func (t *Table) PassOn(ownerID uint64, key, row []byte) {
+	if held := t.findLock(ownerID, key); held != nil && held.writeCount == 0 {
+		held.isWritten, held.row = true, row
+		t.passOn(held)
+	}
+}
+
+// IsOutOfOrder reports whether a write of the owner must wait for the proposal of a previous
+// holder's commit. The owner is woken when that may have changed.
+func (t *Table) IsOutOfOrder(ownerID uint64, partition *protocol.Descriptor) bool {
+	return slices.ContainsFunc(t.appendClaims(nil, ownerID, partition), func(c *claim) bool {
+		c.isWriteDelayed = c.hasUnproposedPredecessor()
+		return c.isWriteDelayed
+	})
+}
+
+func (t *Table) wakeSuccessor(c *claim) {
+	if c.state != passedOn {
+		return
+	}
+	successors := c.entry.holders
+	if later := c.entry.passedOn[len(c.listPredecessors())+1:]; len(later) > 0 {
+		successors = later[:1]
+	}
+	for _, successor := range successors {
+		if successor.owner != nil && successor.isWriteDelayed {
+			t.woken = append(t.woken, successor.owner.id)
+		}
+	}
+}
+
 // passOn lets the next owner have the lock of c while its commit is being replicated.
 func (t *Table) passOn(c *claim) {
-	if e := c.entry; c.state == holding && c.mode == Exclusive && !e.hasFailedCommit {
+	if e := c.entry; c.state == holding && c.mode == Exclusive && !e.hasFailedCommit && len(e.passedOn) < maxPassedOn {
 		c.state, e.holders, e.passedOn = passedOn, deleteClaim(e.holders, c), append(e.passedOn, c)
 		t.grantWaiters(e)
 	}
@@ -103,8 +139,7 @@ func (c *claim) listPredecessors() []*claim {
 }
 
 func (c *claim) hasUnproposedPredecessor() bool {
-	return c.entry.hasFailedCommit &&
-		slices.ContainsFunc(c.listPredecessors(), func(other *claim) bool { return other.writeCount == 0 })
+	return slices.ContainsFunc(c.listPredecessors(), func(other *claim) bool { return other.writeCount == 0 })
 }
 
 // FinishWrite releases the locks of an applied commit. After any other outcome the owner keeps

@@ -56,26 +56,27 @@ func (c *lockCall) Reject() { c.refuse(c.replica.newRefusal(false)) }
 
 // Confirm implements multiraft.ReadOwner.
 func (c *lockCall) Confirm(uint64) {
-	c.store.rowLocks.mu.Lock()
+	l, action := &c.store.rowLocks, c.request.Action
+	l.mu.Lock()
+	// The router has given up any earlier poll, which would otherwise join the queue again.
+	if abandoned, isPolling := l.polls[c.request.Owner].(*lockCall); isPolling && action != protocol.LockRequest_RENEW {
+		delete(l.polls, c.request.Owner)
+		defer abandoned.call.Reply(&abandoned.response)
+	}
 	c.executeAndUnlock(false)
 }
 
-// resume repeats a waiting call, unless it has been answered.
 func (c *lockCall) resume(isPollOver bool) {
-	l := &c.store.rowLocks
-	l.mu.Lock()
-	if l.polls[c.request.Owner] != c {
-		l.mu.Unlock()
-		return
+	if c.store.rowLocks.removePoll(c.request.Owner, c) {
+		c.executeAndUnlock(isPollOver)
 	}
-	delete(l.polls, c.request.Owner)
-	c.executeAndUnlock(isPollOver)
 }
 
 func (c *lockCall) executeAndUnlock(isPollOver bool) {
 	l, request := &c.store.rowLocks, &c.request
 	failure := c.applyToTable()
-	if outcomes := c.response.Outcomes; failure == nil && request.PollTimeoutMs > 0 && !isPollOver && len(outcomes) == 1 &&
+	mayWait := failure == nil && request.PollTimeoutMs > 0 && !isPollOver && l.polls[request.Owner] == nil
+	if outcomes := c.response.Outcomes; mayWait && len(outcomes) == 1 &&
 		!outcomes[0].IsGranted && slices.Equal(outcomes[0].AwaitedOwners, request.KnownAwaitedOwners) {
 		c.waitAndUnlock()
 		return
@@ -93,16 +94,13 @@ func (c *lockCall) executeAndUnlock(isPollOver bool) {
 
 func (c *lockCall) waitAndUnlock() {
 	l := &c.store.rowLocks
-	superseded := l.polls[c.request.Owner]
 	if l.polls[c.request.Owner] = c; c.pollTimer == nil {
 		l.waitCount.Add(1)
 		c.response.HasWaited = true
 		timeout := min(time.Duration(c.request.PollTimeoutMs)*time.Millisecond, rowlock.Lease/2)
 		c.pollTimer = time.AfterFunc(timeout, func() { c.resume(true) })
 	}
-	if resumeLockCalls(l.unlock()); superseded != nil {
-		superseded.call.Reply(&superseded.response)
-	}
+	resumeLockCalls(l.unlock())
 }
 
 // applyToTable fills c.response, except for the rows. The caller holds rowLocks.mu, so no
@@ -133,6 +131,8 @@ func (c *lockCall) applyToTable() (failure *protocol.Failure) {
 			table.Renew(request, key, now)
 		case protocol.LockRequest_UNLOCK:
 			table.Unlock(request.Owner, key)
+		case protocol.LockRequest_PASS_ON:
+			table.PassOn(request.Owner, key, request.Row)
 		default:
 		}
 	}

@@ -12,21 +12,41 @@ import (
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
 
-const lockExpiryInterval = 200 * time.Millisecond
+const (
+	lockExpiryInterval = 200 * time.Millisecond
+	// After predecessorTimeout, a write that is out of order is refused, and its router retries it.
+	predecessorTimeout = 100 * time.Millisecond
+)
 
 // rowLocks connects the store's lock table to its requests.
 type rowLocks struct {
 	mu    sync.Mutex
 	table *rowlock.Table // Guarded by mu.
 	// polls holds the unanswered request of each waiter, by owner. Guarded by mu.
-	polls   map[uint64]*lockCall
+	polls   map[uint64]lockWaiter
 	removed []removedReplica // Guarded by mu.
 
 	requestCount, waitCount, expiredCount atomic.Uint64
 }
 
+// lockWaiter is a request in rowLocks.polls.
+type lockWaiter interface {
+	// resume repeats the request, unless it has left polls.
+	resume(isTimedOut bool)
+}
+
+// removePoll reports whether waiter was in polls. Only then does it return with mu held.
+func (l *rowLocks) removePoll(owner uint64, waiter lockWaiter) bool {
+	if l.mu.Lock(); l.polls[owner] != waiter {
+		l.mu.Unlock()
+		return false
+	}
+	delete(l.polls, owner)
+	return true
+}
+
 func (l *rowLocks) initialize() {
-	l.table, l.polls = rowlock.NewTable(), map[uint64]*lockCall{}
+	l.table, l.polls = rowlock.NewTable(), map[uint64]lockWaiter{}
 }
 
 func (l *rowLocks) countLocks() uint64 {
@@ -36,7 +56,7 @@ func (l *rowLocks) countLocks() uint64 {
 }
 
 // unlock releases mu and returns the requests that the caller must resume.
-func (l *rowLocks) unlock() (woken []*lockCall) {
+func (l *rowLocks) unlock() (woken []lockWaiter) {
 	for _, owner := range l.table.TakeWoken() {
 		if c := l.polls[owner]; c != nil {
 			woken = append(woken, c)
@@ -46,7 +66,7 @@ func (l *rowLocks) unlock() (woken []*lockCall) {
 	return woken
 }
 
-func resumeLockCalls(calls []*lockCall) {
+func resumeLockCalls(calls []lockWaiter) {
 	for _, c := range calls {
 		c.resume(false)
 	}
@@ -66,6 +86,32 @@ func (s *Store) runLockExpiry() {
 func (w *write) usesRowLocks() bool {
 	return w.request.LockOwner != 0 || len(w.request.Mutations) > 0 &&
 		w.replica.id != protocol.ControllerPartitionID && w.store.GetClusterVersion() >= clusterversion.V2
+}
+
+// submitInOrder submits a write once the previous holders of its locks have proposed theirs.
+// They are preparing other partitions, which takes about one log write.
+func (w *write) submitInOrder() {
+	if w.store.rowLocks.mu.Lock(); w.delayOrSubmit(false) {
+		time.AfterFunc(predecessorTimeout, func() { w.resume(true) })
+	}
+}
+
+func (w *write) resume(isTimedOut bool) {
+	if w.store.rowLocks.removePoll(w.request.LockOwner, w) {
+		w.delayOrSubmit(isTimedOut)
+	}
+}
+
+// delayOrSubmit releases rowLocks.mu.
+func (w *write) delayOrSubmit(isTimedOut bool) (isDelayed bool) {
+	l, owner := &w.store.rowLocks, w.request.LockOwner
+	if isDelayed = !isTimedOut && l.polls[owner] == nil && l.table.IsOutOfOrder(owner, w.replica.getPartition()); isDelayed {
+		l.polls[owner] = w
+	}
+	if l.mu.Unlock(); !isDelayed {
+		w.submit()
+	}
+	return isDelayed
 }
 
 // proposeUnderLocks proposes the write, unless another transaction has locked one of its

@@ -50,7 +50,10 @@ func (w *write) start(payload []byte) {
 		w.finish(&protocol.WriteResponse{Failure: failure})
 	case statemachine.IsCleanup(&w.request):
 		w.propose()
-	case !w.replica.holds.delayWrite(w):
+	case w.replica.holds.delayWrite(w):
+	case w.request.HasPredecessor:
+		w.submitInOrder()
+	default:
 		w.submit()
 	}
 }
