@@ -31,7 +31,9 @@ type PendingCall struct {
 	isInFlight bool
 	mustNotify bool
 	startTime  time.Time
+	timeout    time.Duration
 	received   reply
+	reportCall *reportCall // Nil unless a read asks a follower itself.
 	// adoptionCount counts the attempts that an exchange took over while in flight.
 	// lateReplies receives the reply to the last of them.
 	adoptionCount uint64
@@ -66,7 +68,9 @@ func (p *PendingCall) StartGet(schema *rowcodec.Schema, key []byte) bool {
 	}
 	buffers := p.client.acquireReadBuffers(schema, key)
 	p.schema, p.key = schema, key
+	buffers.request.FollowerStoreId = p.startReportCall()
 	p.sendAttempt(protocol.MethodRead, &buffers.request)
+	buffers.request.FollowerStoreId = 0
 	p.client.releaseReadBuffers(buffers)
 	return true
 }
@@ -75,7 +79,13 @@ func (p *PendingCall) StartGet(schema *rowcodec.Schema, key []byte) bool {
 func (p *PendingCall) FinishGet(ctx context.Context) ([]byte, error) {
 	op, key := p.newOperation(ctx), p.key
 	p.key = nil
-	return p.client.getRow(op, p.schema, key)
+	row, err := p.client.getRow(op, p.schema, key)
+	if p.reportCall != nil {
+		p.mu.Lock()
+		p.reportCall = nil
+		p.mu.Unlock()
+	}
+	return row, err
 }
 
 // StartMutate starts Client.Mutate. The caller may reuse the slice, but not the bytes, of mutations.
@@ -136,8 +146,9 @@ func (p *PendingCall) tryWindow(window *admission.Window) bool {
 func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Message) {
 	p.mu.Lock()
 	p.isInFlight, p.mustNotify, p.startTime = true, true, time.Now()
+	p.timeout = min(attemptTimeout, p.client.config.Timeout)
+	p.timer.Reset(p.timeout)
 	p.mu.Unlock()
-	p.timer.Reset(min(attemptTimeout, p.client.config.Timeout))
 	p.attempt = p.client.config.Pool.CallAsync(p.leader.Address, method, request, p.onReply)
 }
 
@@ -147,7 +158,11 @@ func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {
 		p.mu.Lock()
 		if adoptionCount == p.adoptionCount {
 			p.received, p.isInFlight = received, false
-			p.unlockAndNotify()
+			if p.waitForReport() {
+				p.mu.Unlock()
+			} else {
+				p.unlockAndNotify()
+			}
 			return
 		}
 		if adoptionCount+1 == p.adoptionCount {
@@ -159,7 +174,7 @@ func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {
 
 func (p *PendingCall) reportTimeout() {
 	p.mu.Lock()
-	if time.Since(p.startTime) < min(attemptTimeout, p.client.config.Timeout) {
+	if time.Since(p.startTime) < p.timeout {
 		p.mu.Unlock() // The timer fired for an earlier call.
 		return
 	}
@@ -185,7 +200,8 @@ func (p *PendingCall) newOperation(ctx context.Context) operation {
 func (p *PendingCall) takeSuccess(response *protocol.ReadResponse) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.isInFlight || p.received.err != nil || response.UnmarshalVTUnsafe(p.received.payload) != nil || response.Failure != nil {
+	if p.isInFlight || p.received.err != nil || response.UnmarshalVTUnsafe(p.received.payload) != nil ||
+		response.Failure != nil || !p.isConfirmed(response) {
 		return false
 	}
 	p.received = reply{}

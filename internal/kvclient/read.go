@@ -31,6 +31,7 @@ func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protoc
 		err := e.run(&op)
 		switch {
 		case err != nil:
+		case response.RequiredReport != nil: // Only takeSuccess has the report. The next attempt needs none.
 		case response.Failure == nil:
 			return response, nil
 		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING:

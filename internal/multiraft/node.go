@@ -147,6 +147,7 @@ func (n *Node) Start(server *transport.Server) {
 	n.rejoin = rejoinState{deadline: time.Now().Add(rejoinQuietTime), hasBacklog: len(n.groups) > 0}
 	server.Handle(protocol.MethodRaft, n.handleBatch)
 	server.Handle(protocol.MethodConfirm, n.handleConfirm)
+	server.Handle(protocol.MethodReportTerm, n.handleReportTerm)
 	n.stopped.Go(n.runLogWriter)
 	for range logReaderCount {
 		n.stopped.Go(n.runLogReader)

@@ -22,7 +22,9 @@ type Store struct {
 	ID      uint64
 	Address string
 
-	isSilent atomic.Bool
+	isSilent  atomic.Bool
+	isNear    atomic.Bool
+	roundTrip atomic.Int64
 }
 
 // IsSilent reports whether the latest request to the store, for any partition, got no answer.

@@ -1636,9 +1636,11 @@ type ReadRequest struct {
 	// Replaces the scan. Requires cluster version 2.
 	List *ListStep `protobuf:"bytes,15,opt,name=list,proto3" json:"list,omitempty"`
 	// Set by the store, for the read of one key for a LockRequest: asks for is_prefix_empty.
-	ProbedPrefix  []byte `protobuf:"bytes,20,opt,name=probed_prefix,json=probedPrefix,proto3" json:"probed_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbedPrefix []byte `protobuf:"bytes,20,opt,name=probed_prefix,json=probedPrefix,proto3" json:"probed_prefix,omitempty"`
+	// The sender asks this store for a TermReport itself.
+	FollowerStoreId uint64 `protobuf:"varint,14,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1739,6 +1741,13 @@ func (x *ReadRequest) GetProbedPrefix() []byte {
 		return x.ProbedPrefix
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetFollowerStoreId() uint64 {
+	if x != nil {
+		return x.FollowerStoreId
+	}
+	return 0
 }
 
 // ChangeCursor is a position in one replica's log of recently written keys.
@@ -1870,6 +1879,8 @@ type ReadResponse struct {
 	ChangeCursor *ChangeCursor `protobuf:"bytes,11,opt,name=change_cursor,json=changeCursor,proto3" json:"change_cursor,omitempty"`
 	// The ChangeCheck found no such write.
 	IsUnchanged bool `protobuf:"varint,12,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
+	// Set if the leader has not confirmed its leadership. The response is valid only with this report.
+	RequiredReport *TermReport `protobuf:"bytes,14,opt,name=required_report,json=requiredReport,proto3" json:"required_report,omitempty"`
 	// For ORDER_STORAGE with compute_digest: the keys inside the bounds, plus SkippedVectorCost for each hash
 	// vector that has other keys. Unlike examined_count, its sum does not depend on the partition boundaries.
 	ValidationCost uint64      `protobuf:"varint,20,opt,name=validation_cost,json=validationCost,proto3" json:"validation_cost,omitempty"`
@@ -1992,6 +2003,13 @@ func (x *ReadResponse) GetIsUnchanged() bool {
 		return x.IsUnchanged
 	}
 	return false
+}
+
+func (x *ReadResponse) GetRequiredReport() *TermReport {
+	if x != nil {
+		return x.RequiredReport
+	}
+	return nil
 }
 
 func (x *ReadResponse) GetValidationCost() uint64 {
@@ -2299,7 +2317,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
-	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\x86\x03\n" +
+	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\xb2\x03\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2310,7 +2328,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x128\n" +
 	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\x12&\n" +
 	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\x12#\n" +
-	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\"A\n" +
+	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12*\n" +
+	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\"A\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"r\n" +
@@ -2318,7 +2337,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selections\"\xd1\x04\n" +
+	"selections\"\x90\x05\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -2334,7 +2353,8 @@ const file_command_proto_rawDesc = "" +
 	"\rapplied_index\x18\n" +
 	" \x01(\x04R\fappliedIndex\x12;\n" +
 	"\rchange_cursor\x18\v \x01(\v2\x16.hotsplit.ChangeCursorR\fchangeCursor\x12!\n" +
-	"\fis_unchanged\x18\f \x01(\bR\visUnchanged\x12'\n" +
+	"\fis_unchanged\x18\f \x01(\bR\visUnchanged\x12=\n" +
+	"\x0frequired_report\x18\x0e \x01(\v2\x14.hotsplit.TermReportR\x0erequiredReport\x12'\n" +
 	"\x0fvalidation_cost\x18\x14 \x01(\x04R\x0evalidationCost\x12(\n" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
 	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\"p\n" +
@@ -2412,7 +2432,8 @@ var file_command_proto_goTypes = []any{
 	(*Failure)(nil),             // 27: hotsplit.Failure
 	(*BarrierResult)(nil),       // 28: hotsplit.BarrierResult
 	(*ListStep)(nil),            // 29: hotsplit.ListStep
-	(*ListResult)(nil),          // 30: hotsplit.ListResult
+	(*TermReport)(nil),          // 30: hotsplit.TermReport
+	(*ListResult)(nil),          // 31: hotsplit.ListResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -2453,15 +2474,16 @@ var file_command_proto_depIdxs = []int32{
 	15, // 35: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
 	6,  // 36: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
 	20, // 37: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	30, // 38: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	9,  // 39: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	23, // 40: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 41: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 38: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	31, // 39: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	9,  // 40: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	23, // 41: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 42: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

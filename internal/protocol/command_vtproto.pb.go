@@ -548,6 +548,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.TracksChanges = m.TracksChanges
 	r.ChangeCheck = m.ChangeCheck.CloneVT()
 	r.List = m.List.CloneVT()
+	r.FollowerStoreId = m.FollowerStoreId
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -634,6 +635,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.AppliedIndex = m.AppliedIndex
 	r.ChangeCursor = m.ChangeCursor.CloneVT()
 	r.IsUnchanged = m.IsUnchanged
+	r.RequiredReport = m.RequiredReport.CloneVT()
 	r.ValidationCost = m.ValidationCost
 	r.List = m.List.CloneVT()
 	r.IsPrefixEmpty = m.IsPrefixEmpty
@@ -1544,6 +1546,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if !this.ChangeCheck.EqualVT(that.ChangeCheck) {
 		return false
 	}
+	if this.FollowerStoreId != that.FollowerStoreId {
+		return false
+	}
 	if !this.List.EqualVT(that.List) {
 		return false
 	}
@@ -1658,6 +1663,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		return false
 	}
 	if this.IsUnchanged != that.IsUnchanged {
+		return false
+	}
+	if !this.RequiredReport.EqualVT(that.RequiredReport) {
 		return false
 	}
 	if this.ValidationCost != that.ValidationCost {
@@ -3102,6 +3110,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.FollowerStoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowerStoreId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ChangeCheck != nil {
 		size, err := m.ChangeCheck.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3330,6 +3343,16 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RequiredReport != nil {
+		size, err := m.RequiredReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.IsUnchanged {
 		i--
@@ -4180,6 +4203,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		l = m.ChangeCheck.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FollowerStoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerStoreId))
+	}
 	if m.List != nil {
 		l = m.List.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4276,6 +4302,10 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.IsUnchanged {
 		n += 2
+	}
+	if m.RequiredReport != nil {
+		l = m.RequiredReport.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ValidationCost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValidationCost))
@@ -7689,6 +7719,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerStoreId", wireType)
+			}
+			m.FollowerStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowerStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field List", wireType)
@@ -8353,6 +8402,42 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnchanged = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequiredReport == nil {
+				m.RequiredReport = &TermReport{}
+			}
+			if err := m.RequiredReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValidationCost", wireType)
@@ -12091,6 +12176,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerStoreId", wireType)
+			}
+			m.FollowerStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowerStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field List", wireType)
@@ -12743,6 +12847,42 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnchanged = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequiredReport == nil {
+				m.RequiredReport = &TermReport{}
+			}
+			if err := m.RequiredReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValidationCost", wireType)

@@ -545,6 +545,75 @@ func (x *Failure) GetIsSustained() bool {
 	return false
 }
 
+// TermReport states that a replica has seen no term above term.
+type TermReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	PartitionId   uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermReport) Reset() {
+	*x = TermReport{}
+	mi := &file_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermReport) ProtoMessage() {}
+
+func (x *TermReport) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermReport.ProtoReflect.Descriptor instead.
+func (*TermReport) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TermReport) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *TermReport) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *TermReport) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *TermReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
@@ -579,7 +648,15 @@ const file_partition_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.hotsplit.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
 	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12!\n" +
-	"\fis_sustained\x18\x04 \x01(\bR\visSustained*[\n" +
+	"\fis_sustained\x18\x04 \x01(\bR\visSustained\"\x81\x01\n" +
+	"\n" +
+	"TermReport\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
+	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term*[\n" +
 	"\vReplicaRole\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -623,7 +700,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_partition_proto_goTypes = []any{
 	(ReplicaRole)(0),   // 0: hotsplit.ReplicaRole
 	(FailureCode)(0),   // 1: hotsplit.FailureCode
@@ -632,6 +709,7 @@ var file_partition_proto_goTypes = []any{
 	(*Descriptor)(nil), // 4: hotsplit.Descriptor
 	(*Route)(nil),      // 5: hotsplit.Route
 	(*Failure)(nil),    // 6: hotsplit.Failure
+	(*TermReport)(nil), // 7: hotsplit.TermReport
 }
 var file_partition_proto_depIdxs = []int32{
 	0, // 0: hotsplit.Replica.role:type_name -> hotsplit.ReplicaRole
@@ -658,7 +736,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

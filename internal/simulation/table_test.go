@@ -113,7 +113,7 @@ func (r *router) decodeRow(table string, encoded []byte) (rowID, int64) {
 }
 
 func (r *router) readValue(executor kvclient.Executor, id rowID) (int64, error) {
-	encoded, err := executor.Get(context.Background(), r.getSchema(id.table), r.encodeKey(id))
+	encoded, err := getByAnyPath(executor, r.getSchema(id.table), r.encodeKey(id))
 	if err != nil || encoded == nil {
 		return absent, err
 	}

@@ -100,7 +100,11 @@ func (q *read) submit() {
 
 // Admit implements admission.Owner.
 func (q *read) Admit() {
-	if q.isAdmitted = true; !q.replica.group.ConfirmLeadership(&q.confirmation) {
+	q.isAdmitted = true
+	if required, readIndex := q.replica.group.DelegateConfirmation(q.request.FollowerStoreId); required != nil {
+		q.requiredReport = required
+		q.Confirm(readIndex)
+	} else if !q.replica.group.ConfirmLeadership(&q.confirmation) {
 		q.Reject()
 	}
 }

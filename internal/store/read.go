@@ -25,16 +25,17 @@ var errReplicaBusy = errors.New("the replica is applying entries")
 
 // read is a ReadRequest in progress.
 type read struct {
-	store        *Store
-	replica      *replica
-	isAdmitted   bool
-	request      protocol.ReadRequest
-	confirmation multiraft.Read
-	readIndex    uint64
-	changeIndex  uint64
-	call         transport.Call
-	local        chan *protocol.ReadResponse // Replaces call for a caller in this process.
-	lockCall     *lockCall                   // Replaces call for the read of locked rows.
+	store          *Store
+	replica        *replica
+	isAdmitted     bool
+	request        protocol.ReadRequest
+	confirmation   multiraft.Read
+	requiredReport *protocol.TermReport // Replaces confirmation if it is set.
+	readIndex      uint64
+	changeIndex    uint64
+	call           transport.Call
+	local          chan *protocol.ReadResponse // Replaces call for a caller in this process.
+	lockCall       *lockCall                   // Replaces call for the read of locked rows.
 	// scannedKeyCount is the number of keys that a scan has visited in the tables.
 	scannedKeyCount int
 }
@@ -196,6 +197,7 @@ func (q *read) planAndUnlock() (plan statemachine.ReadPlan, iterator *pebble.Ite
 func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadResponse{Failure: failure}) }
 
 func (q *read) finish(response *protocol.ReadResponse) {
+	response.RequiredReport = q.requiredReport
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)
 	} else {

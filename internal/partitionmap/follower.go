@@ -1,0 +1,39 @@
+package partitionmap
+
+import "time"
+
+const (
+	// A round trip below nearRoundTrip takes less time than the system calls that would save it.
+	nearRoundTrip = 200 * time.Microsecond
+	// The round trip of a follower that is not chosen shrinks by 1/decayDivisor, so that it is measured again.
+	decayDivisor = 128
+)
+
+// RecordRoundTrip records how long the store took, or has taken so far, to report a term.
+func (s *Store) RecordRoundTrip(roundTrip time.Duration) {
+	if s.roundTrip.Store(int64(roundTrip)); roundTrip < nearRoundTrip {
+		s.isNear.Store(true)
+	}
+}
+
+// ChooseFollower returns the follower that a read should ask for its term, in parallel with leader.
+// It returns nil if the leader should ask: one follower is no quorum, or both are near.
+func (e *Entry) ChooseFollower(leader *Store) *Store {
+	if len(e.Stores) != 3 {
+		return nil
+	}
+	chosen, other := e.Stores[0], e.Stores[1]
+	if chosen == leader {
+		chosen = e.Stores[2]
+	} else if other == leader {
+		other = e.Stores[2]
+	}
+	if chosen.isNear.Load() && other.isNear.Load() {
+		return nil
+	}
+	if other.roundTrip.Load() < chosen.roundTrip.Load() {
+		chosen, other = other, chosen
+	}
+	other.roundTrip.Add(-other.roundTrip.Load() / decayDivisor)
+	return chosen
+}
