@@ -1,0 +1,18 @@
+# Column changes without a copy
+
+Widening a column gave 1235, and the advised copy of a large table gave 1197. Rows carry column ids and self-describing values, and keys
+do not depend on a type's width. So widening, appending `ENUM` values, reordering and dropping change only the definition: 12 to 21 ms on
+1,000,000 rows.
+
+## NOT NULL
+
+| Option | Result |
+|---|---|
+| Search for NULL, then change the definition | A write in between adds one |
+| Change the definition, search, and revert | A router that dies meanwhile leaves NULLs in a `NOT NULL` column |
+| First reject new NULLs, then search, then change | Chosen. 0.8 s on 1,000,000 rows. An interruption leaves a nullable column that rejects NULL until the next `MODIFY` |
+
+An index key has a marker byte only for a nullable column. A column that becomes `NOT NULL` keeps the marker. The opposite change of an
+indexed column would need its indexes rebuilt, and is refused.
+
+Each stored decimal has its own scale, so a larger scale would need a conversion in every read. It is refused.

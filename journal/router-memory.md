@@ -1,0 +1,40 @@
+# Router memory
+
+## Problem
+
+Only sorts, joins and groups were counted. One `SELECT` of 1,000 large strings took a router to 11 GiB, 20 `IN` lists of 7 MB to over 12,
+and 300 open transactions of 15 MB to 6.4.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse statements while the heap is large | The heap is known only after a collection, and the refusal hits small statements too. Not built |
+| One atomic counter for every buffer | A shared cache line on each statement. Not built |
+| An account for each connection, which reserves from the shared budget above 16 KiB | Chosen |
+
+A transaction is charged after each statement. If it no longer fits, it is rolled back with 1213, because undoing the statement
+would not release the rows that it read, and no other error may end a transaction.
+
+## Measurements
+
+Peak resident memory in MiB of a router with `--memory 1GiB` on 4 shared cores, one run each. A peak includes what the runtime had not
+yet returned after the previous row.
+
+| Load | First version | Final | Change |
+|---|---|---|---|
+| One query with 1,000 strings of 16 MB | 338 | 302 | |
+| 100 queries with 10 such strings | 1,284 | 760 | Reserve before `REPEAT` allocates |
+| 20 `IN` lists of 7 MB | 3,449, in 17.6 s | 456, in 1.6 s | Stop compiling the list at the first error |
+| 300 transactions of 15 MB | 829 | 599 | |
+| 200 reads of 60 rows of 1 MB by key | 7,721 | 825 | Charge each response of a multi-key read |
+| 50 products of two lists of 310 values | 2,040, in 54 s | 825, in 1.9 s | Charge the key ranges; 44 are now refused |
+| 300 slow readers of a 120 MB table | 1,131 | | Not fixed: the pages that a scan reads ahead are not charged |
+
+The first guess, that the syntax tree of an `IN` list was the cost, was wrong: the statement had already been refused, and the compiler
+went on to build a million comparisons of placeholders.
+
+A point read on another connection never failed in these runs, but waited up to 0.7 s for a CPU in the final ones.
+
+The order mix at 6,000 requests/s, alternately before and after, cost 110, 85 and 79 against 118, 94 and 75 µs a request in the router, on
+a machine whose load varied more than that. In a profile, the accounting is 0.6% of the router's samples.
