@@ -284,6 +284,7 @@ func (x *execution) newStatement() *query.Statement {
 		Environment: &scalar.Environment{
 			Context: x.ctx, Session: expressionSession{x}, Parameters: x.parameters, Now: x.startTime,
 			Location: x.settings.location, Collation: x.settings.collation, Memory: &x.memory,
+			MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
 		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),

@@ -42,7 +42,7 @@ func (x *execution) runInDatabase(database string, statement *syntax.Statement) 
 func (x *execution) prepareNamed(node *ast.Prepare) error {
 	name, text := strings.ToLower(node.Name), node.Expr
 	if variable, isVariable := strings.CutPrefix(text, "@"); isVariable {
-		text = x.userVariables[strings.ToLower(variable)].String()
+		text = x.getUserVariable(variable).String()
 	}
 	delete(x.namedStatements, name)
 	if len(x.namedStatements) == maxNamedStatementCount || len(name)+len(text) > maxNamedStatementBytes {
@@ -75,7 +75,7 @@ func (x *execution) executeNamed(node *ast.Execute) error {
 	}
 	x.parameters = nil
 	for _, variable := range node.VarList {
-		x.parameters = append(x.parameters, x.userVariables[strings.ToLower(strings.TrimPrefix(variable, "@"))])
+		x.parameters = append(x.parameters, x.getUserVariable(variable))
 	}
 	return x.runInDatabase(prepared.database, statement)
 }

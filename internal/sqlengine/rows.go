@@ -45,6 +45,9 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 	return x.runQuery(node, statement, relation, func(statement *query.Statement, result *scalar.Relation) error {
 		if into != nil {
 			err := x.selectInto(result, into.Variables)
+			if err == nil && x.result.AffectedRows == 0 {
+				x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.NoData, "No data - zero rows selected"))
+			}
 			x.foundRows = max(int64(x.result.AffectedRows), statement.FoundRowCount)
 			return err
 		}

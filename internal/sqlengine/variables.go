@@ -14,6 +14,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
@@ -101,7 +102,7 @@ func (s expressionSession) GetVariable(name string, scope ast.SetScope) (rowcode
 	getVariable := s.getSystemVariable
 	switch scope {
 	case ast.SetScope_User:
-		return s.userVariables[name], nil
+		return s.getUserVariable(name), nil
 	case ast.SetScope_Global:
 		getVariable = getDefaultVariable
 	}
@@ -127,8 +128,17 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 	return rows
 }
 
+// normalizeVariableName makes @a, @A, @`a` and @'a' one variable. The parser leaves some of the quotes.
+func normalizeVariableName(name string) string {
+	return strings.ToLower(strings.Trim(strings.TrimPrefix(name, "@"), "`'\""))
+}
+
+func (s *Session) getUserVariable(name string) rowcodec.Value {
+	return s.userVariables[normalizeVariableName(name)]
+}
+
 func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
-	name = strings.ToLower(name)
+	name = normalizeVariableName(name)
 	byteCount := len(value.Text())
 	for otherName, other := range s.userVariables {
 		if otherName != name {
@@ -158,6 +168,11 @@ func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
 // setVariables evaluates all values first. It changes the variables only
 // if every assignment is valid.
 func (x *execution) setVariables(statement *syntax.Set) (err error) {
+	if statement.NamesCollation != "" {
+		if _, err := ddl.ResolveCollation(statement.NamesCharacterSet, statement.NamesCollation, ""); err != nil {
+			return err
+		}
+	}
 	assignments := expandSetNames(statement)
 	values := make([]rowcodec.Value, len(assignments))
 	for index, assignment := range assignments {
@@ -225,7 +240,9 @@ func expandSetNames(statement *syntax.Set) (assignments ast.SetVarExprs) {
 		for _, name := range []string{"character_set_client", "character_set_results", "character_set_connection"} {
 			add(name, assignment.Expr)
 		}
-		if statement.NamesCollation != "" {
+		if assignment.Name.Name.EqualString("charset") {
+			add("collation_connection", ast.NewColName("@@collation_database"))
+		} else if statement.NamesCollation != "" {
 			add("collation_connection", ast.NewStrVal([]byte(statement.NamesCollation)))
 		}
 	}
@@ -245,7 +262,7 @@ func (x *execution) evaluateAssignment(assignment *ast.SetVarExpr) (rowcodec.Val
 }
 
 func (x *execution) setSystemVariable(changed *settings, overrides map[string]rowcodec.Value, name string, value rowcodec.Value) error {
-	if name == "last_insert_id" && value.Kind().IsInteger() {
+	if (name == "last_insert_id" || name == "identity") && value.Kind().IsInteger() {
 		x.lastInsertID = value.Uint()
 		return nil
 	}

@@ -91,6 +91,7 @@ const (
 	UnknownStatement          Code = 1243
 	IllegalReference          Code = 1247
 	CollationMismatch         Code = 1253
+	GroupTruncated            Code = 1260
 	TooFewFields              Code = 1261
 	TooManyFields             Code = 1262
 	OutOfRange                Code = 1264
@@ -110,6 +111,7 @@ const (
 	ResultTooLong             Code = 1301
 	DoesNotExist              Code = 1305
 	Interrupted               Code = 1317
+	NoData                    Code = 1329
 	ColumnListMismatch        Code = 1353
 	NoDefault                 Code = 1364
 	DivisionByZero            Code = 1365

@@ -23,6 +23,8 @@ type commonTable struct {
 	columns     ast.Columns
 	definition  ast.SelectStatement
 	isRecursive bool
+	// isVolatile is set by the first use if the definition calls a function such as RAND.
+	isVolatile bool
 	// workingTable is set within the recursive part of the definition.
 	workingTable *scalar.Relation
 }
@@ -31,7 +33,13 @@ func (s *scope) declareCommonTables(with *ast.With) {
 	if with == nil {
 		return
 	}
+	isDeclared := map[string]bool{}
 	for _, node := range with.Ctes {
+		name := strings.ToLower(node.As.String())
+		if isDeclared[name] {
+			s.Fail(sqlerror.New(sqlerror.DuplicateAlias, "Not unique table/alias: '%s'", name))
+		}
+		isDeclared[name] = true
 		subquery, ok := node.Expr.(*ast.Subquery)
 		if !ok {
 			s.Fail(syntax.NewUnsupportedError("the common table %q", node.As.String()))
@@ -60,6 +68,11 @@ func (s *scope) compileCommonTable(name string) *scalar.Relation {
 	if s.commonTableUseCount++; s.commonTableUseCount > maxCommonTableUses {
 		s.Fail(sqlerror.New(sqlerror.NestingTooDeep, "statement uses common tables more than %d times", maxCommonTableUses))
 	}
+	if found.isVolatile {
+		// Each use runs the definition again, and would see other values.
+		s.Fail(syntax.NewUnsupportedError("a second use of the common table %q, which is not deterministic", name))
+	}
+	defer func(previousCount int) { found.isVolatile = s.VolatileNodeCount > previousCount }(s.VolatileNodeCount)
 	if union, ok := found.definition.(*ast.SetOp); ok && found.isRecursive && refersToTable(union.Right, name) {
 		return s.compileRecursion(found, union)
 	}

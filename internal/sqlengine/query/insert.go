@@ -68,6 +68,8 @@ func (s *scope) refuseExtensions(returning ast.SelectExprs, partitions ast.Parti
 }
 
 func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples ast.Values, allowsEmptyRows bool) func() error {
+	s.insertTarget = builder.schema
+	defer func() { s.insertTarget = nil }()
 	// Literals, of which a dump has many, are not compiled ahead.
 	type position struct{ rowIndex, itemIndex int }
 	expressions := map[position]*scalar.Expression{}

@@ -6,7 +6,9 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -40,6 +42,8 @@ type scope struct {
 	insideAggregate bool
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
+	// insertTarget is set while the VALUES of an INSERT are compiled.
+	insertTarget *rowcodec.Schema
 	// insertSource is the query whose tables ON DUPLICATE KEY UPDATE may refer to, or nil.
 	insertSource *insertSource
 	// output is set once a block that is a plain SELECT is compiled.
@@ -83,6 +87,9 @@ func (s *scope) ResolveColumn(name *ast.ColName) *scalar.Expression {
 		if found := owner.findName(name, owner != s); found != nil {
 			return s.importFrom(owner, found)
 		}
+	}
+	if s.insertTarget != nil && s.insertTarget.FindColumn(name.Name.String()) >= 0 {
+		return s.Fail(syntax.NewUnsupportedError("a reference to column '%s' in VALUES", name.Name.String()))
 	}
 	return s.failUnknownColumn(name)
 }

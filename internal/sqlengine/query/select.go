@@ -143,6 +143,10 @@ func (s *scope) compileGroupBy(nodes ast.GroupBy) {
 		if s.isComputedFromGroups(key) {
 			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", ast.String(node)))
 		}
+		if key.IsVolatile {
+			// The select list would evaluate it again.
+			s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", ast.String(node)))
+		}
 		s.grouping.keys = append(s.grouping.keys, key)
 	}
 }

@@ -1,14 +1,17 @@
 package scalar
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
 // Aggregate is a compiled aggregate function.
@@ -255,8 +258,27 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 				return Value{}, err
 			}
 		}
-		return a.joinTexts(texts, separator)
+		joined, err := a.joinTexts(texts, separator)
+		if err != nil {
+			return Value{}, err
+		}
+		return c.truncateGroup(a.Type, joined)
 	}
+}
+
+// truncateGroup applies @@group_concat_max_len.
+func (c Compiler) truncateGroup(resultType Type, joined Value) (Value, error) {
+	maxLength := cmp.Or(c.MaxGroupBytes, MaxStringBytes)
+	if len(joined.Text()) <= maxLength {
+		return joined, nil
+	}
+	for joined.Kind() == rowcodec.KindString && maxLength > 0 && !utf8.RuneStart(joined.Text()[maxLength]) {
+		maxLength--
+	}
+	if err := c.warn(sqlerror.GroupTruncated, "GROUP_CONCAT() was cut at group_concat_max_len"); err != nil {
+		return Value{}, err
+	}
+	return resultType.newText(joined.Text()[:maxLength])
 }
 
 // NewAccumulator starts a group. Its memory is charged to reservation.

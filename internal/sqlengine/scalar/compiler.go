@@ -43,7 +43,11 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 			c.Fail(err)
 		}
 	}
-	return c.reserveResult(c.compileNode(node))
+	compiled := c.compileNode(node)
+	if compiled.IsVolatile {
+		c.VolatileNodeCount++
+	}
+	return c.reserveResult(compiled)
 }
 
 // CompileCondition compiles an expression of which only the truth matters.

@@ -263,7 +263,7 @@ func newFieldSearch(c Compiler, arguments []*Expression) *Expression {
 }
 
 func newLastInsertID(c Compiler, arguments []*Expression) *Expression {
-	return newStrictFunction(unsignedType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
+	return newFunction(unsignedType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
 		c.Session.SetLastInsertID(values[0].Uint())
 		return values[0], nil
 	})

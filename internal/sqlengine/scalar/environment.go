@@ -37,10 +37,14 @@ type Environment struct {
 	// Collation is the collation of string literals.
 	Collation *rowcodec.Collation
 	Memory    *MemoryBudget
+	// MaxGroupBytes is @@group_concat_max_len, or zero for the default.
+	MaxGroupBytes int
 	// IsWrite turns warnings about bad values into errors, as strict mode does.
 	IsWrite bool
 	// FieldVariables are the user variables, with their "@", that LOAD DATA sets for each record.
 	FieldVariables []Field
+	// VolatileNodeCount counts the volatile expressions compiled so far.
+	VolatileNodeCount int
 
 	err           error
 	reservedBytes int

@@ -54,7 +54,7 @@ const NextTransactionScope ast.SetScope = "next transaction"
 type Set struct {
 	Assignments ast.SetVarExprs
 	// NamesCollation is the COLLATE clause of SET NAMES, which the library drops.
-	NamesCollation string
+	NamesCharacterSet, NamesCollation string
 }
 
 // Do evaluates expressions and discards the results.
@@ -113,14 +113,16 @@ func parseStart(p *parser) any {
 		return nil
 	}
 	begin := &Begin{}
-	for more := true; more; more = p.accept(",") {
+	for more := p.peek().kind != tokenEnd; more; more = p.accept(",") {
 		switch {
-		case p.accept("READ ONLY"):
+		case !begin.ReadWrite && p.accept("READ ONLY"):
 			begin.ReadOnly = true
-		case p.accept("READ WRITE"):
+		case !begin.ReadOnly && p.accept("READ WRITE"):
 			begin.ReadWrite = true
 		case p.accept("WITH CONSISTENT SNAPSHOT"):
 			begin.ConsistentSnapshot = true
+		default:
+			p.failAtToken("WITH CONSISTENT SNAPSHOT, or one of READ ONLY and READ WRITE")
 		}
 	}
 	return begin
@@ -145,8 +147,10 @@ func parseSet(p *parser) any {
 	statement := &Set{}
 	var nextTransactionNames []string
 	for p.peek().kind != tokenEnd {
-		if p.accept("NAMES") && p.readText() != "" && p.accept("COLLATE") {
-			statement.NamesCollation = p.readName()
+		if p.accept("NAMES") && p.peek().kind != tokenSymbol && p.peek().kind != tokenEnd {
+			if statement.NamesCharacterSet = p.readName(); p.accept("COLLATE") {
+				statement.NamesCollation = p.readName()
+			}
 		}
 		for _, name := range []string{"transaction_isolation", "transaction_read_only"} {
 			if p.acceptAny("@ @ "+name+" =", "@ @ "+name+" : =") {
