@@ -93,10 +93,10 @@ func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statemen
 	if err := x.admitUnderLock(true, false); err != nil {
 		return err
 	}
-	x.hasUsedTable = true
 	if statement.IsForUpdate && x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
+	x.hasUsedTable = true
 	statement.Transaction = x.GetReadTransaction(statement.IsLocking)
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:

@@ -164,7 +164,9 @@ func (x *execution) prepare(text string) (parameterCount int, columns []Column, 
 		switch node := statement.Node.(type) {
 		case ast.SelectStatement:
 			relation, err := compiler.CompileSelect(node)
-			if err == nil && node.GetInto() == nil {
+			if compiler.IsForUpdate && x.getCharacteristics().isReadOnly {
+				return errReadOnly
+			} else if err == nil && node.GetInto() == nil {
 				columns = describeFields(relation.Fields)
 			}
 			return err

@@ -128,9 +128,9 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 	return rows
 }
 
-// normalizeVariableName makes @a, @A, @`a` and @'a' one variable. The parser leaves some of the quotes.
+// normalizeVariableName makes @a, @A and @`a` one variable.
 func normalizeVariableName(name string) string {
-	return strings.ToLower(strings.Trim(strings.TrimPrefix(name, "@"), "`'\""))
+	return strings.ToLower(strings.Trim(strings.TrimPrefix(name, "@"), "`"))
 }
 
 func (s *Session) getUserVariable(name string) rowcodec.Value {

@@ -14,6 +14,8 @@ const querySetup = `CREATE DATABASE ~; USE ~;
 
 // In queryGrammar the values of a column are distinct, and every join matches a row at most once.
 // So each group has one row or ignores which is first, and ORDER BY ends with all result columns.
+// It avoids wrong results of MySQL 8.4: a double negation of ANY or ALL, <=> with an empty row
+// subquery, and DESC after a constant in the ORDER BY of GROUP_CONCAT.
 var queryGrammar = grammar{
 	"query": {
 		"SELECT $item, $item FROM $from $order", "SELECT $item, $item FROM $from WHERE $condition $order",
@@ -36,7 +38,7 @@ var queryGrammar = grammar{
 	"join":      {"JOIN", "LEFT JOIN", "RIGHT JOIN"},
 	"column":    {"id", "a", "a", "b"},
 	"name":      {"$column", "$column", "$column", "t.$column", "t.$column", "k", "u.a"},
-	"value":     {"$column", "t.$column", "($column)", "-t.$column", "$number", "(SELECT $name + 0)"},
+	"value":     {"$column", "t.$column", "($column)", "-t.$column", "$number", "(SELECT $name * 1)"},
 	"alias":     {"", "", " AS k", " AS k", " AS a", " AS id"},
 	"item":      {"$value$alias"},
 	"aggregate": {"MAX($name)", "SUM(t.$column)", "COUNT(t.b)", "COUNT(*)"},
@@ -57,14 +59,15 @@ var queryGrammar = grammar{
 	"number":      {"1", "2", "3", "5"},
 	"operator":    {"=", "<>", "<", "<=", ">", ">="},
 	"filter":      {"", "", " WHERE v.id $operator $number", " WHERE v.id $operator t.$column"},
-	"subquery":    {"(SELECT v.a FROM u v$filter)", "(SELECT c FROM u v$filter)", "(SELECT 2 UNION SELECT t.a)"},
+	"subquery":    {"(SELECT v.a FROM u v$filter)", "(SELECT c FROM u v$filter)", "(SELECT 2 UNION SELECT 4)"},
 	"rowSubquery": {"(SELECT v.a, c FROM u v$filter)", "(SELECT a, c FROM u v WHERE v.id = t.id)", "(SELECT 2, 9)"},
 	"condition": {
 		"t.$column $operator ANY $subquery", "t.$column $operator ALL $subquery", "t.b $operator SOME $subquery",
 		"t.$column ${not}IN $subquery", "t.$column ${not}IN ($subquery)", "t.a ${not}IN ($number, (SELECT 2))",
-		"(t.a, t.b) $operator $rowSubquery", "$rowSubquery <=> (t.a, t.b)", "(t.a, t.b) ${not}IN $rowSubquery",
+		"(t.a, t.b) $operator $rowSubquery", "(t.a, t.b) ${not}IN $rowSubquery",
+		"(SELECT a, c FROM u v WHERE v.id = t.id) <=> (t.a, t.b)",
 		"(t.a, t.b) = ANY $rowSubquery", "t.a $operator ALL $rowSubquery", "${not}EXISTS $subquery",
-		"(SELECT 2, 9) ${not}IN ((t.a, t.b), (1, 1))", "NOT ($condition)",
+		"(SELECT 2, 9) ${not}IN ((t.a, t.b), (1, 1))", "NOT (t.b $operator ALL $subquery)",
 	},
 }
 

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"bytes"
 	"regexp"
 	"strconv"
 	"strings"
@@ -123,6 +124,9 @@ func (l *lexer) scanNext() error {
 		if err := l.scanQuoted(rest, true); err != nil {
 			return err
 		}
+		if start > 0 && l.output[start-1] == '@' {
+			return l.requoteVariableName(start)
+		}
 	case strings.HasPrefix(rest, "N'") || strings.HasPrefix(rest, "n'"):
 		// The library would read a national string as a column with an alias.
 		l.replaceWithSpace(1)
@@ -169,6 +173,17 @@ func (l *lexer) scanQuantifier(rest string) bool {
 	l.position += len(match[1])
 	l.quantifierDepths = append(l.quantifierDepths, len(l.enclosingTokens))
 	return true
+}
+
+// requoteVariableName rewrites the string at start as a quoted name. The library would read
+// @'name' as a variable without a name, and an alias.
+func (l *lexer) requoteVariableName(start int) error {
+	last := len(l.output) - 1
+	if bytes.ContainsAny(l.output[start+1:last], "\\`'\"") {
+		return NewUnsupportedError("quotes or backslashes in the name of a variable or host")
+	}
+	l.output[start], l.output[last] = '`', '`'
+	return l.recordToken(token{tokenQuotedName, start, len(l.output)})
 }
 
 func (l *lexer) closeParenthesis() {
