@@ -54,6 +54,9 @@ func (p *writePause) proposeWaitingWrites() {
 
 // admitWrite returns false if it has delayed or refused w.
 func (p *writePause) admitWrite(w *write) bool {
+	if w.hasPassedPause { // It has since waited for the replica's row locks.
+		return true
+	}
 	if p.backupID.Load() != 0 {
 		p.mu.Lock()
 		isPaused := p.backupID.Load() != 0

@@ -17,8 +17,9 @@ import (
 
 const (
 	// A step waits for at most 1/pinStepDivisor of the pause, so that a stuck replica only misses the pin.
-	pinStepDivisor  = 4
-	pinPollInterval = time.Millisecond
+	pinStepDivisor       = 4
+	pinPollInterval      = time.Millisecond
+	entryReleaseInterval = 10 * time.Millisecond
 )
 
 // servePin runs one of the steps that package backup describes.
@@ -37,7 +38,7 @@ func (s *Store) servePin(ctx context.Context, request *protocol.PinRequest) (*pr
 		for pause.proposedCount.Load() > 0 && wait.Sleep(ctx, pinPollInterval) == nil {
 			continue
 		}
-		s.node.ReleaseAppliedEntries()
+		s.spawn(func() { s.releaseEntriesWhilePaused(request.BackupId) })
 	case request.Step == protocol.PinRequest_PIN:
 		for behind := slices.Clone(s.replicas.list()); ; {
 			if behind = slices.DeleteFunc(behind, (*replica).isSettled); len(behind) == 0 || wait.Sleep(ctx, pinPollInterval) != nil {
@@ -50,6 +51,14 @@ func (s *Store) servePin(ctx context.Context, request *protocol.PinRequest) (*pr
 		return s.reportPin(request)
 	}
 	return response, nil
+}
+
+// releaseEntriesWhilePaused saves the followers the wait for the next heartbeat before they can pin.
+func (s *Store) releaseEntriesWhilePaused(backupID uint64) {
+	for s.exports.pause.backupID.Load() == backupID && s.ctx.Err() == nil {
+		s.node.ReleaseAppliedEntries()
+		_ = wait.Sleep(s.ctx, entryReleaseInterval)
+	}
 }
 
 // hasAppliedLog reports whether the replica has applied every entry that it has saved.
