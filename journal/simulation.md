@@ -107,6 +107,9 @@ What broke replay or the harness:
     alone in term 3 and committed entries 5 to 9 over the 310 that its peers had applied. They later voted for its higher term, and nothing committed again.
     Why its log also ended at entry 4 was not traced. A sole voter could ask its learners and its `--join` peers for a newer membership before it leads, and
     a voter could refuse a candidate whose log ends below its own commit index. Neither was tried.
+29. Seed 11 of `TestListsUnderRandomFaults` at d19c608. A follower acknowledged a split and missed both messages with its commit. The idle leader
+    sent no more, so the unsplit replica refused the children's snapshots for ever. A leader now stays active until its live followers have applied
+    its last control command.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.

@@ -289,3 +289,20 @@ func TestRetryAcrossReshapingReturnsFirstResult(t *testing.T) {
 		}
 	})
 }
+
+// Store 3 has the split in its log, and no later write wakes the parent.
+func TestIdleLeaderRepeatsTheLostCommitOfASplit(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.dropMessages(func(frame simnet.Frame, m *protocol.RaftMessage) bool {
+			return frame.To == "store3" && len(m.Entries) == 0
+		})
+		childID := s.splitAtWatchedRow()
+		time.Sleep(time.Second)
+		s.intercept = nil
+		waitFor("start the child on store 3", func() bool {
+			route, _ := s.getStore(3).getLocalRoute(childID)
+			return route != nil
+		})
+	})
+}
