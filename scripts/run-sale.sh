@@ -53,6 +53,14 @@ wait_for_compactions() {
 	while sleep 2 && [ -n "$(find "$data" -ignore_readdir_race -name '*.sst' -newermt '-2 seconds')" ]; do :; done
 }
 
+# The elections after a restart can leave most leaders on one store.
+wait_for_even_leaders() {
+	for _ in {1..120}; do
+		"$hotsplit" status --dir "$data" --json | jq -e '[.stores[].leaders] | max * length > 1.15 * add + 10' >/dev/null || break
+		sleep 1
+	done
+}
+
 evict_pages() {
 	until grep -qs '^checking' "$directory/bench.log"; do
 		# A compaction may have removed a file.
@@ -107,7 +115,7 @@ until grep -q '^connect' "$directory/cluster.log"; do
 	kill -0 "$cluster_pid"
 	sleep 0.1
 done
-[ -z "${DATA_DIRECTORY:-}" ] || wait_for_compactions
+[ -z "${DATA_DIRECTORY:-}" ] || { wait_for_compactions && wait_for_even_leaders; }
 # The preload must not split the hot seller before its sale.
 if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
 	"$hotsplit" settings --dir "$data" --auto-split=false >/dev/null

@@ -19,6 +19,7 @@ const (
 	maxQueuedPrefetches   = 1024
 	// A worker claims keysPerChunk keys at a time, and reads them one after another.
 	keysPerChunk = 8
+	iteratorCost = 60 * time.Microsecond
 	seekCost     = 5 * time.Microsecond
 )
 
@@ -94,7 +95,7 @@ func (p *Prefetcher) newJob(layout *protocol.KeyLayout, misses []CacheMiss) *pre
 func (p *Prefetcher) addWorkers(job *prefetchJob, count int) {
 	count = min(count, maxWorkersPerPrefetch)
 	for range count {
-		p.workers.Submit(seekCost*time.Duration(len(job.misses)/count), job.loadChunks)
+		p.workers.Submit(iteratorCost+seekCost*time.Duration(len(job.misses)/count), job.loadChunks)
 	}
 }
 

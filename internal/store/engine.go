@@ -87,6 +87,8 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	}
 	// Without the write-ahead log, a flushable ingest would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Reads are spread over all files, so compacting the files that they hit would only add writes.
+	options.Experimental.ReadSamplingMultiplier = -1
 	// The kernel's own readahead can be megabytes, which a scan of a few blocks must not set off.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)

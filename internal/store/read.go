@@ -17,7 +17,7 @@ import (
 const (
 	// pointReaderCount bounds the point reads that wait for the disk at once, each on a thread.
 	pointReaderCount = 64
-	pointReadCost    = 20 * time.Microsecond
+	pointReadCost    = 80 * time.Microsecond
 )
 
 // errReplicaBusy reports that planning a read must wait for the replica's run of entries.

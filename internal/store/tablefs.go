@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +41,9 @@ func (f *observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	start := time.Since(f.store.start)
 	f.store.workers.BeginDiskRead()
+	// A blocked read keeps its Go processor until the runtime's monitor notices. The attempt above
+	// has started the disk read, so on a busy store it ends while the other goroutines run.
+	runtime.Gosched()
 	byteCount, err := f.File.ReadAt(buffer, offset)
 	f.store.workers.EndDiskRead()
 	if counters := &f.store.metrics.engine; f.isRandom {
