@@ -29,7 +29,7 @@ yet returned after the previous row.
 | 300 transactions of 15 MB | 829 | 599 | |
 | 200 reads of 60 rows of 1 MB by key | 7,721 | 825 | Charge each response of a multi-key read |
 | 50 products of two lists of 310 values | 2,040, in 54 s | 825, in 1.9 s | Charge the key ranges; 44 are now refused |
-| 300 slow readers of a 120 MB table | 1,131 | | Not fixed: the pages that a scan reads ahead are not charged |
+| 300 slow readers of a 120 MB table | 1,131 | 757 | Charge the pages that a scan reads ahead |
 
 The first guess, that the syntax tree of an `IN` list was the cost, was wrong: the statement had already been refused, and the compiler
 went on to build a million comparisons of placeholders.

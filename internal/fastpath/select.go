@@ -174,6 +174,7 @@ func (s *selectOperation) writeRows(ctx context.Context, e *execution) (err erro
 	}
 	// A transaction keeps the filter, to validate the scan at commit.
 	scan := kvclient.Scan{Schema: e.schema, Range: keyRange, Filter: slices.Clone(filter), Order: s.order, Limit: offset + limit}
+	scan.Memory = e.memory
 	return s.scanRows(ctx, e, scan, offset)
 }
 

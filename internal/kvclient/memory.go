@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"sync"
+	"unsafe"
 )
 
 // entryMemoryBytes estimates the structures around one written or read key, those of the commit included.
@@ -31,4 +32,15 @@ func meterRows(ctx context.Context, byteCount int) error {
 		return meter(byteCount)
 	}
 	return nil
+}
+
+// estimateMemoryBytes assumes that each batch which is read ahead will be as large as the latest.
+func (s *Scanner) estimateMemoryBytes() (byteCount int) {
+	for _, row := range s.stored {
+		byteCount += int(unsafe.Sizeof(row)) + len(row.Key) + len(row.Value)
+	}
+	if source, readsAhead := s.source.(*storageOrderSource); readsAhead {
+		byteCount *= 1 + len(source.batches)
+	}
+	return byteCount
 }

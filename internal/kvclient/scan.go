@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/expression"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/mutation"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
@@ -37,6 +38,8 @@ type Scan struct {
 	Filter []byte         // From expression.CompileFilter; may be empty.
 	Order  protocol.ScanOrder
 	Limit  int // Zero means no limit.
+	// Memory, if not nil, is charged with the scan's pages until Scanner.Close.
+	Memory *memorybudget.Account
 }
 
 // Row is a primary key and its encoded row.
@@ -77,6 +80,9 @@ type Scanner struct {
 	err    error
 	list   *descendingList
 
+	memory *memorybudget.Account
+	charge memorybudget.Charge
+
 	limit, returnedCount int
 	// The transaction's writes when the scan began: the rows that the scan
 	// selects, in order, and the keys whose stored rows they replace.
@@ -110,7 +116,7 @@ func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, s
 }
 
 func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan Scan) *Scanner {
-	s := &Scanner{order: scan.Order, limit: scan.Limit}
+	s := &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory}
 	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)
 	if !isNonEmpty {
 		return s
@@ -284,6 +290,9 @@ func (s *Scanner) fetchRows() {
 		s.source.close()
 		s.source = nil
 	}
+	if s.err == nil && s.memory != nil {
+		s.err = s.memory.Set(&s.charge, s.estimateMemoryBytes())
+	}
 }
 
 // Err returns the error that ended the scan, if any.
@@ -295,6 +304,9 @@ func (s *Scanner) Close() {
 		s.source.close()
 	}
 	s.source, s.stored, s.written = nil, nil, nil
+	if s.memory != nil {
+		s.memory.Release(&s.charge)
+	}
 }
 
 // Count implements Executor.

@@ -107,6 +107,7 @@ func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, 
 }
 
 func (t *table) scanRange(scan kvclient.Scan, consume func([]byte) error) error {
+	scan.Memory = t.Memory.Account
 	scanner := t.getExecutor().Scan(t.Context, scan)
 	defer scanner.Close()
 	for row, ok := scanner.Next(); ok; row, ok = scanner.Next() {
