@@ -73,13 +73,14 @@ func (t *Transaction) newInsertLockRequest(schema *rowcodec.Schema, key []byte, 
 func (p *PendingCall) StartInsert(transaction *Transaction, m *Mutation) bool {
 	t := transaction
 	if !t.options.LocksRows || !t.options.ChecksInserts || !canInsertUnchecked(m) || t.locks.hasEmptyPrefix(m.Key) ||
-		t.locks.findLock(m.Key).isHeld || t.locks.countLocks() >= MaxLockCount || !p.findLeader(m.Key) {
+		t.locks.findLock(m.Key).isHeld || t.locks.countLocks() >= MaxLockCount ||
+		!p.findLeader(m.Key) || t.locks == nil && !hasRoom(&p.entry.Windows.Writes) {
 		return false
 	}
 	locks, request := t.getLocks(t.client), t.newInsertLockRequest(m.Schema, bytes.Clone(m.Key), true)
 	request.Keys = [][]byte{m.Key}
 	locks.initializePoll(request, DefaultLockWaitTimeout)
-	locks.started, t.startedRequest = p, request
+	locks.started, t.startedRequest, p.window = p, request, nil
 	p.sendAttempt(protocol.MethodLock, request)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/admission"
 	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -79,6 +80,11 @@ func (t *Transaction) acquireRows(
 	if request.Keys = slices.CompactFunc(request.Keys, bytes.Equal); len(request.Keys) == 0 {
 		return nil, nil
 	}
+	if t.locks == nil && request.Mode != rowlock.Shared {
+		if err := t.client.waitForWriteWindow(ctx, request.Keys[0]); err != nil {
+			return nil, err
+		}
+	}
 	if t.readOnlyReads != nil {
 		t.readOnlyReads.Abandon() // It does not record these rows.
 	}
@@ -107,6 +113,29 @@ func (t *Transaction) acquireRows(
 		rows = append(rows, Row{unreadKeys[index], value})
 	}
 	return rows, err
+}
+
+// waitForWriteWindow holds or refuses a transaction's first lock while a write to key would be held
+// or refused. An overloaded store would otherwise lock and release a row for each commit that it sheds.
+// The lock request itself stays outside the window, because its wait is not load.
+func (c *Client) waitForWriteWindow(ctx context.Context, key []byte) error {
+	if entry := c.routes.Find(key); entry == nil || hasRoom(&entry.Windows.Writes) {
+		return nil
+	}
+	e := exchange{client: c, key: key, request: (*protocol.WriteRequest)(nil)}
+	err := e.enterWindow(new(c.newSheddableOperation(ctx)))
+	if err == nil {
+		e.window.Leave(admission.Unanswered)
+	}
+	return err
+}
+
+func hasRoom(window *admission.Window) bool {
+	isEntered := window.TryEnter()
+	if isEntered {
+		window.Leave(admission.Unanswered)
+	}
+	return isEntered
 }
 
 // lockRows is acquireRows that records the rows as read, so that Get finds them.

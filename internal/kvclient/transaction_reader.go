@@ -16,6 +16,9 @@ import (
 // maxLockingScanAttempts limits the repetitions of a scan whose rows change before they are locked.
 const maxLockingScanAttempts = 1000
 
+// minCandidateCount rows are read first by a scan with SkipLocked; each later read takes twice as many.
+const minCandidateCount = 32
+
 var errNoRowLocks error = sqlerror.New(sqlerror.NotSupported,
 	"SKIP LOCKED requires cluster version 2; finish the upgrade of all nodes")
 
@@ -229,6 +232,9 @@ func (s *unlockedRowSource) fetchRows(neededCount int) (rows []scannedRow, isLas
 	var keys [][]byte
 	mark := s.markScans()
 	for len(keys) < min(max(neededCount, 1), maxKeysPerRead) && !isLast {
+		if c := s.candidates; c.returnedCount == c.limit { // The limit sizes the next read.
+			c.limit = 2*c.limit + minCandidateCount
+		}
 		row, hasRow := s.candidates.Next()
 		if isLast = !hasRow; hasRow {
 			keys = append(keys, row.Key)

@@ -19,6 +19,7 @@ const (
 type claim struct {
 	entry      *entry
 	owner      *owner // Nil for the Blind lock that a Write takes by itself.
+	ownerIndex int    // Into owner.claims.
 	state      protocol.LockClaim_State
 	mode       protocol.LockMode
 	increments []*protocol.ColumnIncrement
@@ -118,7 +119,7 @@ func (e *entry) addHolder(c *claim) {
 	}
 	c.state, e.holders = holding, append(e.holders, c)
 	if c.owner != nil {
-		c.owner.claims = append(c.owner.claims, c)
+		c.owner.addClaim(c)
 	}
 	e.incrementSums = addIncrements(e.incrementSums, c.increments, 1)
 }
@@ -136,7 +137,7 @@ func (e *entry) removeClaim(c *claim) {
 		e.passedOn = deleteClaim(e.passedOn, c)
 	}
 	if c.state != waiting && c.owner != nil {
-		c.owner.claims = deleteClaim(c.owner.claims, c)
+		c.owner.removeClaim(c)
 	}
 	c.state = ended
 }

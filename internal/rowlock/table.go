@@ -50,6 +50,15 @@ type owner struct {
 	waiting *claim
 }
 
+func (o *owner) addClaim(c *claim) { c.ownerIndex, o.claims = len(o.claims), append(o.claims, c) }
+
+func (o *owner) removeClaim(c *claim) {
+	lastIndex := len(o.claims) - 1
+	moved := o.claims[lastIndex]
+	o.claims[c.ownerIndex], moved.ownerIndex = moved, c.ownerIndex
+	o.claims = slices.Delete(o.claims, lastIndex, lastIndex+1)
+}
+
 // NewTable returns an empty table.
 func NewTable() *Table {
 	isLess := func(left, right indexItem) bool { return bytes.Compare(left.key, right.key) < 0 }
@@ -220,7 +229,7 @@ func (t *Table) Unlock(ownerID uint64, key []byte) {
 // Release ends the owner's locks in partition, and its wait.
 func (t *Table) Release(ownerID uint64, partition *protocol.Descriptor) {
 	t.Withdraw(ownerID)
-	for _, c := range slices.Backward(t.appendClaims(nil, ownerID, partition)) {
+	for _, c := range t.appendClaims(nil, ownerID, partition) {
 		t.endClaim(c, false)
 	}
 }

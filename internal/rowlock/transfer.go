@@ -66,7 +66,8 @@ func (t *Table) Import(claims []*protocol.LockClaim, now time.Duration) {
 		switch isNew := e.findClaim(o) == nil; {
 		case c.state == passedOn && isNew && len(e.holders) == 0:
 			// Its proposal ended with the former leader's term.
-			e.passedOn, o.claims, e.hasFailedCommit = append(e.passedOn, c), append(o.claims, c), true
+			e.passedOn, e.hasFailedCommit = append(e.passedOn, c), true
+			o.addClaim(c)
 		case c.state == holding && isNew && (len(e.holders) == 0 || c.mode == e.holders[0].mode && c.mode != Exclusive):
 			e.addHolder(c)
 		case c.state == waiting && o.waiting == nil:
