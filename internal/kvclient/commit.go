@@ -284,12 +284,12 @@ func selectError(left, right error) error {
 // them, so the client need not.
 func (a *commitAttempt) finish(err error) {
 	var locks *lockSet // Those that the commit has not released stay until the prepared rows are written.
-	var primary *partitionmap.Entry
 	if err == nil && a.locks != nil {
-		locks, primary = a.locks, a.client.routes.Find(a.work.getFirstKey())
+		locks = a.locks
+		locks.recordCommit(a.client.routes.Find(a.work.getFirstKey()))
 	}
 	if len(a.preparedSpans) == 0 {
-		locks.finish(primary)
+		locks.finish()
 		return
 	}
 	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
@@ -303,7 +303,7 @@ func (a *commitAttempt) finish(err error) {
 	case a.hasPendingPrepare:
 		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
 	}
-	onResolved := func() { locks.finish(primary) }
+	onResolved := func() { locks.finish() }
 	if !client.startTask(func() { client.finishTransaction(record, resolution, onResolved) }) {
 		onResolved()
 	}

@@ -39,6 +39,7 @@ func (s *lockSet) markRequest(request *protocol.WriteRequest) *protocol.WriteReq
 	if s == nil {
 		return request
 	}
+	s.hasRenewed.Store(false)
 	request.LockOwner, request.HasPredecessor = s.owner, s.hasPredecessor
 	request.PassesLocksOn = s.coversWorkload(&workload{
 		mutations: request.Mutations, rowChecks: request.RowChecks, rangeChecks: request.RangeChecks,

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/mutation"
@@ -42,6 +43,10 @@ type lockSet struct {
 	wait       *protocol.LockWait        // Set while the owner waits for another lock.
 	renewal    *time.Timer
 	isReleased bool
+	// committed is the partition whose locks the commit has released, or nil.
+	committed *partitionmap.Entry
+	// hasRenewed says that a renewal has ended since the commit was sent, and may have restored its locks.
+	hasRenewed atomic.Bool
 }
 
 // heldLock describes the lock on one key. The zero value marks a request without an outcome.
@@ -60,7 +65,8 @@ type heldLock struct {
 // is usually its youngest transaction.
 func (c *Client) newLockSet() *lockSet {
 	const randomBits = 40
-	return &lockSet{client: c, owner: uint64(c.config.Now().UnixMilli()>>2)<<randomBits | rand.Uint64N(1<<randomBits) | 1}
+	owner := uint64(c.config.Now().UnixMilli()>>2)<<randomBits | rand.Uint64N(1<<randomBits) | 1
+	return &lockSet{client: c, owner: owner & rowlock.MaxOwner}
 }
 
 // findLock returns the zero value unless s, which may be nil, has a lock on exactly key.
@@ -126,15 +132,15 @@ func (s *lockSet) renewLocks() {
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.isReleased { // The renewal may have arrived after the release.
-		s.startRelease(nil)
-	}
+	s.hasRenewed.Store(true)
+	// The renewal may have arrived after a release.
+	s.startRelease(func(key []byte) bool { return s.isReleased || s.isCommitted(key) })
 }
 
 func (s *lockSet) buildRenewals() (requests []*protocol.LockRequest) {
 	for index := range s.locks.Writes {
 		key, lock := s.locks.Writes[index].Key, s.locks.Writes[index].Annotation
-		if !lock.isHeld {
+		if !lock.isHeld || s.isCommitted(key) {
 			continue
 		}
 		position := slices.IndexFunc(requests, func(request *protocol.LockRequest) bool { return request.Mode == lock.mode })
@@ -148,9 +154,21 @@ func (s *lockSet) buildRenewals() (requests []*protocol.LockRequest) {
 	return requests
 }
 
-// finish stops the renewals of s, which may be nil, and releases the locks outside committed,
-// the partition whose commit has released the others. done is nil if there are none.
-func (s *lockSet) finish(committed *partitionmap.Entry) (done <-chan struct{}) {
+func (s *lockSet) isCommitted(key []byte) bool {
+	return s.committed != nil && s.committed.ContainsKey(key)
+}
+
+// recordCommit notes that the commit has released the locks in primary.
+func (s *lockSet) recordCommit(primary *partitionmap.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.committed = primary; s.hasRenewed.Load() {
+		s.startRelease(s.isCommitted)
+	}
+}
+
+// finish stops the renewals of s, which may be nil, and releases its remaining locks. done is nil if there are none.
+func (s *lockSet) finish() (done <-chan struct{}) {
 	if s.countLocks() == 0 {
 		return nil
 	}
@@ -158,12 +176,12 @@ func (s *lockSet) finish(committed *partitionmap.Entry) (done <-chan struct{}) {
 	defer s.mu.Unlock()
 	s.isReleased = true
 	s.renewal.Stop()
-	return s.startRelease(committed)
+	return s.startRelease(func(key []byte) bool { return !s.isCommitted(key) })
 }
 
 // releaseAll waits for the release, so that the client's next statement finds the rows free.
 func (s *lockSet) releaseAll() {
-	if done := s.finish(nil); done != nil {
+	if done := s.finish(); done != nil {
 		timer := time.NewTimer(releaseTimeout)
 		defer timer.Stop()
 		select {
@@ -173,11 +191,11 @@ func (s *lockSet) releaseAll() {
 	}
 }
 
-// startRelease releases the locks outside kept, which may be nil. If that fails, they expire.
-func (s *lockSet) startRelease(kept *partitionmap.Entry) <-chan struct{} {
+// startRelease releases the locks whose key isSelected. If that fails, they expire.
+func (s *lockSet) startRelease(isSelected func(key []byte) bool) <-chan struct{} {
 	var keys [][]byte
 	for index := range s.locks.Writes {
-		if key := s.locks.Writes[index].Key; kept == nil || !kept.ContainsKey(key) {
+		if key := s.locks.Writes[index].Key; isSelected(key) {
 			keys = append(keys, key)
 		}
 	}

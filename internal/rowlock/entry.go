@@ -191,8 +191,8 @@ func (e *entry) describeWait(waiter *claim) *protocol.LockOutcome {
 		for _, c := range slices.Concat(e.passedOn, e.holders) {
 			switch awaited := c.wait.GetAwaitedOwners(); {
 			case c.wait == nil || c.owner == waiter.owner:
-			case c.mode == Increment && waiter.preemptsIncrements: // It is revoked, never made the victim.
-				outcome.AwaitedOwners = append(outcome.AwaitedOwners, awaited...)
+			case c.mode == Increment && waiter.preemptsIncrements:
+				outcome.AwaitedOwners = append(append(outcome.AwaitedOwners, c.owner.id|(MaxOwner+1)), awaited...)
 			default:
 				firstLarger, _ := slices.BinarySearch(awaited, c.owner.id)
 				outcome.AwaitedOwners = append(append(outcome.AwaitedOwners, c.owner.id), awaited[firstLarger:]...)

@@ -59,9 +59,10 @@ func (t *Table) grantGroup(e *entry) {
 // holders wait for it. With exclusive locks that deadlock would not have formed.
 func (t *Table) revokeWaitingIncrements(waiter *claim) {
 	e := waiter.entry
+	isWaiter := func(awaited uint64) bool { return awaited&MaxOwner == waiter.owner.id }
 	for index := len(e.holders) - 1; index >= 0; index-- {
 		c := e.holders[index]
-		if c.mode == Increment && slices.Contains(c.wait.GetAwaitedOwners(), waiter.owner.id) {
+		if c.mode == Increment && slices.ContainsFunc(c.wait.GetAwaitedOwners(), isWaiter) {
 			e.removeClaim(c)
 			t.dropIfIdle(c.owner)
 		}

@@ -151,7 +151,11 @@ func formatOutcome(outcome *protocol.LockOutcome) []string {
 		words = append(words, fmt.Sprintf("others=%d..%d", sum.NegativeSum, sum.PositiveSum))
 	}
 	if len(outcome.AwaitedOwners) > 0 {
-		words = append(words, fmt.Sprint("awaits=", outcome.AwaitedOwners))
+		var owners []string
+		for _, id := range outcome.AwaitedOwners {
+			owners = append(owners, fmt.Sprint(id&MaxOwner, strings.Repeat("?", int(id>>63))))
+		}
+		words = append(words, fmt.Sprint("awaits=", owners))
 	}
 	if outcome.IsHolderPrepared {
 		words = append(words, "holder-prepared")

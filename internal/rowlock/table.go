@@ -22,6 +22,10 @@ import (
 // Lease is the time after its last request at which a claim expires.
 const Lease = 1500 * time.Millisecond
 
+// MaxOwner is the largest owner id. In a list of awaited owners, the bit above it marks one that
+// is awaited only for a revocable increment, and so is never the victim of that deadlock.
+const MaxOwner = 1<<63 - 1
+
 // The modes of a lock.
 const (
 	Exclusive = protocol.LockMode_LOCK_EXCLUSIVE
