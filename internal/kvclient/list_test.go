@@ -264,3 +264,38 @@ func TestScannedKeyLimitIgnoresBoundaries(t *testing.T) {
 	store.splitSeller(128)
 	require.Equal(t, expected, []int{countPages(Descending), countPages(Unordered)})
 }
+
+// The caller of a scan without a limit stops early, or reads past the rows that ran as a list.
+func TestDescendingScanWithoutLimit(t *testing.T) {
+	t.Parallel()
+	const orderCount = firstRoundRows + 100
+	for _, pieceCount := range []int{1, 8} {
+		store, client := newListFixture(t, orderCount, pieceCount)
+		for rowCount, expectedAttempts := range map[int]int{20: 1, firstRoundRows + 1: 2, orderCount + 1: 2} {
+			var orders []order
+			attemptCount := 0
+			_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+				scanner := client.Scan(ctx, newList(listedTable.Primary, 0))
+				defer scanner.Close()
+				for orders = nil; len(orders) < rowCount; {
+					row, hasRow := scanner.Next()
+					if !hasRow {
+						break
+					}
+					orders = append(orders, listedTable.decodeOrder(row.Value))
+				}
+				if attemptCount++; attemptCount == 1 {
+					must(client.Mutate(t.Context(), listedTable.newMutation(Update, order{0, orderCount - 1, 0, 0, 1})))
+				}
+				return scanner.Err()
+			})
+			require.NoError(t, err)
+			require.Equal(t, expectedAttempts, attemptCount, "%d rows of %d pieces", rowCount, pieceCount)
+			require.Len(t, orders, min(rowCount, orderCount))
+			for position, listed := range orders {
+				require.EqualValues(t, orderCount-1-position, listed[columnID])
+			}
+			waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
+		}
+	}
+}

@@ -31,6 +31,7 @@ const (
 // only by blocking its inserts. See journal/consistent-queries.md.
 func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) (isSnapshot bool, err error) {
 	var op operation
+	var start time.Time // Of the first validation.
 	var locks []*commitAttempt
 	var previousList *descendingList
 	defer func() {
@@ -47,7 +48,7 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 			return true, err
 		}
 		if attemptCount == 1 {
-			op = c.newOperation(ctx)
+			op, start = c.newOperation(ctx), time.Now()
 		}
 		reads, isList := set.listValidatedReads()
 		changed, unchanged, err := c.findChangedReads(ctx, reads)
@@ -59,6 +60,9 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		if list := set.reads[0].list; isList && (attemptCount <= maxListRetries || attemptCount <= maxMovingListRetries && !list.sharesRow(previousList) && time.Until(op.deadline) > 0) {
 			previousList = list
 			continue
+		}
+		if set.anchor.list.isTruncated() && time.Since(start) < starvationTime {
+			continue // The rows that a list is joined with.
 		}
 		if err := c.validateChangedReads(ctx, changed, unchanged); !errors.Is(err, errConflict) {
 			return true, err

@@ -130,11 +130,13 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		s.list = &descendingList{reads: reads, schema: scan.Schema}
 		base.list = s.list
 	}
-	switch {
+	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
 	case scan.Order == Unordered:
 		s.source = &storageOrderSource{scanContext: base}
-	case s.list != nil && scan.Limit > 0 && scan.Limit <= maxQueryKeys && c.GetClusterVersion() >= clusterversion.V2:
+	case isList && scan.Limit > 0 && scan.Limit <= maxQueryKeys:
 		s.source = &listSource{scanContext: base, limit: scan.Limit}
+	case isList && scan.Limit == 0 && transaction == nil:
+		s.source = &listSource{scanContext: base, limit: firstRoundRows, isOpenEnded: true}
 	default:
 		s.source = &suffixOrderSource{scanContext: base}
 	}

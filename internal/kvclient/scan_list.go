@@ -19,12 +19,16 @@ import (
 type listSource struct {
 	scanContext
 	limit int
-	rest  rowSource // Set if the rows are too large to hold back.
-	op    operation // Starts with the first round.
+	// isOpenEnded marks a scan without a limit, whose caller filters the rows itself. It is a list
+	// if the caller stops within limit rows, and goes on as an ordered scan otherwise.
+	isOpenEnded bool
+	rest        rowSource // Set if there may be further rows.
+	op          operation // Starts with the first round.
 }
 
 func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
 	if s.rest != nil {
+		s.list.reads.dropAnchor(s.list)
 		return s.rest.fetchRows(neededCount)
 	}
 	reads := s.list.reads
@@ -37,6 +41,12 @@ func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool,
 		reads.Abandon()
 	} else {
 		s.recordList(l, readCount)
+	}
+	if s.isOpenEnded && s.rest == nil && len(l.rows) == s.limit {
+		rest := &suffixOrderSource{scanContext: s.scanContext, fetchCount: 1}
+		rest.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
+		rest.selection.StartAfterSuffix(Descending, l.rows[s.limit-1].sortKey)
+		s.rest = rest
 	}
 	return l.rows, s.rest == nil, s.recordInTransaction(l.rows)
 }
@@ -186,14 +196,21 @@ func getEarlierCursor(left, right *protocol.ChangeCursor) *protocol.ChangeCursor
 
 // recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
 func (s *listSource) recordList(l *list, readCount int) {
-	pages := make([]recordedRead, len(l.lastPieces))
-	for index, piece := range l.lastPieces {
+	selection, pieces := s.selection.WithSpan(nil, nil), l.lastPieces
+	if len(l.rows) == l.limit {
+		selection.EndAtSuffix(Descending, l.rows[l.limit-1].sortKey)
+	}
+	if s.isOpenEnded { // A row that has entered the range since is missing.
+		pieces = l.firstPieces
+	}
+	pages := make([]recordedRead, len(pieces))
+	for index, piece := range pieces {
 		pages[index] = recordedRead{
-			schema: s.schema, selection: s.selection.WithSpan(piece.start, piece.end),
+			schema: s.schema, selection: selection.WithSpan(piece.start, piece.end),
 			version: piece.version, cursor: piece.cursor, list: s.list,
 		}
 	}
-	if len(l.rows) < l.limit { // The pages are then validated as ranges.
+	if len(l.rows) < l.limit || s.isOpenEnded { // The pages may be validated as ranges.
 		for _, row := range l.rows {
 			index, _ := slices.BinarySearchFunc(pages[:len(pages)-1], row.Key, func(page recordedRead, key []byte) int {
 				return bytes.Compare(page.selection.End, key)
