@@ -69,7 +69,7 @@ func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 && s.getRetainedReads() == nil {
 		return nil
 	}
-	if transaction != nil && s.current.isReadOnly && s.current.isolation != "SERIALIZABLE" {
+	if transaction != nil && s.current.isReadOnly {
 		transaction.SetReadOnly()
 	}
 	return transaction
