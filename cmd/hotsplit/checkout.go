@@ -46,6 +46,7 @@ is 1 after a wrong answer.`,
 	flags.Int64Var(&f.config.Stock, "stock", 1e9, "initial quantity of each item; lower it to sell out")
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "seed of the clients' choices")
 	addCommonDriverFlags(command, &f.driver)
+	flags.BoolVar(&f.driver.PipelinesLocks, "pipeline-locks", false, "set hotsplit_pipeline_locks = ON")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 	return command
 }

@@ -41,7 +41,7 @@ func (s *lockSet) markRequest(request *protocol.WriteRequest) *protocol.WriteReq
 	}
 	s.hasRenewed.Store(false)
 	request.LockOwner, request.HasPredecessor = s.owner, s.hasPredecessor
-	request.PassesLocksOn = s.coversWorkload(&workload{
+	request.PassesLocksOn = s.isPipelined && s.coversWorkload(&workload{
 		mutations: request.Mutations, rowChecks: request.RowChecks, rangeChecks: request.RangeChecks,
 	})
 	return request
@@ -60,7 +60,7 @@ func (s *lockSet) coversWorkload(work *workload) bool {
 // prepare, if nothing can block or fail those. The message is only a hint, and has no answer.
 func (s *lockSet) passPrimaryOn(op *operation, work *workload, primary *partitionmap.Entry) {
 	key := work.getFirstKey()
-	if s.findLock(key).contention == 0 || len(work.mutations) == 0 || !s.coversWorkload(work) {
+	if s.findLock(key).contention == 0 || !s.isPipelined || len(work.mutations) == 0 || !s.coversWorkload(work) {
 		return
 	}
 	var last *protocol.Mutation

@@ -35,6 +35,7 @@ type lockSet struct {
 	emptyPrefix []byte
 	// waitCount counts the locks that were granted after a wait.
 	waitCount      int
+	isPipelined    bool // See TransactionOptions.PipelinesLocks.
 	hasPredecessor bool // A lock was granted with LockOutcome.is_proposed.
 
 	// The fields below are written under mu by the owning goroutine, which reads them without it.

@@ -205,7 +205,8 @@ func (t *Transaction) planReplays() {
 	for index := range t.writes.Writes {
 		if write := &t.writes.Writes[index]; write.Annotation.replay != nil {
 			t.client.readBackHints.recordOutcome(write, false)
-			if lock := t.locks.findLock(write.Key); lock.contention > 0 && lock.mode == rowlock.Exclusive {
+			lock := t.locks.findLock(write.Key)
+			if (t.options.PipelinesLocks && lock.contention > 0 || lock.isProposed) && lock.mode == rowlock.Exclusive {
 				t.observeWrite(write)
 			}
 		}

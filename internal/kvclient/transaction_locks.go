@@ -22,6 +22,11 @@ type TransactionOptions struct {
 	ChecksInserts bool
 	// IsReadCommitted lets a locked row replace an earlier read of it without a lock.
 	IsReadCommitted bool
+	// PipelinesLocks passes a lock on when its holder's commit starts, to transactions that also set it.
+	// That takes the log write out of a hot row's critical path. It is off by default because a locking
+	// read can then return a row whose commit a fault aborts; the reader's commit fails. Turn it on if
+	// the application acts on nothing that it read until COMMIT succeeds. See journal/row-locks.md.
+	PipelinesLocks bool
 }
 
 // SetOptions applies to the following calls.
@@ -69,7 +74,7 @@ func newLockRequest(schema *rowcodec.Schema, mode protocol.LockMode, purpose loc
 func (t *Transaction) acquireRows(
 	ctx context.Context, schema *rowcodec.Schema, request *protocol.LockRequest, policy WaitPolicy, keys ...[]byte,
 ) (rows []Row, err error) {
-	request.Keys = request.Keys[:0]
+	request.Keys, request.AcceptsProposed = request.Keys[:0], request.AcceptsProposed && t.options.PipelinesLocks
 	for _, key := range keys {
 		lock := t.locks.findLock(key)
 		if !lock.includes(request.Mode, request.AcceptsProposed) && (lock.isHeld || t.locks.countLocks()+len(request.Keys) < MaxLockCount) {
@@ -88,7 +93,8 @@ func (t *Transaction) acquireRows(
 	if t.readOnlyReads != nil {
 		t.readOnlyReads.Abandon() // It does not record these rows.
 	}
-	outcomes, err := t.getLocks(t.client).acquireKeys(ctx, request, policy, hashvector.GetVectorLength(schema.Table.Layout))
+	t.getLocks(t.client).isPipelined = t.options.PipelinesLocks
+	outcomes, err := t.locks.acquireKeys(ctx, request, policy, hashvector.GetVectorLength(schema.Table.Layout))
 	if err != nil {
 		return nil, err
 	}

@@ -32,8 +32,9 @@ type purchase struct {
 	id       rowID
 	products []int
 	// seenCounts holds, by product, the count before this purchase, if the client learned it.
-	seenCounts map[int]int64
-	outcome    outcome
+	seenCounts  map[int]int64
+	outcome     outcome
+	isPipelined bool
 }
 
 func getProductID(product int) rowID {
@@ -59,6 +60,7 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 	p := &purchase{
 		id:       rowID{table: "purchases", seller: hotSeller, id: int64(len(w.purchases))},
 		products: chooseOne([]int{0}, []int{0}, []int{0, 1}, []int{0, 2}), seenCounts: map[int]int64{}, outcome: unknown,
+		isPipelined: rand.IntN(3) > 0,
 	}
 	if !w.isWellBehaved && rand.IntN(4) == 0 {
 		p.products = rand.Perm(productCount)[:2]
@@ -86,7 +88,7 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 func (w *checkoutWorkload) runTransaction(r *router, p *purchase) error {
 	transaction := r.client.Begin()
 	defer transaction.Rollback()
-	transaction.SetOptions(kvclient.TransactionOptions{LocksRows: true, ChecksInserts: true})
+	transaction.SetOptions(kvclient.TransactionOptions{LocksRows: true, ChecksInserts: true, PipelinesLocks: p.isPipelined})
 	var steps []func() error
 	addWrite := func(kind protocol.MutationKind, id rowID, getValue func() int64) {
 		steps = append(steps, func() error {
@@ -165,6 +167,11 @@ func (w *checkoutWorkload) verify(r *router) {
 	isSeen := map[[2]int64]bool{}
 	for _, p := range w.purchases {
 		_, isApplied := rows[p.id]
+		for product, seen := range p.seenCounts {
+			if !p.isPipelined && seen > rows[getProductID(product)] {
+				failf("purchase %+v read a count that was never committed", *p)
+			}
+		}
 		if p.outcome != unknown && isApplied != (p.outcome == acknowledged) {
 			failf("purchase %+v: applied = %t", *p, isApplied)
 		} else if !isApplied {

@@ -10,7 +10,7 @@ import (
 // getTransactionOptions describes the open transaction under the current settings.
 func (s *Session) getTransactionOptions() kvclient.TransactionOptions {
 	return kvclient.TransactionOptions{
-		LocksRows: true, ChecksInserts: !s.settings.defersInsertChecks,
+		LocksRows: true, ChecksInserts: !s.settings.defersInsertChecks, PipelinesLocks: s.settings.pipelinesLocks,
 		IsReadCommitted: strings.HasPrefix(s.current.isolation, "READ-"),
 	}
 }

@@ -39,6 +39,7 @@ type settings struct {
 	// in a transaction at COMMIT. It saves an order one round trip to a store. It is off because
 	// MySQL reports it at the INSERT; turn it on if keys are unique by construction. See journal/row-locks.md.
 	defersInsertChecks bool
+	pipelinesLocks     bool          // See kvclient.TransactionOptions.PipelinesLocks.
 	lockWaitTimeout    time.Duration // Zero selects the default.
 	allowsFastPath     bool
 }
@@ -93,6 +94,8 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 		s.isolation = strings.ToUpper(value.Text())
 	case "hotsplit_check_inserts":
 		s.defersInsertChecks = !value.IsTrue()
+	case "hotsplit_pipeline_locks":
+		s.pipelinesLocks = value.IsTrue()
 	case "innodb_lock_wait_timeout":
 		s.lockWaitTimeout = time.Duration(min(max(value.Uint(), 1), 1<<30)) * time.Second
 	case "sql_mode":

@@ -1,7 +1,7 @@
 package rowlocks
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,10 +33,10 @@ func TestPausedOrDeadRouterLosesItsLocks(t *testing.T) {
 func TestCheckoutsDoNotFailDuringASplit(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{ControllerCount: 1, RouterCount: 2, StoreCount: 4})
 	db := c.OpenDatabase(0, "shop")
-	for _, form := range []string{checkout.Decrement, checkout.Cart, checkout.ForUpdate} {
+	for index, form := range []string{checkout.Decrement, checkout.Cart, checkout.ForUpdate, checkout.ForUpdate} {
 		driver := &mysqlclient.Driver{
 			Addresses: []string{c.Routers[0].Address, c.Routers[1].Address},
-			User:      "root", Database: strings.ReplaceAll(form, "-", "_"),
+			User:      "root", Database: fmt.Sprint("checkout", index), PipelinesLocks: index == 3,
 		}
 		config := checkout.Config{
 			Form: form, ClientCount: 50, Duration: 2 * time.Second, HotItemCount: 1, OtherItemCount: 100, Stock: 1000,

@@ -87,8 +87,11 @@ func (c *Connection) connect() error {
 	config.MultiStatements = c.driver.MultiStatement
 	config.User, config.Passwd, config.DBName, config.TLSConfig = c.driver.User, c.driver.Password, c.driver.Database, c.driver.TLS
 	config.InterpolateParams, config.CheckConnLiveness, config.Logger = true, false, &mysql.NopLogger{}
-	if c.driver.DefersInsertChecks {
-		config.Params = map[string]string{"hotsplit_check_inserts": "OFF"}
+	if config.Params = map[string]string{}; c.driver.DefersInsertChecks {
+		config.Params["hotsplit_check_inserts"] = "OFF"
+	}
+	if c.driver.PipelinesLocks {
+		config.Params["hotsplit_pipeline_locks"] = "ON"
 	}
 	config.DialFunc = func(ctx context.Context, network, address string) (socket net.Conn, err error) {
 		c.socket, err = (&net.Dialer{}).DialContext(ctx, network, address)

@@ -44,6 +44,8 @@ type Driver struct {
 	StringKeys bool
 	// DefersInsertChecks switches hotsplit_check_inserts off in each session.
 	DefersInsertChecks bool
+	// PipelinesLocks switches hotsplit_pipeline_locks on in each session.
+	PipelinesLocks bool
 	// WithIndex adds a secondary index on (seller_id, created_at) to the orders.
 	WithIndex bool
 	// PartitionCount is hotsplit's initial number of partitions; zero selects its default.
