@@ -48,7 +48,8 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 			err = cmp.Or(err, x.checkNoTransaction())
 			next = cmp.Or(next, &changed.characteristics).withVariable(name, scratch.characteristics)
 		default:
-			err = syntax.NewUnsupportedError("SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
+			err = syntax.NewUnsupportedError(
+				"SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
 		}
 		if err != nil {
 			return err
@@ -87,7 +88,8 @@ func expandSetNames(statement *syntax.Set) (assignments ast.SetVarExprs) {
 		assignments = append(assignments, &ast.SetVarExpr{Name: ast.NewColName(name), Expr: value})
 	}
 	for _, assignment := range statement.Assignments {
-		if name := assignment.Name.Name.Lowered(); assignment.Scope == ast.SetScope_User || name != "names" && name != "charset" {
+		name := assignment.Name.Name.Lowered()
+		if assignment.Scope == ast.SetScope_User || name != "names" && name != "charset" {
 			assignments = append(assignments, assignment)
 			continue
 		}
@@ -115,7 +117,9 @@ func (x *execution) evaluateAssignment(assignment *ast.SetVarExpr) (rowcodec.Val
 	return x.evaluate(assignment.Expr)
 }
 
-func (x *execution) setSystemVariable(changed *settings, overrides map[string]rowcodec.Value, name string, value rowcodec.Value) error {
+func (x *execution) setSystemVariable(
+	changed *settings, overrides map[string]rowcodec.Value, name string, value rowcodec.Value,
+) error {
 	if (name == "last_insert_id" || name == "identity") && value.Kind().IsInteger() {
 		x.lastInsertID = value.Uint()
 		return nil
@@ -155,13 +159,15 @@ func convertVariable(name string, value rowcodec.Value, defaultValue any) (rowco
 		}
 		isValid = false
 	case scalar.NewValue(defaultValue).Kind().IsInteger():
-		isValid = value.Kind().IsInteger() && value.ToDouble() >= 0 && (name == "sql_select_limit" || value.Uint() <= math.MaxUint32)
+		isValid = value.Kind().IsInteger() && value.ToDouble() >= 0 &&
+			(name == "sql_select_limit" || value.Uint() <= math.MaxUint32)
 	case strings.HasSuffix(name, "_isolation"):
 		_, _, err := variable.GetType().Convert(context.Background(), value.String())
 		isValid = err == nil
 	}
 	if !isValid {
-		return value, sqlerror.New(sqlerror.WrongVariableValue, "Variable '%s' can't be set to the value of '%.64s'", name, value)
+		return value, sqlerror.New(sqlerror.WrongVariableValue,
+			"Variable '%s' can't be set to the value of '%.64s'", name, value)
 	}
 	return value, nil
 }
