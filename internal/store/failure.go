@@ -4,6 +4,7 @@ import "github.com/hotsplit/hotsplit/internal/protocol"
 
 // findLeader returns the local replica that owns key, if it leads.
 func (s *Store) findLeader(key []byte) (*replica, *protocol.Failure) {
+	s.requestCount.Add(1)
 	r := s.replicas.find(key)
 	if r == nil {
 		return nil, s.newNotOwnerFailure(key)

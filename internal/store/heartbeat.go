@@ -172,7 +172,6 @@ func (s *Store) newWorkloadReader() func() multiraft.Workload {
 		return nil
 	}
 	return func() multiraft.Workload {
-		requestCount := s.metrics.readCount.Load() + s.metrics.writeCount.Load()
-		return multiraft.Workload{RequestCount: requestCount, CPUTime: s.config.GetCPUTime()}
+		return multiraft.Workload{RequestCount: s.requestCount.Load(), CPUTime: s.config.GetCPUTime()}
 	}
 }

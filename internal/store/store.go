@@ -88,6 +88,7 @@ type Store struct {
 	isPebbleBehind    atomic.Bool
 	diskFull          atomic.Bool
 	stopping          atomic.Bool
+	requestCount      atomic.Uint64 // Requests of any kind that named a key.
 
 	ctx      context.Context // Ends when the store fails or closes.
 	cancel   context.CancelFunc
