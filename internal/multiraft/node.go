@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/raftlog"
 	"github.com/hotsplit/hotsplit/internal/restartmarker"
@@ -62,6 +63,8 @@ type Config struct {
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
+	// GetClusterVersion, if set, makes the Node ignore peers whose binaries are too old.
+	GetClusterVersion func() clusterversion.Version
 	// GetWorkload must not block. If it is nil, the Node keeps its leaderships however slow it is.
 	GetWorkload func() Workload
 	// LeaseReads lets one confirmation cover a partition's reads for 400 ms, which saves

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
 
@@ -124,7 +125,7 @@ const maxBatchPayloadBytes = 8 << 20
 func (n *Node) sendBatch(p *peer) {
 	batch, identity := &p.output, n.config.Identity
 	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
-	batch.FromBootId, batch.ToStoreId = n.bootID, p.storeID
+	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
 	batch.HeartbeatsRequired = p.groupCount > 0
 	n.lineage.completeBatch(&p.lineage, batch)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/transport"
 )
@@ -31,6 +32,11 @@ func (n *Node) handleBatch(call transport.Call) {
 	identity := n.config.Identity
 	if batch.UnmarshalVTUnsafe(call.Payload) != nil || batch.ClusterId != identity.ClusterId ||
 		batch.ToStoreId != identity.StoreId || batch.FromStoreId == identity.StoreId {
+		return
+	}
+	// An older binary on an old copy of its disk would misapply newer commands. Its replicas
+	// take no entries before they have reports, even while no controller can refuse it.
+	if n.config.GetClusterVersion != nil && clusterversion.Decode(batch.BinaryVersion) < n.config.GetClusterVersion() {
 		return
 	}
 	n.lockWithTombstones(&batch)

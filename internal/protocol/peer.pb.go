@@ -124,7 +124,9 @@ type RaftBatch struct {
 	// A timestamp from the receiver, plus the time for which the sender has held it.
 	EchoedTimestamp int64 `protobuf:"varint,15,opt,name=echoed_timestamp,json=echoedTimestamp,proto3" json:"echoed_timestamp,omitempty"`
 	// Present once in each heartbeat interval.
-	Performance   *PerformanceReport `protobuf:"bytes,16,opt,name=performance,proto3" json:"performance,omitempty"`
+	Performance *PerformanceReport `protobuf:"bytes,16,opt,name=performance,proto3" json:"performance,omitempty"`
+	// The newest cluster version that the sender supports.
+	BinaryVersion uint32 `protobuf:"varint,13,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *RaftBatch) GetPerformance() *PerformanceReport {
 		return x.Performance
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
 }
 
 // RaftMessage holds the fields of raftpb.Message that stores exchange.
@@ -880,7 +889,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xe0\x04\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x87\x05\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -899,7 +908,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x0e \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
-	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\"\xd4\x03\n" +
+	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +
+	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\"\xd4\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +

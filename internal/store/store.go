@@ -137,8 +137,8 @@ func Open(config Config) (*Store, error) {
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
-		GetWorkload: s.newWorkloadReader(),
-		Workers:     s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
+		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion,
+		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
