@@ -27,6 +27,7 @@ type selector func(*injector, context.Context) []*cluster.Node
 var allFaults = []fault{
 	{name: "kill-store", inject: killNodes((*injector).selectStore)},
 	{name: "lose-store", inject: (*injector).loseStore},
+	{name: "long-outage", inject: (*injector).stopStoreForLong},
 	{name: "kill-zone", inject: killNodes((*injector).selectZone)},
 	{name: "kill-controller", inject: killNodes((*injector).selectControllerLeader)},
 	{name: "kill-all-controllers", inject: killNodes((*injector).selectAllControllers)},

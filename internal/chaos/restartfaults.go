@@ -18,6 +18,8 @@ const (
 	clusterRestartLimit = 5 * time.Second
 )
 
+const longOutageDuration = time.Minute
+
 // waitWithinLimit waits until check succeeds. Exceeding limit is a violation if delays are checked.
 func (i *injector) waitWithinLimit(ctx context.Context, outcome string, limit time.Duration, check func(context.Context) error) error {
 	start := time.Now()
@@ -62,6 +64,14 @@ func (i *injector) stopNode(node *cluster.Node) string {
 		i.session.addViolation(crashed, "%v; see %s", err, node.LogPath)
 	}
 	return "SIGTERM"
+}
+
+// stopStoreForLong brings a store back after its partitions have moved far ahead, or away.
+func (i *injector) stopStoreForLong(ctx context.Context) error {
+	store := i.selectStore(ctx)[0]
+	i.describef("%s %s for %s", i.stopNode(store), store.Name, longOutageDuration)
+	_ = wait.Sleep(ctx, longOutageDuration)
+	return store.Start()
 }
 
 func (i *injector) restartStoreInOutage(ctx context.Context) error {

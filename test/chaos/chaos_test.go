@@ -63,7 +63,7 @@ func TestLocalFaults(t *testing.T) {
 
 func TestAllFaults(t *testing.T) {
 	if os.Getenv("HOTSPLIT_ALL_FAULTS") == "" {
-		t.Skip("runs four clusters for two minutes; set HOTSPLIT_ALL_FAULTS=1")
+		t.Skip("runs four clusters for three minutes; set HOTSPLIT_ALL_FAULTS=1")
 	}
 	for names := range slices.Chunk(chaos.ListFaultNames(), (len(chaos.ListFaultNames())+3)/4) {
 		t.Run(names[0], func(t *testing.T) {
