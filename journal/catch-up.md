@@ -1,0 +1,48 @@
+# Catching up from the log
+
+## Problem
+
+etcd/raft reads entries through `Storage.Entries` while it is stepped, so under `Node.mu`. A store that returned with 600 replicas made each
+peer read up to 4 MiB for each of them, one scattered entry at a time. A campaign read the whole apply backlog. And a partition kept only
+16 MiB of log for a dead member, so a short outage copied large partitions again.
+
+## Options for the reads
+
+| Option | Verdict |
+|---|---|
+| Return placeholders of the right size, and load the data before sending or applying | Not built: one missed path would replicate zeros |
+| Return nothing, read a page in the background, and prompt Raft again | Chosen. Raft takes an empty result as "not yet" for appends and applies, and probes need no read at all |
+
+A campaign's scan panics on an empty result. It looks only at entry types, so it is answered from a list of the membership changes.
+Forbidding campaigns during a backlog would block a group whose longest log has the slowest applier.
+
+Tombstones were Pebble reads under the mutex too. They are now read before a batch takes it.
+
+## Measurements
+
+Three stores, 600 partitions, one store stopped with SIGTERM. One run each, on a machine whose CPUs and one disk were shared with other
+work: the write p99 was 20 to 100 ms before the return, so these show stalls and not whether the gates hold.
+
+| Build | Outage | Requests/s | Longest request after the return | Failed |
+|---|---|---|---|---|
+| Before | 1 min | 5,000 | 10.5 s, and still 4 s after 35 s | 1,243 |
+| Background reads | 1 min | 5,000 | 0.71 s | 0 |
+| Background reads | 10 min | 2,000 | 1.03 s | 0 |
+| Background reads; the returning store on tmpfs | 2 min | 3,000 | 0.50 s | 0 |
+| The same, and no leadership while it catches up | 2 min | 3,000 | 0.23 s | 0 |
+| Background reads; all stores on tmpfs | 100 s | 3,000 | 0.09 s | 0 |
+
+The remaining second looked like the kernel's 8 MiB read-ahead delaying log syncs. `FADV_RANDOM` cut the bytes read from 47 to 34 MB and
+gained nothing visible, so it was dropped. The events showed another cause: the planner gave the store leaderships in its first second,
+and in a similar run 14 MB then waited for its applier.
+
+## Retention
+
+A dead member's backlog is kept up to 16 MiB plus half the partition's size. The half is an estimate, not a measured break-even. With six
+partitions of 390 MiB, 500 writes/s of 8 KB rows and a 2 minute outage, the store caught up in 17 s without a snapshot and without a
+"no progress" event. A longer log also lengthens the next start, which reads all of it.
+
+## A full log disk
+
+Truncations queued behind the write that the full disk refused. They are now also copied into a batch of their own, for which the log has
+a reserve. That alone does not recover: nothing can be truncated before a flush, and a flush was due only after 128 MiB of growth.

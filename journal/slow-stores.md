@@ -1,0 +1,37 @@
+# Slow and unreachable stores
+
+## Problem
+
+Liveness was binary, with a timeout of 800 ms. A store with 150 ms of network delay or a disk of 40 IOPS kept its leaderships and set the
+p99 of the whole cluster. One that only the routers could not reach kept its keys down for the whole cut.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who decides | The store, from reports in its peers' heartbeats | The controller: it is off the data path, and would need an operator for each leadership |
+| Threshold | Relative to the median of the peers that have a sample | A fixed one, under which every store of a busy cluster hands over |
+| A saturated store | Exempt if it gets more CPU time than its median peer | Handing over, which passes a hot partition around its three replicas while the planner is splitting it |
+| Unreachability | Followers count their redirects, and the leader compares them with the requests that arrive | Reports from routers: one router with a bad network would accuse many stores. Counts weigh it by its traffic |
+| Return | A hold time that doubles, and for an unreachable store a router's probe | A fixed hold time: the symptom often leaves with the load |
+
+## What failed
+
+- A peer first echoed each timestamp once. A store under a CPU quota sends and receives in the same burst, so most of its round trips looked
+  short, and the simulation took 3.5 to 5.5 s. Every batch now echoes, and late timers count too; these two were not measured apart.
+- With a factor of three and no offset, a 150 ms delay took 3 s to detect on a machine with a load average of 70. The rule is now twice the
+  median plus 30 ms.
+- Six periods for unreachability let a request take 2.1 s, so that rule uses four.
+- A move test modelled a saturated leader by delaying its messages only. That is now a slow store, so the test also reports its CPU use.
+
+## Measurements
+
+Time from the fault until the store was seen to lead nothing, on running processes on a shared machine, one run each.
+
+| Fault | Stores, requests/s | Time |
+|---|---|---|
+| 150 ms of delay | 4, 300 | 2.0 s |
+| Stopped for 90 of every 100 ms | 6, 500 | 1.9 s |
+| Cut from the routers | 6, 500 | 1.8 s with six periods |
+| 40 write IOPS, by control group | 6, 2,000 | 2.7 s |
+| A quota of 0.05 CPUs, where it used 0.3 | 6, 2,000 | 3.6 s, read from the throttled store's own metrics |
