@@ -35,3 +35,6 @@ Time from the fault until the store was seen to lead nothing, on running process
 | Cut from the routers | 6, 500 | 1.8 s with six periods |
 | 40 write IOPS, by control group | 6, 2,000 | 2.7 s |
 | A quota of 0.05 CPUs, where it used 0.3 | 6, 2,000 | 3.6 s, read from the throttled store's own metrics |
+
+With nine stores at a quota of 0.4 CPUs, all throttled and offered twice the load that they served, no store declared itself slow in 27 s.
+None did in a step of 80% of the writes onto one seller either.
