@@ -22,6 +22,8 @@ p99 of the whole cluster. One that only the routers could not reach kept its key
 - With a factor of three and no offset, a 150 ms delay took 3 s to detect on a machine with a load average of 70. The rule is now twice the
   median plus 30 ms.
 - Six periods for unreachability let a request take 2.1 s, so that rule uses four.
+- With all stores under a quota, one whose log writes happened to span its pauses looked like a slow disk. A write now counts only if it
+  also stands out from the store's own timer delay.
 - A move test modelled a saturated leader by delaying its messages only. That is now a slow store, so the test also reports its CPU use.
 
 ## Measurements

@@ -100,7 +100,9 @@ func (d *Detector) Observe(o Observation) {
 	if recordSymptom(&d.roundTripHistory, minBadPeriods, !isHot && isOutlier(roundTrip, peerRoundTrip)) {
 		d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
 	}
-	if recordSymptom(&d.logWriteHistory, minBadPeriods, !isHot && isOutlier(o.LogWrite, peerLogWrite)) {
+	// A write that spans a wait for the CPU says nothing about the disk.
+	isDiskSlow := isOutlier(o.LogWrite, peerLogWrite) && (o.TimerDelay <= 0 || isOutlier(o.LogWrite, o.TimerDelay))
+	if recordSymptom(&d.logWriteHistory, minBadPeriods, !isHot && isDiskSlow) {
 		d.markSlow(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
 	}
 	// A router with a stale route follows each redirect with a request to the leader.

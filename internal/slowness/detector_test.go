@@ -43,9 +43,15 @@ func TestVerdicts(t *testing.T) {
 		isSlow bool
 		edit   func(*Observation)
 	}{
-		"healthy":                  {false, changeNothing},
-		"slow network":             {true, delayRoundTrips},
-		"slow disk":                {true, func(o *Observation) { o.LogWrite = longDelay }},
+		"healthy":      {false, changeNothing},
+		"slow network": {true, delayRoundTrips},
+		"slow disk":    {true, func(o *Observation) { o.LogWrite = longDelay }},
+		"paused write": {false, func(o *Observation) {
+			o.LogWrite, o.TimerDelay = longDelay, longDelay
+			for index := range o.Peers {
+				o.Peers[index].Report.RoundTrip = longDelay
+			}
+		}},
 		"unreachable":              {true, func(o *Observation) { o.RequestCount, o.RedirectCount = 0, 5 }},
 		"stale routers":            {false, func(o *Observation) { o.RedirectCount = o.RequestCount }},
 		"starved":                  {true, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 0.1 }},
