@@ -46,3 +46,9 @@ query over all partitions, or to the first `CREATE DATABASE`.
 
 No run gave a wrong answer. The 2.7 s was not traced. With a log of 61 MB at 5,000 requests/s, a killed store took 0.66 s to
 open, and the longest request 0.88 s.
+
+## One store won every election
+
+After a restart of three stores with 600 partitions, one led 508 to 552 of them in three of four runs. I guessed that the first
+store to recover was already campaigning, and restarted the stagger at each peer's ping: 469 to 600. The cause was the rank,
+position plus partition id, because a new table rotates the positions with the id too. With a hash of the id, all four runs gave 202, 200 and 198.

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -24,6 +23,8 @@ const (
 	// copyResumeTimeout is how long the log is kept for a learner that fell silent
 	// during its snapshot. Truncating it would make the learner start over.
 	copyResumeTimeout = time.Minute
+	// fibonacciMultiplier is 2^64 divided by the golden ratio.
+	fibonacciMultiplier = 0x9e3779b97f4a7c15
 )
 
 // tick advances the group's timers and reports whether it needs another tick.
@@ -144,8 +145,9 @@ func (g *Group) canCampaign() bool {
 		!g.node.draining && !g.node.stalled.Load() && g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex)
 }
 
-// getElectionRank orders the live voters. The order rotates with the partition
-// id, so that the groups of a dead store get leaders on different stores.
+// getElectionRank orders the live voters. The order rotates with a hash of the partition
+// id, so that simultaneous elections end on different stores. The id itself would cancel the
+// rotation of the replicas of a new table.
 func (g *Group) getElectionRank() int {
 	voterCount, position := 0, 0
 	for _, m := range g.members {
@@ -156,7 +158,7 @@ func (g *Group) getElectionRank() int {
 			voterCount++
 		}
 	}
-	return (position + int(g.id%math.MaxInt32)) % max(voterCount, 1)
+	return (position + int(g.id*fibonacciMultiplier>>33)) % max(voterCount, 1)
 }
 
 // forgetLeader makes a follower of replicaID seek another leader.
