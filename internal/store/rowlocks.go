@@ -118,7 +118,10 @@ func (w *write) delayOrSubmit(isTimedOut bool) (isDelayed bool) {
 // rows. It does not wait for that lock: the router does, outside admission control.
 func (w *write) proposeUnderLocks() {
 	r, l := w.replica, &w.store.rowLocks
-	if !r.hasRowLocks() {
+	if !r.group.GetStatus().Leading { // It must not take the locks from its successor.
+		w.Refuse(false)
+		return
+	} else if !r.hasRowLocks() {
 		r.fetchRowLocks(w.propose)
 		return
 	}
