@@ -159,7 +159,14 @@ func (w *worker) checkListRows(operation history.Operation, query *ListQuery) bo
 		default:
 			continue
 		}
-		w.findings.Addf(category, "the list %+v at %s returned %+v as row %d", *query, operation.Start, order.OrderKey, index)
+		w.findings.Addf(
+			category,
+			"the list %+v at %s returned %+v as row %d",
+			*query,
+			operation.Start,
+			order.OrderKey,
+			index,
+		)
 		return false
 	}
 	return true

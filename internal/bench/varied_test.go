@@ -34,7 +34,13 @@ func TestVariedRunsOnLoadedData(t *testing.T) {
 						config := newVariedConfig()
 						config.Workload.Seed, config.Workload.RandomIDs = seed, test.isRandom
 						config.Workload.UniformKeys, config.SkipsFullScan = seed == 1, seed == 1
-						config.Shard, config.StatePath = Shard{index, test.shardCount}, filepath.Join(directory, string(rune('a'+index)))
+						config.Shard, config.StatePath = Shard{
+							index,
+							test.shardCount,
+						}, filepath.Join(
+							directory,
+							string(rune('a'+index)),
+						)
 						if result := executeRun(t, driver, config); result.Violations.CountViolations() > 0 {
 							t.Errorf("%+v, run %d: expected no violation, got:\n%s", test, seed, formatSummary(result))
 						}

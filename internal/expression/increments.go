@@ -39,7 +39,11 @@ func (e *Evaluator) AnalyzeAssignments(
 		default:
 			_, operands := e.readCall(&assignments)
 			amount, isIncrement := e.parseIncrement(operator, operands, columnIndex)
-			increments, hasOtherForm = append(increments, Increment{int(columnIndex), amount}), hasOtherForm || !isIncrement
+			increments, hasOtherForm = append(
+				increments,
+				Increment{int(columnIndex), amount},
+			), hasOtherForm ||
+				!isIncrement
 		}
 	}
 	if hasOtherForm {

@@ -22,7 +22,8 @@ func (s *lockSet) choosePrimary(work *workload) {
 	if maxContention > 0 {
 		chosen = -1
 		for index, m := range work.mutations {
-			if s.findLock(m.Key).contention > maxContention/2 && (chosen < 0 || bytes.Compare(m.Key, work.mutations[chosen].Key) < 0) {
+			if s.findLock(m.Key).contention > maxContention/2 &&
+				(chosen < 0 || bytes.Compare(m.Key, work.mutations[chosen].Key) < 0) {
 				chosen = index
 			}
 		}
@@ -72,7 +73,12 @@ func (s *lockSet) passPrimaryOn(op *operation, work *workload, primary *partitio
 		}
 	}
 	if last.Kind == Put {
-		request := &protocol.LockRequest{Action: protocol.LockRequest_PASS_ON, Owner: s.owner, Keys: [][]byte{key}, Row: last.Row}
+		request := &protocol.LockRequest{
+			Action: protocol.LockRequest_PASS_ON,
+			Owner:  s.owner,
+			Keys:   [][]byte{key},
+			Row:    last.Row,
+		}
 		leader, _ := primary.GetLeader()
 		s.client.config.Pool.Send(leader.Address, protocol.MethodLock, request)
 		op.isSheddable = false
@@ -104,7 +110,8 @@ func (c *Client) waitForRow(op *operation, buffers *commitBuffers, key []byte) e
 func (s *lockSet) acquirePrepareLocks(op *operation, primary *partitionmap.Entry) error {
 	var keys [][]byte
 	for index := range s.countLocks() {
-		if held := &s.locks.Writes[index]; held.Annotation.contention > 0 && held.Annotation.prepareKey != nil && !primary.ContainsKey(held.Key) {
+		if held := &s.locks.Writes[index]; held.Annotation.contention > 0 && held.Annotation.prepareKey != nil &&
+			!primary.ContainsKey(held.Key) {
 			keys = append(keys, held.Annotation.prepareKey)
 		}
 	}

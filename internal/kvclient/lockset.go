@@ -144,7 +144,10 @@ func (s *lockSet) buildRenewals() (requests []*protocol.LockRequest) {
 		if !lock.isHeld || s.isCommitted(key) {
 			continue
 		}
-		position := slices.IndexFunc(requests, func(request *protocol.LockRequest) bool { return request.Mode == lock.mode })
+		position := slices.IndexFunc(
+			requests,
+			func(request *protocol.LockRequest) bool { return request.Mode == lock.mode },
+		)
 		if position < 0 || lock.mode == rowlock.Increment {
 			position, requests = len(requests), append(requests, &protocol.LockRequest{
 				Action: protocol.LockRequest_RENEW, Owner: s.owner, Mode: lock.mode, Increments: lock.increments, Wait: s.wait,
@@ -203,7 +206,8 @@ func (s *lockSet) startRelease(isSelected func(key []byte) bool) <-chan struct{}
 	if keys == nil {
 		return nil
 	}
-	request, done := &protocol.LockRequest{Action: protocol.LockRequest_RELEASE, Owner: s.owner, Keys: keys}, make(chan struct{})
+	request := &protocol.LockRequest{Action: protocol.LockRequest_RELEASE, Owner: s.owner, Keys: keys}
+	done := make(chan struct{})
 	isStarted := s.client.startTask(func() {
 		_, _ = s.client.sendLockRequest(s.client.background, request)
 		close(done)
@@ -251,7 +255,14 @@ func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequ
 func (c *Client) exchangeLockRequest(op operation, request *protocol.LockRequest) (*protocol.LockResponse, error) {
 	s, response := c.acquireSlot(), &protocol.LockResponse{}
 	defer c.releaseSlot(s)
-	e := exchange{client: c, slot: s, method: protocol.MethodLock, key: request.Keys[0], request: request, response: response}
+	e := exchange{
+		client:   c,
+		slot:     s,
+		method:   protocol.MethodLock,
+		key:      request.Keys[0],
+		request:  request,
+		response: response,
+	}
 	op.pollTimeout = time.Duration(request.PollTimeoutMs) * time.Millisecond
 	switch err := e.run(&op); {
 	case err != nil:

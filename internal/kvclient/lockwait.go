@@ -179,7 +179,8 @@ func (s *lockSet) acquireKeys(
 			timeout = preparedHolderTimeout
 		}
 		request.Keys, request.ConfirmsLeadership, request.KnownAwaitedOwners = keys[index:index+1], false, nil
-		if outcomes[index], err = s.acquireKey(ctx, request, timeout); policy != Wait && errors.Is(err, errLockWaitTimeout) {
+		if outcomes[index], err = s.acquireKey(ctx, request, timeout); policy != Wait &&
+			errors.Is(err, errLockWaitTimeout) {
 			err = nil
 		}
 	}
@@ -208,7 +209,10 @@ func (s *lockSet) listKeysToAwait(
 	if policy != Wait {
 		return indexes, nil
 	}
-	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a][suffixOffset:], keys[b][suffixOffset:]) })
+	slices.SortFunc(
+		indexes,
+		func(a, b int) int { return bytes.Compare(keys[a][suffixOffset:], keys[b][suffixOffset:]) },
+	)
 	indexes = indexes[slices.IndexFunc(indexes, func(index int) bool { return isRefused(outcomes[index]) }):]
 	unlock := &protocol.LockRequest{Action: protocol.LockRequest_UNLOCK, Owner: s.owner}
 	for _, index := range indexes {

@@ -101,7 +101,11 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 }
 
 // findLocal returns the value at key if the transaction has written or cached it.
-func (t *Transaction) findLocal(schema *rowcodec.Schema, key []byte, columns rowcodec.ColumnSet) (value []byte, found bool) {
+func (t *Transaction) findLocal(
+	schema *rowcodec.Schema,
+	key []byte,
+	columns rowcodec.ColumnSet,
+) (value []byte, found bool) {
 	if index := t.writes.Find(key); index >= 0 {
 		return t.observeColumns(&t.writes.Writes[index], columns), true
 	}

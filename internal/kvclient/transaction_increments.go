@@ -40,7 +40,8 @@ func (h *readBackHints) recordOutcome(write *mutation.Write[writeAnnotation], is
 // changesUniqueIndex reports whether later statements could depend on the values of assigned.
 func changesUniqueIndex(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) bool {
 	return slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool {
-		return index.Unique && slices.ContainsFunc(index.Columns, func(column int) bool { return assigned.With(column) == assigned })
+		return index.Unique &&
+			slices.ContainsFunc(index.Columns, func(column int) bool { return assigned.With(column) == assigned })
 	})
 }
 
@@ -56,7 +57,8 @@ func (t *Transaction) markForReplay(m *Mutation) {
 	last := len(t.rowChecks) - 1
 	t.size.byteCount += len(m.Filter) + len(m.Assignments)
 	t.writes.Writes[len(t.writes.Writes)-1].Annotation.replay = &replay{
-		filter: bytes.Clone(m.Filter), assignments: bytes.Clone(m.Assignments), assigned: assigned, check: t.rowChecks[last],
+		filter: bytes.Clone(m.Filter), assignments: bytes.Clone(m.Assignments),
+		assigned: assigned, check: t.rowChecks[last],
 	}
 	t.rowChecks = t.rowChecks[:last]
 }
@@ -94,7 +96,8 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked 
 		return false, nil
 	}
 	assigned, increments := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
-	if increments == nil || changesUniqueIndex(m.Schema, assigned) || t.client.readBackHints.findHint(m.Schema, assigned).Load() {
+	if increments == nil || changesUniqueIndex(m.Schema, assigned) ||
+		t.client.readBackHints.findHint(m.Schema, assigned).Load() {
 		return false, nil
 	}
 	request := newLockRequest(m.Schema, rowlock.Increment, forRead)
@@ -106,7 +109,8 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked 
 		})
 	}
 	rows, err := t.acquireRows(ctx, m.Schema, request, Wait, m.Key)
-	if err != nil || len(rows) == 0 || !t.changesRowInAnyOrder(m, rows[0].Value, t.locks.findLock(m.Key).otherIncrements) {
+	if err != nil || len(rows) == 0 ||
+		!t.changesRowInAnyOrder(m, rows[0].Value, t.locks.findLock(m.Key).otherIncrements) {
 		return false, err
 	}
 	if lock := t.locks.findLock(m.Key); lock.contention > 0 {

@@ -77,7 +77,8 @@ func (t *Transaction) acquireRows(
 	request.Keys, request.AcceptsProposed = request.Keys[:0], request.AcceptsProposed && t.options.PipelinesLocks
 	for _, key := range keys {
 		lock := t.locks.findLock(key)
-		if !lock.includes(request.Mode, request.AcceptsProposed) && (lock.isHeld || t.locks.countLocks()+len(request.Keys) < MaxLockCount) {
+		if !lock.includes(request.Mode, request.AcceptsProposed) &&
+			(lock.isHeld || t.locks.countLocks()+len(request.Keys) < MaxLockCount) {
 			request.Keys = append(request.Keys, key)
 		}
 	}

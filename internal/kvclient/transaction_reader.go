@@ -88,7 +88,11 @@ func (r *reader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 		return r.Transaction.GetMany(ctx, schema, keys)
 	}
 	if r.locks.countLocks() >= MaxLockCount {
-		return nil, sqlerror.New(sqlerror.TransactionTooLarge, "SKIP LOCKED has reached the limit of %d locks", MaxLockCount)
+		return nil, sqlerror.New(
+			sqlerror.TransactionTooLarge,
+			"SKIP LOCKED has reached the limit of %d locks",
+			MaxLockCount,
+		)
 	}
 	rows := make([][]byte, len(keys))
 	for index, key := range keys {

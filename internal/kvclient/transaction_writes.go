@@ -109,7 +109,11 @@ func (s *transactionStorage) Get(schema *rowcodec.Schema, key []byte) ([]byte, e
 func (s *transactionStorage) Set(schema *rowcodec.Schema, key, _, value []byte) error {
 	s.size.addKey(len(key) + len(value))
 	isKnownAbsent := s.isBlindInsert && (s.locks.hasEmptyPrefix(key) || s.locks.findLock(key).wasAbsent)
-	s.writes.Add(key, value, writeAnnotation{schema: schema, isUnchecked: s.isBlindInsert, isKnownAbsent: isKnownAbsent})
+	s.writes.Add(
+		key,
+		value,
+		writeAnnotation{schema: schema, isUnchecked: s.isBlindInsert, isKnownAbsent: isKnownAbsent},
+	)
 	return nil
 }
 
@@ -157,7 +161,8 @@ func (t *Transaction) checkInsertsSince(ctx context.Context, savepoint Savepoint
 func (t *Transaction) checkWriteVersions() error {
 	for index := range t.writes.Writes {
 		write := &t.writes.Writes[index]
-		if table := write.Annotation.schema.Table; write.Previous >= 0 && t.writes.Writes[write.Previous].Annotation.schema.Table.Version != table.Version {
+		if table := write.Annotation.schema.Table; write.Previous >= 0 &&
+			t.writes.Writes[write.Previous].Annotation.schema.Table.Version != table.Version {
 			return fmt.Errorf("table '%s': %w", table.Name, ErrStaleSchema)
 		}
 	}

@@ -157,7 +157,10 @@ func deleteClaim(claims []*claim, c *claim) []*claim {
 // addIncrements adds sign times increments to sums, whose elements it modifies.
 func addIncrements(sums, increments []*protocol.ColumnIncrement, sign int64) []*protocol.ColumnIncrement {
 	for _, added := range increments {
-		index := slices.IndexFunc(sums, func(sum *protocol.ColumnIncrement) bool { return sum.ColumnId == added.ColumnId })
+		index := slices.IndexFunc(
+			sums,
+			func(sum *protocol.ColumnIncrement) bool { return sum.ColumnId == added.ColumnId },
+		)
 		if index < 0 {
 			index, sums = len(sums), append(sums, &protocol.ColumnIncrement{ColumnId: added.ColumnId})
 		}

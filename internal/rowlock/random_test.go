@@ -68,7 +68,12 @@ func TestRandomCommandsLeakNothing(t *testing.T) {
 			s.table.FinishWrite(w, false)
 		}
 		if s.table.Expire(s.now + Lease); s.table.CountLocks() > 0 || len(s.table.owners) > 0 {
-			t.Fatalf("seed %d: %d locks and %d owners outlive the lease", seed, s.table.CountLocks(), len(s.table.owners))
+			t.Fatalf(
+				"seed %d: %d locks and %d owners outlive the lease",
+				seed,
+				s.table.CountLocks(),
+				len(s.table.owners),
+			)
 		}
 	}
 }

@@ -146,7 +146,9 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 		e.addHolder(requested)
 		t.grantWaiters(e) // Its mode may have changed.
 	case request.PollTimeoutMs == 0:
-		return &protocol.LockOutcome{IsHolderPrepared: len(e.waiters) == 0 && len(e.holders) == 1 && e.holders[0].isPrepared}
+		return &protocol.LockOutcome{
+			IsHolderPrepared: len(e.waiters) == 0 && len(e.holders) == 1 && e.holders[0].isPrepared,
+		}
 	default:
 		t.enqueue(requested, held)
 	}

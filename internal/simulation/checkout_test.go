@@ -58,8 +58,13 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 		return false
 	}
 	p := &purchase{
-		id:       rowID{table: "purchases", seller: hotSeller, id: int64(len(w.purchases))},
-		products: chooseOne([]int{0}, []int{0}, []int{0, 1}, []int{0, 2}), seenCounts: map[int]int64{}, outcome: unknown,
+		id: rowID{table: "purchases", seller: hotSeller, id: int64(len(w.purchases))},
+		products: chooseOne(
+			[]int{0},
+			[]int{0},
+			[]int{0, 1},
+			[]int{0, 2},
+		), seenCounts: map[int]int64{}, outcome: unknown,
 		isPipelined: rand.IntN(3) > 0,
 	}
 	if !w.isWellBehaved && rand.IntN(4) == 0 {
@@ -88,7 +93,9 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 func (w *checkoutWorkload) runTransaction(r *router, p *purchase) error {
 	transaction := r.client.Begin()
 	defer transaction.Rollback()
-	transaction.SetOptions(kvclient.TransactionOptions{LocksRows: true, ChecksInserts: true, PipelinesLocks: p.isPipelined})
+	transaction.SetOptions(
+		kvclient.TransactionOptions{LocksRows: true, ChecksInserts: true, PipelinesLocks: p.isPipelined},
+	)
 	var steps []func() error
 	addWrite := func(kind protocol.MutationKind, id rowID, getValue func() int64) {
 		steps = append(steps, func() error {

@@ -129,13 +129,13 @@ func (w *write) proposeUnderLocks() {
 	verdict, mutationIndex := l.table.StartWrite(&w.locks, &w.request, r.getPartition())
 	// The commit of a woken waiter must follow this one in the log.
 	defer resumeLockCalls(l.unlock())
-	switch {
-	case verdict == rowlock.RowLocked:
+	switch verdict {
+	case rowlock.RowLocked:
 		w.finish(&protocol.WriteResponse{
 			Failure: protocol.NewFailure(protocol.FailureCode_ROW_LOCKED, "another transaction has locked the row"),
 			Detail:  &protocol.FailureDetail{MutationIndex: uint32(mutationIndex)},
 		})
-	case verdict == rowlock.OutOfOrder:
+	case rowlock.OutOfOrder:
 		w.finish(&protocol.WriteResponse{Failure: newOutOfOrderFailure(protocol.FailureCode_UNAVAILABLE)})
 	default:
 		w.startReplication()

@@ -45,8 +45,14 @@ func TestCheckoutsDoNotFailDuringASplit(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			c.Execute(db, "ALTER TABLEGROUP "+driver.Database+" SPLIT INTO PARTITIONS 4 BY HOT VALUE (88)")
 		})
-		if err != nil || result.CommittedCount == 0 || result.FailedCount > 0 || result.Violations.CountViolations() > 0 {
-			t.Errorf("%s: got %+v and error %v, expected orders and neither a failure nor a violation", form, result, err)
+		if err != nil || result.CommittedCount == 0 || result.FailedCount > 0 ||
+			result.Violations.CountViolations() > 0 {
+			t.Errorf(
+				"%s: got %+v and error %v, expected orders and neither a failure nor a violation",
+				form,
+				result,
+				err,
+			)
 		}
 	}
 }

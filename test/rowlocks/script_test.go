@@ -77,7 +77,8 @@ func (s *script) runLines(text string) {
 		case <-time.After(timeout):
 		}
 		summary, _, _ := strings.Cut(actual, ":")
-		if hasExpected && summary != expected || !hasExpected && (actual == "waits" || strings.HasPrefix(actual, "error")) {
+		if hasExpected && summary != expected ||
+			!hasExpected && (actual == "waits" || strings.HasPrefix(actual, "error")) {
 			s.t.Fatalf("line %d: %s\nactual: %s", index+1, line, actual)
 		}
 	}
@@ -133,7 +134,9 @@ func runFiles(t *testing.T, pattern, prefix string, getDSN func(name byte, datab
 			}
 			testmysql.Execute(t, testmysql.Open(t, getDSN('a', "")), "CREATE DATABASE "+database)
 			s := newScript(t, func(name byte) string { return getDSN(name, database) })
-			s.runLines("a> CREATE TABLE t (id INT PRIMARY KEY, n INT)\na> INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)")
+			s.runLines(
+				"a> CREATE TABLE t (id INT PRIMARY KEY, n INT)\na> INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)",
+			)
 			s.runLines(strings.ReplaceAll(string(text), "$DATABASE", database))
 		})
 	}
@@ -152,5 +155,10 @@ func TestScripts(t *testing.T) {
 func TestScriptsOnMySQL(t *testing.T) {
 	t.Parallel()
 	server := testmysql.StartMySQL(t)
-	runFiles(t, "testdata/mysql/*.txt", "mysql_", func(_ byte, database string) string { return server + "/" + database })
+	runFiles(
+		t,
+		"testdata/mysql/*.txt",
+		"mysql_",
+		func(_ byte, database string) string { return server + "/" + database },
+	)
 }

@@ -51,7 +51,11 @@ func TestWorkersRunEachJobOnceWithSkipLocked(t *testing.T) {
 				waitForOthers := sync.OnceFunc(func() { firstClaims.Done(); firstClaims.Wait() })
 				defer waitForOthers()
 				for doneCount := 0; ; doneCount++ {
-					err := runJob(db, "SELECT id FROM jobs WHERE "+clauses+" LIMIT 1 FOR UPDATE SKIP LOCKED", waitForOthers)
+					err := runJob(
+						db,
+						"SELECT id FROM jobs WHERE "+clauses+" LIMIT 1 FOR UPDATE SKIP LOCKED",
+						waitForOthers,
+					)
 					if err != nil {
 						if doneCount == 0 || !errors.Is(err, sql.ErrNoRows) {
 							t.Errorf("%s: after %d jobs: %v", clauses, doneCount, err)

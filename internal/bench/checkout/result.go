@@ -78,7 +78,8 @@ func (r *Result) checkRows(buyers []*buyer) error {
 		soldCounts[itemIDs[1]]++
 	}
 	for itemID := int64(1); itemID <= int64(r.Config.HotItemCount+r.Config.OtherItemCount); itemID++ {
-		if quantity, found := quantities[itemID]; !found || quantity < 0 || quantity+soldCounts[itemID] != r.Config.Stock {
+		if quantity, found := quantities[itemID]; !found || quantity < 0 ||
+			quantity+soldCounts[itemID] != r.Config.Stock {
 			r.Violations.Addf(history.WrongValue, "item %d has quantity %d after %d orders, from %d",
 				itemID, quantity, soldCounts[itemID], r.Config.Stock)
 		}

@@ -92,7 +92,8 @@ func findUnusedColumns(schema *rowcodec.Schema, text string) rowcodec.ColumnSet 
 	var used rowcodec.ColumnSet
 	for index, column := range schema.Columns {
 		name := strings.ToLower(column.Name)
-		if strings.Contains(text, name) || strings.ContainsAny(name, "`\"\\") || strings.ContainsFunc(column.Name, isNonASCII) {
+		if strings.Contains(text, name) || strings.ContainsAny(name, "`\"\\") ||
+			strings.ContainsFunc(column.Name, isNonASCII) {
 			used = used.With(index)
 		}
 	}
