@@ -13,7 +13,7 @@ const (
 	balanceSearchInterval = 3 * time.Second
 	// These bound the time that one round spends on balancing.
 	maxSourceCount        = 64
-	maxOperatorsPerStore  = 4
+	maxOperatorsPerStore  = 16
 	rotatingReceiverCount = 4
 	// A store is overloaded from overloadFactor times the mean load.
 	overloadFactor   = 1.15

@@ -67,7 +67,6 @@ func (r *round) applyCPUPenalties() {
 	for _, s := range r.activeStores {
 		s.history.recordUtilization(s.Statistics, r.interval)
 		meanUtilization += s.history.utilization / float64(len(r.activeStores))
-		r.hasBusyStore = r.hasBusyStore || s.mayBeBusy()
 	}
 
 	meanLoad := r.meanUsage[loadDimension]

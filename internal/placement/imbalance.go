@@ -11,23 +11,46 @@ const (
 	// A store that is less than twice the tolerance from the mean is balanced only after
 	// imbalanceDuration, so that a load that comes and goes is not followed.
 	imbalanceDuration = 30 * time.Second
-	// While no store is busy, a copy costs more latency than an even load gains. Load is then
-	// balanced after relaxedImbalanceDuration, which outlasts the start of a sale.
+	// For a store with spare CPU time, a copy costs more latency than an even load gains. Its load
+	// must be off by relaxedTolerance for relaxedImbalanceDuration, which outlasts the start of a sale.
+	relaxedTolerance         = 0.25
 	relaxedImbalanceDuration = 5 * time.Minute
 )
 
+// isRelaxed reports whether the relaxed limits apply. They do not for a store with far too many
+// leaders, as after a restart of the cluster, since transfers alone correct that.
+func (r *round) isRelaxed(s *store, dimension int) bool {
+	meanCount := r.meanUsage[leaderCountDimension]
+	return dimension == loadDimension && !s.mayBeBusy() &&
+		s.usage[leaderCountDimension] <= meanCount+relaxedTolerance*max(meanCount, minBalancedLeaderCount)
+}
+
+// getLimits returns the distances from the mean at which s is out of balance, and in balance again.
+func (r *round) getLimits(s *store, dimension int) (tolerance, goal float64) {
+	tolerance, goal = r.objective.tolerances[dimension], r.objective.goals[dimension]
+	if r.isRelaxed(s, dimension) {
+		tolerance = max(tolerance, relaxedTolerance*r.meanUsage[dimension])
+		goal = tolerance
+	}
+	return tolerance, goal
+}
+
 // recordImbalances notes since when each store is beyond the tolerance from the mean.
 func (r *round) recordImbalances() {
-	o := r.objective
 	for _, s := range r.activeStores {
 		for dimension, previousSign := range s.history.imbalanceSigns {
 			deviation, sign := s.usage[dimension]-r.meanUsage[dimension], 0.0
+			tolerance, goal := r.getLimits(s, dimension)
 			// A slow store has given up its leaderships on purpose.
-			if !s.isSlow() && (math.Abs(deviation) > o.tolerances[dimension] || deviation*previousSign > o.goals[dimension]) {
+			if !s.isSlow() && (math.Abs(deviation) > tolerance || deviation*previousSign > goal) {
 				sign = math.Copysign(1, deviation)
 			}
 			if sign != previousSign {
 				s.history.imbalanceSigns[dimension], s.history.imbalanceStartTimes[dimension] = sign, r.now
+			}
+			if dimension == loadDimension {
+				isEmpty := s.usage[sizeDimension] == 0
+				s.history.isFilling = sign < 0 && (isEmpty || s.history.isFilling)
 			}
 		}
 	}
@@ -40,11 +63,11 @@ func (r *round) needsBalancing(s *store, dimension int, sign float64) bool {
 		return false
 	}
 	duration := r.now - s.history.imbalanceStartTimes[dimension]
-	isFar := sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*r.objective.tolerances[dimension]
-	if dimension == loadDimension && !r.hasBusyStore {
-		return duration >= relaxedImbalanceDuration || (isFar && sign < 0) // A new store is filled at once.
+	if r.isRelaxed(s, dimension) {
+		return duration >= relaxedImbalanceDuration || s.history.isFilling
 	}
-	return duration >= imbalanceDuration || isFar
+	return duration >= imbalanceDuration ||
+		sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*r.objective.tolerances[dimension]
 }
 
 func (r *round) hasLastingImbalance(s *store) bool {

@@ -41,3 +41,25 @@ func TestBusyStoresServeEqualRequestLoadsDuringASale(t *testing.T) {
 	checkLoadRatio(m, 30*time.Second)
 	m.runUntilQuiet(time.Minute, time.Minute)
 }
+
+func TestLeadersAreEvenedOutSoonAfterARestart(t *testing.T) {
+	for _, writesPerSecond := range []float64{0, 450, 6000} {
+		m := newModel(t, modelOptions{storeCount: 3, partitionCount: 600})
+		m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.2})
+		for _, p := range m.cluster.Partitions[40:] {
+			p.Route.LeaderStoreId = 2
+		}
+		m.startWorkload(&workload{writesPerSecond: writesPerSecond, readsPerSecond: writesPerSecond, isUniform: true})
+		m.runUntil(10*time.Second, "no store has 30% more leaders than the mean", func() bool {
+			return slices.Max(m.getLeaderCounts()) < 260
+		})
+	}
+}
+
+func TestAddedStoreIsFilledWithoutCPUPressure(t *testing.T) {
+	m, _ := startUniformModel(t, modelOptions{storeCount: 6, partitionCount: 60}, 2000)
+	m.addStore("zone0", "added")
+	m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.2})
+	m.runFor(10 * time.Second)
+	require.Less(t, getMaxDeviation(m.getReplicaCounts()), 0.5)
+}

@@ -32,9 +32,6 @@ var dimensionSettings = [dimensionCount]struct {
 	leaderCountDimension: {name: "leader count", weight: 0.02, tolerance: 0.1, goal: 0.1, margin: 0.1},
 }
 
-// relaxedLoadTolerance replaces the tolerance of the load while no store is busy.
-const relaxedLoadTolerance = 0.25
-
 // usage is what a replica needs or a store provides, by dimension.
 type usage [dimensionCount]float64
 
@@ -89,18 +86,20 @@ func (r *round) newObjective() *objective {
 	}
 	// Three standard deviations of the average load of a store.
 	noise := usage{loadDimension: 3 * math.Sqrt(r.meanUsage[loadDimension]/averagingTime.Seconds())}
+	isLoaded := r.meanUsage[loadDimension] > minBalancedLoad
+	if isLoaded {
+		// A difference of part of one partition is not worth the latency of a copy.
+		noise[sizeDimension] = float64(r.config.MaxPartitionBytes) / 4
+	}
 	o := &objective{means: r.meanUsage}
 	for dimension, settings := range dimensionSettings {
-		if dimension == loadDimension && !r.hasBusyStore {
-			settings.tolerance, settings.goal = relaxedLoadTolerance, relaxedLoadTolerance
-		}
 		scale := max(r.meanUsage[dimension], minScales[dimension])
 		o.weights[dimension] = settings.weight / (scale * scale)
 		o.tolerances[dimension] = settings.tolerance*scale + noise[dimension]
 		o.goals[dimension] = settings.goal*scale + noise[dimension]
 		o.margins[dimension] = settings.margin*scale + noise[dimension]
 	}
-	if r.meanUsage[loadDimension] > minBalancedLoad {
+	if isLoaded {
 		o.weights[leaderCountDimension] = 0
 	}
 	return o

@@ -35,8 +35,6 @@ type round struct {
 	objective            *objective
 	// meanCurrentLoad is the mean of store.currentLoad.
 	meanCurrentLoad float64
-	// hasBusyStore is set unless every active store reports spare CPU time.
-	hasBusyStore bool
 	// totalLoad counts each request once. growthPerSecond is its relative slope during a surge.
 	totalLoad, growthPerSecond float64
 	values                     []*value

@@ -43,6 +43,8 @@ type storeHistory struct {
 	// balance in each dimension, or zero; imbalanceStartTimes holds since when.
 	imbalanceSigns      [dimensionCount]float64
 	imbalanceStartTimes [dimensionCount]time.Duration
+	// isFilling is set from when the store has no replica until its load is in balance.
+	isFilling bool
 	// nextSearchTime follows a search for a balancing move that found none.
 	// overloadCount counts the consecutive ones during an overload.
 	nextSearchTime time.Duration
