@@ -116,6 +116,7 @@ func (s *service) executeMove(running *operator) error {
 	if err != nil {
 		return err
 	}
+	s.transferToInterimLeader(running.ctx, record)
 	var stall stallDetector
 	for {
 		// The move itself advances the generation, so only the span must match.
@@ -139,6 +140,14 @@ func (s *service) executeMove(running *operator) error {
 		if err := s.recordProgress(running, &stall, route.Partition.Generation, response.GetProgress()); err != nil {
 			return err
 		}
+	}
+}
+
+// transferToInterimLeader makes one attempt, since the move does not depend on it.
+func (s *service) transferToInterimLeader(ctx context.Context, record *protocol.OperatorRecord) {
+	if record.InterimLeaderStoreId != 0 {
+		transfer := &protocol.Reconfigure{Replicas: record.Partition.Replicas, LeaderStoreId: record.InterimLeaderStoreId, Urgent: record.Urgent}
+		_, _ = s.callPartitionLeader(ctx, record.Partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: transfer}})
 	}
 }
 

@@ -44,6 +44,8 @@ type Operator struct {
 	Voters, Learners []uint64
 	// LeaderStoreID is the target leader; zero means any.
 	LeaderStoreID uint64
+	// InterimLeaderStoreID, if not zero, is a current voter that leads during the copies.
+	InterimLeaderStoreID uint64
 
 	// Right is the right neighbour of a Merge.
 	Right *protocol.Descriptor

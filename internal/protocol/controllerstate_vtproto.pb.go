@@ -133,6 +133,7 @@ func (m *OperatorRecord) CloneVT() *OperatorRecord {
 	r.Right = m.Right.CloneVT()
 	r.StartUnixNanoseconds = m.StartUnixNanoseconds
 	r.FirstChildId = m.FirstChildId
+	r.InterimLeaderStoreId = m.InterimLeaderStoreId
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -469,6 +470,9 @@ func (this *OperatorRecord) EqualVT(that *OperatorRecord) bool {
 		return false
 	}
 	if this.FirstChildId != that.FirstChildId {
+		return false
+	}
+	if this.InterimLeaderStoreId != that.InterimLeaderStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -970,6 +974,13 @@ func (m *OperatorRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InterimLeaderStoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InterimLeaderStoreId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FirstChildId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstChildId))
@@ -1525,6 +1536,9 @@ func (m *OperatorRecord) SizeVT() (n int) {
 	}
 	if m.FirstChildId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstChildId))
+	}
+	if m.InterimLeaderStoreId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InterimLeaderStoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2956,6 +2970,25 @@ func (m *OperatorRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstChildId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterimLeaderStoreId", wireType)
+			}
+			m.InterimLeaderStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InterimLeaderStoreId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4983,6 +5016,25 @@ func (m *OperatorRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstChildId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterimLeaderStoreId", wireType)
+			}
+			m.InterimLeaderStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InterimLeaderStoreId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
