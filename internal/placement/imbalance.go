@@ -17,11 +17,11 @@ const (
 	relaxedImbalanceDuration = 5 * time.Minute
 )
 
-// isRelaxed reports whether the relaxed limits apply. They do not for a store with far too many
-// leaders, as after a restart of the cluster, since transfers alone correct that.
+// isRelaxed reports whether the relaxed limits apply. They do not for a new store, or for one
+// with far too many leaders, as after a restart of the cluster, since transfers alone correct that.
 func (r *round) isRelaxed(s *store, dimension int) bool {
 	meanCount := r.meanUsage[leaderCountDimension]
-	return dimension == loadDimension && !s.mayBeBusy() &&
+	return dimension == loadDimension && !s.mayBeBusy() && !s.history.isFilling &&
 		s.usage[leaderCountDimension] <= meanCount+relaxedTolerance*max(meanCount, minBalancedLeaderCount)
 }
 
@@ -64,7 +64,7 @@ func (r *round) needsBalancing(s *store, dimension int, sign float64) bool {
 	}
 	duration := r.now - s.history.imbalanceStartTimes[dimension]
 	if r.isRelaxed(s, dimension) {
-		return duration >= relaxedImbalanceDuration || s.history.isFilling
+		return duration >= relaxedImbalanceDuration
 	}
 	return duration >= imbalanceDuration ||
 		sign*(s.usage[dimension]-r.meanUsage[dimension]) > 2*r.objective.tolerances[dimension]

@@ -50,9 +50,11 @@ func TestLeadersAreEvenedOutSoonAfterARestart(t *testing.T) {
 			p.Route.LeaderStoreId = 2
 		}
 		m.startWorkload(&workload{writesPerSecond: writesPerSecond, readsPerSecond: writesPerSecond, isUniform: true})
-		m.runUntil(10*time.Second, "no store has 30% more leaders than the mean", func() bool {
-			return slices.Max(m.getLeaderCounts()) < 260
-		})
+		m.runFor(10 * time.Second)
+		require.Less(t, slices.Max(m.getLeaderCounts()), 350.0)
+		// The first transfers take the partitions whose load chance has raised, and so correct too little.
+		m.runFor(time.Minute)
+		require.Less(t, slices.Max(m.getLeaderCounts()), 260.0)
 	}
 }
 

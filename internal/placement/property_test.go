@@ -98,7 +98,8 @@ func TestRandomOutagesLeaveLargeValuesSpread(t *testing.T) {
 			m.checkSpread(1, 1, storeCount)
 			pieces := m.listValuePartitions(0)
 			voterStoreCount, leaderStoreCount := countStores(pieces)
-			if len(pieces) < largeValuePieceCount || voterStoreCount < 9 || leaderStoreCount < largeValuePieceCount {
+			// A piece of a hot split stays whole up to 3/16 of the value.
+			if len(pieces) < 6 || voterStoreCount < 9 || leaderStoreCount < min(len(pieces), largeValuePieceCount) {
 				t.Errorf("%d pieces have voters on %d stores and leaders on %d", len(pieces), voterStoreCount, leaderStoreCount)
 			}
 		})
