@@ -9,7 +9,7 @@
 # it, so --random-ids needs a directory of its own. A RATE of 0 only loads. The count of disk reads is
 # that of the whole device. The variables of run-sale.sh apply, and these:
 #
-# ORDER_COUNT, NOTE_BYTES  the data (default: 5,000,000 orders with notes of 1,000 bytes)
+# ORDER_COUNT, NOTE_BYTES  the data (default: 4,700,000 orders with notes of 1,000 bytes)
 # CLUSTER_FLAGS            further flags of "cluster start"
 set -euo pipefail
 directory=$(realpath -m "${1:?expected a directory}") rate=${2:?expected a rate in requests/s for each store}
@@ -27,7 +27,7 @@ run_sale() {
 	}
 }
 
-[ -f "$directory/state" ] || run_sale --preload-only --partitions 600 --preload "${ORDER_COUNT:-5000000}" \
+[ -f "$directory/state" ] || run_sale --preload-only --partitions 600 --preload "${ORDER_COUNT:-4700000}" \
 	--note-bytes "${NOTE_BYTES:-1000}" "$@"
 [ "$rate" -gt 0 ] || exit 0
 

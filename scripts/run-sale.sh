@@ -12,6 +12,7 @@
 # EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
+# BACKUP_SECOND                second of the load at which a backup starts
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -47,6 +48,13 @@ move_partitions() {
 		store=$((RANDOM % store_count + 1))
 		"${client[@]}" "ALTER TABLE orders MOVE PARTITIONS $partition TO '$store'" 2>/dev/null || sleep 0.2
 	done
+}
+
+run_backup() {
+	wait_for_load
+	sleep "$BACKUP_SECOND"
+	taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" backup --dir "$data" "$directory/backup" >"$directory/backup.log" 2>&1 || true
+	rm -rf "$directory/backup"
 }
 
 wait_for_compactions() {
@@ -122,6 +130,7 @@ if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
 	enable_splits &
 fi
 [ -z "${STEP_SECOND:-}" ] || sample_balance &
+[ -z "${BACKUP_SECOND:-}" ] || run_backup &
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
@@ -142,6 +151,7 @@ wait "${sampler_pids[@]}"
 		total[1], total[2] / 2^20, total[3] / 2^20, total[4] / 2^20 }' "$directory/disk"
 [ -z "${CPU_TIMES:-}" ] || awk '{ user[$1] += $2; kernel[$1] += $3 }
 	END { for (role in user) print "cpu seconds ", role, "user", user[role] / 100, "system", kernel[role] / 100 }' "$directory/ticks" | sort
+[ -z "${BACKUP_SECOND:-}" ] || sed 's/^/backup       /' "$directory/backup.log"
 disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -ignore_readdir_race -name '*.sst' -printf '%H %s\n' |
 	awk '{ bytes[$1] += $2 } END { for (store in bytes) if (bytes[store] > max) max = bytes[store]; print int(max / 2^20) }')
 peak_mebibytes=$(list_nodes store '"/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')

@@ -89,6 +89,10 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Reads are spread over all files, so compacting the files that they hit would only add writes.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// Files end after the store's own records, which would otherwise keep the rows of an excised span on disk.
+	localStart, localEnd := hashvector.GetGroupSpan(hashvector.LocalGroupID)
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(
+		bytes.Compare, pebble.KeyRange{Start: localStart, End: localEnd}, pebble.SpanPolicy{})
 	// The kernel's own readahead can be megabytes, which a scan of a few blocks must not set off.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
