@@ -197,7 +197,11 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 		return 0, nil
 	}
 	g.urgent = urgent
-	if g.node.polls.Allow() {
+	// No report can end the wait for a copy, and the rate is needed for the cutovers after it.
+	isCopying := slices.ContainsFunc(g.members, func(m *member) bool {
+		return m.Role == protocol.ReplicaRole_ROLE_LEARNER && m.applied == 0
+	})
+	if !isCopying && g.node.polls.Allow() {
 		g.sendHeartbeats()
 	} else {
 		g.wake() // Its ticks send heartbeats too, in one frame for all groups.

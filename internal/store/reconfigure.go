@@ -16,8 +16,8 @@ import (
 const (
 	// reconfigureTimeout is how long one Reconfigure request keeps working.
 	reconfigureTimeout = time.Second
-	minProgressPoll    = time.Millisecond
-	maxProgressPoll    = 20 * time.Millisecond
+	minProgressPoll    = 4 * time.Millisecond
+	maxProgressPoll    = 10 * time.Millisecond
 	// A member has caught up once it applies, within caughtUpLag, what was committed.
 	caughtUpLag = 100 * time.Millisecond
 	// A member that was behind must then stay caught up for 1/settleDivisor of that time,

@@ -15,7 +15,7 @@ import (
 const (
 	// learnerTimeout is how long an earlier learner may neither copy nor serve a snapshot.
 	learnerTimeout    = 300 * time.Millisecond
-	learnerPollPeriod = 20 * time.Millisecond
+	learnerPollPeriod = 5 * time.Millisecond
 )
 
 // errSourceCopying reports a source that is itself copying the partition.
