@@ -54,3 +54,43 @@ At four times the capacity the store served a quarter less than before (a sixth 
   and the sockets, where admission cannot see it. Wide rows and long lists lower the capacity without that.
 - **Refusals took 500 ms in the first runs.** The generator was saturated at about 100,000 requests/s, and never worked off the backlog of the
   first second. For the same reason point reads could not be overloaded on this machine; they use the same code as writes.
+
+## Windows in the routers
+
+Shedding at the store left two gaps. Routers passed every retry on: 720,000 refusals in one step on 48 stores. And point reads never wait in the store's queue,
+because they end as fast as they are read from the sockets; their backlog was in the sockets, and reached 2.7 s.
+
+| Option | Outcome |
+|---|---|
+| A window that shrinks on refusals, as in TCP | Needs refusals, which a store that is saturated by packets does not send |
+| A window that shrinks on timeouts | Falls to one request where the round trip alone is long |
+| At most 32 unanswered requests, plus the answers of the last 250 ms | Chosen. It needs no message, and bounds the queue wherever it is. A period of 100 ms would have throttled stores that are 80 ms apart |
+
+After a store's sustained refusal the window also shrinks by one, grows by one for 16 answers, and refuses the excess itself.
+
+Wrong guesses:
+
+- **A stale router's windows are harmless.** No response reports a split whose pieces one store leads, so other sellers shared the hot seller's window and got 1213.
+  A full window now asks the leader once for the key's route.
+- **A standing queue can be detected when answers arrive.** On saturated disks they arrive in rare batches, and shedding began late. Arrivals check too.
+- **Slow growth is enough.** A store refuses everything while it drops its backlog. The window fell to zero and regrew by a sixteenth in each 100 ms round trip:
+  the hot seller got almost no writes for nine seconds. It now doubles once the store has not refused for 100 ms.
+
+## The other sellers' latency
+
+With 1,024 requests of one partition in progress, every other request waits for a CPU behind their batches. Three one-CPU stores on one machine, routers on four others
+(round trip 3 ms, p99 about 14 ms), 80,000 requests/s with 95% on one seller. Seconds 8, 10 and 12 of two runs each, from one of the four generators:
+
+| Limit for one partition | Served, 1,000 requests/s | Others' read p99 ms | Others' write p99 ms | Leader's CPU |
+|---|---|---|---|---|
+| f897b38 | 33 to 60 | 24 to 195 | 46 to 356 | |
+| 1,024, with windows | 51 to 63 | 23 to 174 | 46 to 197 | 98% |
+| 256 | 28 to 51 | 15 to 33 | 30 to 55 | 97% |
+| 128 | 30 to 50 | 10 to 20 | 23 to 55 | 93% |
+| Adaptive, which settled at its floor of 64 | 28 to 34 | 11 to 21 | 20 to 34 | 92% |
+
+So the two aims conflict: a CPU that is never idle cannot also be prompt. After 1 s of congestion the limit now shrinks while goroutines wait over 2 ms for a CPU, to no less than 128.
+It does not shrink if other processes, or a disk, are the cause. On one quiet machine the floor of 64 gave the others a read p99 of 8.6 and 9.1 ms at 41,000 and 46,000 requests/s (22 ms at 23,000 in
+a run that the host disturbed), against 49 to 377 ms at 65,000 to 68,000 without the control.
+
+Runs with routers, generator and stores on one 8-CPU machine were useless: the generator starved first.

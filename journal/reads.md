@@ -31,3 +31,25 @@ which the read gate limits. That search, and sparse reads, were not measured.
 ## Choice
 
 Quorum reads, because no clock may be trusted for safety. Leases stay as a switch.
+
+## One round trip without a clock
+
+Between machines a read took 2 to 4 bare round trips: two in sequence, plus the wait for the peer's previous confirmation.
+
+| Option | Sequence | Outcome |
+|---|---|---|
+| Triangle: router, follower, leader, router | 1.5 round trips | Not built. With the router's own hops it cannot reach 1.6, the answer arrives on another connection, and a dead follower loses the read |
+| The router asks the leader and one follower at once | The slower of two round trips | Chosen. The leader names the report that it needs, and the router checks it |
+
+48 stores, 12 router machines at 10,000 requests/s each, uniform order mix, two alternating runs. Each figure is one router machine's, in ms:
+
+| | Read p50 | Bare round trip p50 | Read p99 | Bare p99 | Write p50 |
+|---|---|---|---|---|---|
+| In sequence, a machine with a fast network | 7.6, 7.8 | 3.1, 2.4 | 24, 22 | 12, 6.9 | 12.5, 12.7 |
+| In parallel, the same machine | 4.6, 4.7 | 2.9, 2.8 | 14, 14 | 9.6, 7.8 | 13.8 (one run) |
+| In sequence, all 12 | 7.4 to 15.9 | 1.8 to 8.0 | 22 to 39 | 4.5 to 21 | 12 to 26 |
+| In parallel, all 12 | 4.0 to 18.4 | 2.8 to 10.9 | 14 to 78 | 7.8 to 29 | 14 to 35 |
+
+The wrong guess was that a router's extra packets are free. These machines' virtual network is limited by packets, so on half of them the bare round trip rose by as much as
+the read gained, and writes became slower. CPU time did not change. On one machine there is nothing to gain, so a router that has seen both followers answer within 200 µs leaves the
+confirmation to the leader. Without the comparison of terms, `TestFollowerReportExposesDeposedLeader` reads a stale row.
