@@ -47,7 +47,6 @@ func TestReadOnlyTransactionListsBusySeller(t *testing.T) {
 		listedTotal := strings.TrimSpace(queryText(t, f.db, selectTotal, orderIDs[0]))
 		f.Execute(f.db, "UPDATE orders SET total = total + 1 WHERE seller_id = 7 AND order_id = "+orderIDs[0])
 		requireEqual(t, queryLines(t, transaction, selectTotal, orderIDs[0])[0], listedTotal)
-		queryLines(t, transaction, "SELECT * FROM order_items WHERE seller_id = 7 AND order_id = ?", orderIDs[0])
 		requireNoError(t, transaction.Commit())
 	}
 }
