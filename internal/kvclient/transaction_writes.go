@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ type writeAnnotation struct {
 	schema *rowcodec.Schema
 	// isUnchecked marks an insert without a RowCheck: evaluating it checks that its key is absent.
 	isUnchecked   bool
-	isKnownAbsent bool    // The key of that insert was absent when it was locked.
+	isKnownAbsent bool    // The key of that insert was absent when it was locked or checked.
 	replay        *replay // Nil unless the commit repeats an update instead of sending its result.
 }
 
@@ -142,13 +143,11 @@ func (t *Transaction) checkInsertsSince(ctx context.Context, savepoint Savepoint
 			return err
 		}
 		for index, value := range values {
-			if err := t.recordRead(schema, Row{keys[index], value}, rowcodec.AllColumns, false); err != nil {
-				return err
-			}
 			if value != nil {
-				return mutation.NewDuplicateError(schema, unchecked[index].Value)
+				err := t.recordRead(schema, Row{keys[index], value}, rowcodec.AllColumns, false)
+				return cmp.Or(err, mutation.NewDuplicateError(schema, unchecked[index].Value))
 			}
-			unchecked[index].Annotation.isUnchecked = false
+			unchecked[index].Annotation.isKnownAbsent = true
 		}
 		unchecked = unchecked[len(keys):]
 	}

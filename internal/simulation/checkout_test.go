@@ -58,14 +58,9 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 		return false
 	}
 	p := &purchase{
-		id: rowID{table: "purchases", seller: hotSeller, id: int64(len(w.purchases))},
-		products: chooseOne(
-			[]int{0},
-			[]int{0},
-			[]int{0, 1},
-			[]int{0, 2},
-		), seenCounts: map[int]int64{}, outcome: unknown,
-		isPipelined: rand.IntN(3) > 0,
+		id: rowID{table: "purchases", seller: hotSeller, id: int64(len(w.purchases))}, outcome: unknown,
+		products: chooseOne([]int{0}, []int{0}, []int{0, 1}, []int{0, 2}), seenCounts: map[int]int64{},
+		isPipelined: rand.IntN(2) == 0,
 	}
 	if !w.isWellBehaved && rand.IntN(4) == 0 {
 		p.products = rand.Perm(productCount)[:2]
