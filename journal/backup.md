@@ -25,3 +25,25 @@ A rehearsal that holds nothing comes first, so that route lookups, connections a
 
 The test takes four backups under transfers between two table groups while partitions split, restores each into a cluster of another size, and
 compares every balance with the transfer log. With the prepared writes of committed transactions left out on purpose, it fails.
+
+## One pause for each store
+
+The barrier above put two Raft writes for each partition inside the hold. With 12,048 partitions, write p99 was above 2 s for 15 s.
+
+| Option | Result |
+|---|---|
+| The same entries, batched for each store | Not built. It still wakes 60,000 idle groups inside the hold |
+| Stop apply on every store, and confirm the leaders afterwards | Not built. Any election or split in that time fails the proof, and followers pin other states than their leaders, so the loss of one store would end the backup |
+| **Pause new proposals on every store, let the replicas apply their logs, and pin one snapshot for each store** | Chosen. Four requests for each store, and no log entry |
+
+The proof needs no leader: if a quorum of a partition's voters have pinned their whole logs, the newest pin has every committed entry. A store that the
+command cannot reach is not paused, so its partitions count only if the logs of that quorum did not grow until all stores had pinned.
+
+The first version paused for 280 ms. The guess was that followers were waiting for a heartbeat. The cause was a write that passed the pause twice, and was
+counted as unanswered until the step's timeout.
+
+60,000 partitions on 12 stores at 8,000 requests/s, three runs: pauses of 144, 140 and 132 ms, longest requests of 152, 145 and 137 ms, no failure. Write p99
+in the worst 10 s was 59, 51 and 44 ms. A store here has 15,000 replicas, and pinning and verifying them is most of the pause.
+
+`TestBackupsUnderRandomFaults` checks each backup's balances against its ledger: 599 backups in 24 seeds. Without the pause 2 of 12 seeds fail, and with the oldest
+pin chosen in place of the newest, 3.

@@ -76,3 +76,60 @@ means the applied index, so replicas and versions that disagree only report a ch
 |---|---|---|---|---|
 | Applied index | 1,259 | 15 | 5 | 4.9 s |
 | Index of the last change | 892 | 25 | 0 | 1.5 s |
+
+## Lists without commits or locks
+
+The choice above collapsed once updates hit the newest orders. A list ran again after any change to its rows, chased the newer rows, which
+change most, and then committed and locked on every piece. With 10% lists at 30,000 requests/s, 29 to 38% of the hot seller's requests failed.
+
+The aim was one cut for all pieces with no lock, log entry, retry or clock. That cannot keep the promise of one instant. Let a client write a row
+on piece A, wait, write one on B, and so on without end. Nothing in the cluster knows the order of those writes, so any pair of positions that a
+reader picks may hold a write on B without an earlier one on A. A reader needs a clock, a pause that it can observe, or a pause that it causes.
+
+| Option | Result |
+|---|---|
+| Before-images: answer as of the positions of a first round | Not built. The positions are not one instant, as above, and can split a two-phase commit. The images would only serve that cut |
+| Row versions with hybrid timestamps | Not built. Atomic and in one round, and it would also give backups and read-only transactions a snapshot. But two routers' writes are in real-time order only if their clocks agree. It also changes the stored format and needs a collector |
+| Row versions from a timestamp service | Not built. Exact, but every write would wait for a central service, and the controller is off the data path |
+| Hold the writers for every list | Exact, and in a sale they would always be held |
+| **Fix the keys in the first round, and refresh only those rows until one round reports no change** | Chosen. In a sale the listed rows stop being the newest within milliseconds, so a pause comes by itself. A hold is the last resort after 250 ms |
+
+A list that is shorter than its limit also says that no other row matches. For that the log keeps the written values while such a list runs,
+so that a write which the filter rejects is no change.
+
+`scripts/measure.sh step 30000 --workload varied --seed N --list-ratio 0.1 --surge 1 --no-full-scan`, alternately, on 32 cores. The newer
+commit also spreads the seller before the sale and applies partitions in parallel, so this is not the gain of the lists alone.
+
+| Seed | Failed in the worst 10 s, before | Longest | Failed, after | Longest |
+|---|---|---|---|---|
+| 1 | 38% | 17.6 s | 0 | 0.83 s |
+| 2 | 36% | 19.9 s | 0 | 0.74 s |
+| 3 | 29% | 16.6 s | 0 | 0.54 s |
+
+Three later runs failed no request either. Seeds 5 and 6, with sellers of 50,000 and 2,000 orders that the sale had to split, had longest requests
+of 1.6 and 0.6 s. Seed 4 missed, with 6.3 s: the host withheld about five of the CPUs, the stores were saturated, and reads queued for the
+generator's connections. The stores use about 10 of their 12 CPUs on this workload even on a quiet host.
+
+### Read-only transactions
+
+Validating a list at `COMMIT` fails on any busy seller. Ignoring the rows that have entered since would let the transaction see an order in one
+statement and not in its list. So the transaction is placed at the instant of its first list, which needs a cursor from before that instant for
+every later read. Only the list's own pieces have one. A first version exempted `SERIALIZABLE`, which turned out to be the default level.
+
+### Planted bugs
+
+Seeds 1 to 12 of the two list simulations, 24 runs, and the list tests of `internal/kvclient`:
+
+| Bug | Failed runs | Unit test fails |
+|---|---|---|
+| Accept rows that changed in the last round | 2 | Yes |
+| Let several pieces change, not only one | 1 | Yes |
+| Ignore prepared writes of the chosen rows | 12 | Yes |
+| Leave prepared rows out of the first round | 11 | Yes |
+| Ignore rows that enter a short list | 18 | Yes |
+| Take a lost cursor for no change | 11 | Yes |
+| Validate a later read from its own cursor | 12 | Yes |
+| The key cache misses some inserts | 12 | No |
+| Holds delay nothing | 12 | No |
+
+The first two need a round that outlasts whole writes, so the unit test, which writes between any two requests, is the stronger check.

@@ -62,3 +62,39 @@ The profile is now flat, and most of it is sockets and wake-ups for about 47 sma
 | One request for each store | The requests for a store already share a write and a leadership confirmation. It needs a new method, and gains less as pieces spread over more stores |
 | Fetch keys first, then 20 rows | A third round, because those rows still need validation |
 | Skip validation for rows that were last written before the query began | In a sale the newest rows are never that old |
+
+## Any list
+
+The two caches above fitted one benchmark: 64 keys, 24 rows, descending, no filter, the first page. They are replaced by:
+
+- **Runs of keys.** Any ordered scan caches the suffix range that it has read, and apply keeps it exact. Rows come from the row cache.
+- **Keys before rows.** The round that fetches the rows also validates them, so it is no longer a third one.
+- **Shared rounds**, in a router and at a relay on a store. See [consistent-queries.md](consistent-queries.md).
+
+One seller with 100,000 orders on 12 one-CPU stores and 4 routers takes 1,000 writes/s, and lists of 50 (`--hot-share 1 --newest-share 0.3
+--list-limit 50 --mix place=6,update=4,list=N`). The figures are the CPU time of all servers above that of the same run without lists, in ms for
+each list; three alternating runs of 3 s, before the relay existed. The cluster is nearly idle, so each message pays for a wake-up: a write costs
+1.3 to 2.7 ms in these runs.
+
+| Pieces | Before, 1,000 lists/s | After, 1,000 lists/s | After, 4,000 lists/s |
+|---|---|---|---|
+| 1 | 0.58, 0.50, 0.42 | 0.47, 0.43, 0.41 | 0.29, 0.25, 0.26 |
+| 8 | 4.4, 3.4, 3.6 | 2.0, 2.1, 1.9 | 0.51, 0.52, 0.49 |
+| 32 | 8.7, 8.2, 7.6 | 2.7, 2.8, 2.6 | 0.66, 0.75, 0.66 |
+
+The rounds of a split seller cost 2 to 3 CPUs whatever the rate, and each list beyond the first 1,000 a second at most 0.06 ms. The target of 0.3 ms is
+therefore missed at these rates: two rounds to 8 stores, each with a leadership confirmation, are about 64 messages. Only more sharing lowers that, and
+it costs latency. The median on 8 pieces rose from 3 to 4 ms to 5 to 8 ms.
+
+The relay has been tested in the simulation but not timed by itself. Four busy routers share enough alone; it is meant for a thousand.
+
+| Tried or considered | Result |
+|---|---|
+| One key scan for each list in a round | 100 concurrent lists scanned a cold piece 100 times, and most fell back to pages. Equal ranges now share a scan |
+| Evaluate a filter on up to 2,048 cached rows while the read is planned | 12% of store CPU ran on the goroutine that confirms point reads. Now 256 rows, and the rest on a scan's goroutine, which reads the row cache as of its cursor |
+| Four times the rows after each short round | A filter that accepts 2% then read several times what it needed. A page now goes on for as long as it finds matches |
+| One message for each store | Not built. A round's requests for a store share a write and a confirmation already |
+| Keep each seller's newest rows in every router | Not built. With 1,200 routers, far more rows change between one router's lists than a list returns |
+
+With `--workload varied --list-ratio 0.1`, lists took about 20% of store CPU in one profile on a busy machine, two thirds of it for the rows that
+filters examine. A list of 100 rows with a filter that accepts 2% has to examine 5,000, and eight pieces examine about twice that.

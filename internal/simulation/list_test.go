@@ -39,7 +39,12 @@ func (w *listWorkload) runStep(r *router) bool {
 		return w.runList(r, drawListQuery())
 	}
 	// Only the client knows the order of these writes.
-	return w.writeRows(r) && w.writeRows(r) && w.writeRows(r)
+	for range 3 {
+		if !w.writeRows(r) {
+			return false
+		}
+	}
+	return true
 }
 
 // writeRows writes up to three rows at once.
