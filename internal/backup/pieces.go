@@ -69,7 +69,10 @@ func (p *snapshot) listNewestReplicas() (newest []*protocol.PinnedReplica) {
 
 // findReplica returns the one of replicas, which are disjoint and sorted, that has key, or nil.
 func findReplica(replicas []*protocol.PinnedReplica, key []byte) *protocol.PinnedReplica {
-	index := sort.Search(len(replicas), func(index int) bool { return bytes.Compare(key, replicas[index].Partition.End) < 0 })
+	index := sort.Search(
+		len(replicas),
+		func(index int) bool { return bytes.Compare(key, replicas[index].Partition.End) < 0 },
+	)
 	if index == len(replicas) || !replicas[index].Partition.ContainsKey(key) {
 		return nil
 	}
@@ -103,17 +106,27 @@ func (p *snapshot) addPiece(newest *protocol.PinnedReplica) error {
 		if member.IsNewVoter() {
 			newMargin += vote
 		}
-		if replica.GetPartition().GetPartitionId() == partition.PartitionId && replica.AppliedIndex >= newest.ChangeIndex {
+		if replica.GetPartition().GetPartitionId() == partition.PartitionId &&
+			replica.AppliedIndex >= newest.ChangeIndex {
 			added.addresses = append(added.addresses, store.address)
 		}
 	}
 	if min(oldMargin, newMargin) <= 0 {
-		return fmt.Errorf("fewer than a quorum of the replicas of partition %d are reachable and caught up", partition.PartitionId)
+		return fmt.Errorf(
+			"fewer than a quorum of the replicas of partition %d are reachable and caught up",
+			partition.PartitionId,
+		)
 	}
 	for _, groupID := range newest.Transactions.GetPrimaryGroupIds() {
-		if !slices.ContainsFunc(p.catalog.Groups, func(group *protocol.TableGroup) bool { return group.Id == groupID }) {
-			return fmt.Errorf("partition %d has a transaction whose outcome is in table group %d, which is being dropped",
-				partition.PartitionId, groupID)
+		if !slices.ContainsFunc(
+			p.catalog.Groups,
+			func(group *protocol.TableGroup) bool { return group.Id == groupID },
+		) {
+			return fmt.Errorf(
+				"partition %d has a transaction whose outcome is in table group %d, which is being dropped",
+				partition.PartitionId,
+				groupID,
+			)
 		}
 	}
 	p.pieces = append(p.pieces, added)

@@ -18,7 +18,12 @@ func TestChoosePieces(t *testing.T) {
 		for storeID := range uint64(3) {
 			partition.Replicas = append(partition.Replicas, &protocol.Replica{StoreId: storeID})
 		}
-		return &protocol.PinnedReplica{Partition: partition, AppliedIndex: index, ChangeIndex: index, HasAppliedLog: hasAppliedLog}
+		return &protocol.PinnedReplica{
+			Partition:     partition,
+			AppliedIndex:  index,
+			ChangeIndex:   index,
+			HasAppliedLog: hasAppliedLog,
+		}
 	}
 	type pins = []*protocol.PinnedReplica
 	whole, behind := pins{newPin(1, 1, 9, start, end, true)}, pins{newPin(1, 1, 8, start, end, false)}
@@ -41,7 +46,12 @@ func TestChoosePieces(t *testing.T) {
 		pinned := &snapshot{catalog: &protocol.Catalog{Groups: []*protocol.TableGroup{group}}}
 		for id, replicas := range test.stores {
 			pinned.stores = append(pinned.stores, &pinnedStore{
-				id: uint64(id), address: fmt.Sprint(id), replicas: replicas, isUnverified: map[uint64]bool{test.unverifiedID: true},
+				id: uint64(
+					id,
+				),
+				address:      fmt.Sprint(id),
+				replicas:     replicas,
+				isUnverified: map[uint64]bool{test.unverifiedID: true},
 			})
 		}
 		if err := pinned.choosePieces(); err != nil {

@@ -112,7 +112,8 @@ func (s *session) pauseAndPin(ctx context.Context, pinned *snapshot) error {
 		pinned.pause = min(time.Since(start), s.MaxPause)
 	}()
 	var responses []*protocol.PinResponse
-	for _, step := range []protocol.PinRequest_Step{protocol.PinRequest_PAUSE, protocol.PinRequest_PIN, protocol.PinRequest_VERIFY} {
+	steps := []protocol.PinRequest_Step{protocol.PinRequest_PAUSE, protocol.PinRequest_PIN, protocol.PinRequest_VERIFY}
+	for _, step := range steps {
 		var errs []error
 		if responses, errs = s.sendStep(ctx, pinned, step, s.MaxPause-time.Since(start)); cmp.Or(errs...) != nil {
 			return fmt.Errorf("pin all stores within %v: %w", s.MaxPause, cmp.Or(errs...))

@@ -54,7 +54,10 @@ func (s *ReadSet) holdsAtAnchor(ctx context.Context) (bool, error) {
 			if cursors == nil {
 				cursors = s.anchor.indexCursors()
 			}
-			read.cursor, read.version = getEarlierCursor(read.cursor, cursors[read.cursor.GetLogId()]), partitionVersion{}
+			read.cursor, read.version = getEarlierCursor(
+				read.cursor,
+				cursors[read.cursor.GetLogId()],
+			), partitionVersion{}
 			if read.cursor == nil {
 				return false, nil
 			}

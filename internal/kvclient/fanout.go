@@ -24,7 +24,9 @@ func (c *Client) newRetryOperation(ctx context.Context, spent time.Duration) ope
 
 // readAll returns a response to each request. It calls retry for each whose first attempt fails.
 func (c *Client) readAll(
-	ctx context.Context, requests []*protocol.ReadRequest, retry func(op operation, index int) (*protocol.ReadResponse, error),
+	ctx context.Context,
+	requests []*protocol.ReadRequest,
+	retry func(op operation, index int) (*protocol.ReadResponse, error),
 ) ([]*protocol.ReadResponse, error) {
 	start := time.Now()
 	responses := c.tryReads(ctx, requests)
@@ -69,9 +71,14 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 				replies <- indexedReply{index, reply{err: transport.ErrNotSent}}
 				continue
 			}
-			c.config.Pool.CallAsync(leader.Address, protocol.MethodRead, requests[index], func(payload []byte, err error) {
-				replies <- indexedReply{index, reply{payload: payload, err: err}}
-			})
+			c.config.Pool.CallAsync(
+				leader.Address,
+				protocol.MethodRead,
+				requests[index],
+				func(payload []byte, err error) {
+					replies <- indexedReply{index, reply{payload: payload, err: err}}
+				},
+			)
 			if sentCount > maxRequestsAtOnce {
 				timer.Reset(fanOutTimeout)
 			}

@@ -113,7 +113,10 @@ func (s *listSource) forwardList() *protocol.RelayListResponse {
 
 func convertToRoute(entry *partitionmap.Entry) *protocol.Route {
 	partition := &protocol.Descriptor{
-		PartitionId: entry.PartitionID, Generation: entry.Generation, Start: []byte(entry.Start), End: []byte(entry.End),
+		PartitionId: entry.PartitionID,
+		Generation:  entry.Generation,
+		Start:       []byte(entry.Start),
+		End:         []byte(entry.End),
 	}
 	for _, store := range entry.Stores {
 		partition.Replicas = append(partition.Replicas, &protocol.Replica{StoreId: store.ID, Address: store.Address})
@@ -128,7 +131,13 @@ func (s *listSource) takeRelayedList(l *list, response *protocol.RelayListRespon
 	if len(ends) == 0 || len(response.LogIds) != len(ends) || len(response.Positions) != len(ends) {
 		return false
 	}
-	pieces, cursors, start := make([]pieceCursor, len(ends)), make([]protocol.ChangeCursor, len(ends)), s.selection.Start
+	pieces, cursors, start := make(
+		[]pieceCursor,
+		len(ends),
+	), make(
+		[]protocol.ChangeCursor,
+		len(ends),
+	), s.selection.Start
 	for index, end := range ends {
 		cursors[index].LogId, cursors[index].Position = response.LogIds[index], response.Positions[index]
 		pieces[index], start = pieceCursor{start: start, end: end, cursor: &cursors[index]}, end

@@ -56,12 +56,18 @@ func newListScheduler(metrics promauto.Factory) *listScheduler {
 		return metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &listScheduler{
-		groups:       map[listGroupID]*listGroup{},
-		demands:      map[listGroupID]listDemand{},
-		forwardCount: newCounter("hotsplit_kv_lists_forwarded_total", "Lists that a store ran with those of other routers."),
-		listCount:    newCounter("hotsplit_kv_lists_total", "Lists that this router ran in rounds."),
-		roundCount:   newCounter("hotsplit_kv_list_rounds_total", "Rounds of requests that those lists shared."),
-		holdCount:    newCounter("hotsplit_kv_list_holds_total", "Times that a starved list delayed the writes of its rows."),
+		groups:  map[listGroupID]*listGroup{},
+		demands: map[listGroupID]listDemand{},
+		forwardCount: newCounter(
+			"hotsplit_kv_lists_forwarded_total",
+			"Lists that a store ran with those of other routers.",
+		),
+		listCount:  newCounter("hotsplit_kv_lists_total", "Lists that this router ran in rounds."),
+		roundCount: newCounter("hotsplit_kv_list_rounds_total", "Rounds of requests that those lists shared."),
+		holdCount: newCounter(
+			"hotsplit_kv_list_holds_total",
+			"Times that a starved list delayed the writes of its rows.",
+		),
 	}
 }
 

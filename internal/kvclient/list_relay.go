@@ -56,13 +56,19 @@ func NewListRelay(pool *transport.Pool, now func() time.Time) *ListRelay {
 func (r *ListRelay) Close() { r.client.Close() }
 
 // ServeList handles protocol.MethodRelayList.
-func (r *ListRelay) ServeList(ctx context.Context, request *protocol.RelayListRequest) (*protocol.RelayListResponse, error) {
+func (r *ListRelay) ServeList(
+	ctx context.Context,
+	request *protocol.RelayListRequest,
+) (*protocol.RelayListResponse, error) {
 	defer r.rowCount.Add(-int64(request.RowLimit))
 	if r.rowCount.Add(int64(request.RowLimit)) > maxRelayedRows {
 		return nil, fmt.Errorf("the relay's lists have more than %d rows", maxRelayedRows)
 	}
 	if request.RowLimit == 0 || !isListSelection(request.Selection) {
-		return nil, fmt.Errorf("a list needs a row limit and one index under one hash prefix, not %v", request.Selection)
+		return nil, fmt.Errorf(
+			"a list needs a row limit and one index under one hash prefix, not %v",
+			request.Selection,
+		)
 	}
 	schema, err := r.getSchema(request)
 	if schema == nil {
@@ -116,7 +122,13 @@ func encodeRelayedList(l *list) *protocol.RelayListResponse {
 		response.Rows = protocol.AppendPackedRow(response.Rows, packed)
 	}
 	for _, piece := range l.firstPieces {
-		response.PieceEnds, response.LogIds = append(response.PieceEnds, piece.end), append(response.LogIds, piece.cursor.GetLogId())
+		response.PieceEnds, response.LogIds = append(
+			response.PieceEnds,
+			piece.end,
+		), append(
+			response.LogIds,
+			piece.cursor.GetLogId(),
+		)
 		response.Positions = append(response.Positions, piece.cursor.GetPosition())
 	}
 	return response

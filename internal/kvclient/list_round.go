@@ -126,9 +126,13 @@ func (g *listGroup) runRound() error {
 			pieces, requests = append(pieces, piece), append(requests, request)
 		}
 	}
-	responses, err := g.client.readAll(g.client.background, requests, func(op operation, index int) (*protocol.ReadResponse, error) {
-		return g.readPiece(op, requests[index])
-	})
+	responses, err := g.client.readAll(
+		g.client.background,
+		requests,
+		func(op operation, index int) (*protocol.ReadResponse, error) {
+			return g.readPiece(op, requests[index])
+		},
+	)
 	if err != nil {
 		return err
 	}
@@ -139,7 +143,10 @@ func (g *listGroup) runRound() error {
 		if err := cmp.Or(g.takeRows(piece, response.List), g.takeKeys(piece, response.List)); err != nil {
 			return err
 		}
-		piece.cursor, piece.version, piece.holdID = response.ChangeCursor, getVersion(requests[index], response), g.holdID
+		piece.cursor, piece.version, piece.holdID = response.ChangeCursor, getVersion(
+			requests[index],
+			response,
+		), g.holdID
 		holders = append(holders, response.Detail.GetHolders()...)
 	}
 	g.advanceLists()
@@ -180,7 +187,8 @@ type listRequest struct {
 
 func (g *listGroup) newEmptyRequest(start, end []byte) *protocol.ReadRequest {
 	r, span := &listRequest{}, g.span
-	r.selection.TableId, r.selection.TableVersion, r.selection.VectorLength = span.TableId, span.TableVersion, span.VectorLength
+	r.selection.TableId, r.selection.TableVersion = span.TableId, span.TableVersion
+	r.selection.VectorLength = span.VectorLength
 	r.selection.Start, r.selection.End, r.selection.Lower, r.selection.Upper = start, end, span.Lower, span.Upper
 	r.scan.Selection, r.read.Key, r.read.Scan, r.read.List = &r.selection, start, &r.scan, &r.step
 	return &r.read
@@ -275,7 +283,9 @@ func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) erro
 	}
 	phantoms := result.GetPhantoms()
 	for _, l := range g.lists {
-		if l.isShared, l.hasBusyPiece = l.isShared || len(g.lists) > 1, l.hasBusyPiece || result.GetIsBusy(); !l.checksPhantoms {
+		if l.isShared, l.hasBusyPiece = l.isShared ||
+			len(g.lists) > 1, l.hasBusyPiece ||
+			result.GetIsBusy(); !l.checksPhantoms {
 			continue
 		}
 		addPhantom := func(row protocol.PackedRow) { l.phantoms = append(l.phantoms, phantom{row.Key, piece}) }

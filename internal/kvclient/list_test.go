@@ -29,7 +29,12 @@ func (f *fakeStore) splitSeller(pieceCount int) {
 // newListFixture gives seller 0 the orders 0 to orderCount-1, whose amounts equal their ids.
 func newListFixture(t *testing.T, orderCount, pieceCount int) (*fakeStore, *Client) {
 	store := newFakeStore(t, 1)
-	listedTable.insertOrders(t, store.newClient(Config{}), orderCount, func(id int64) order { return order{0, id, 0, 0, id} })
+	listedTable.insertOrders(
+		t,
+		store.newClient(Config{}),
+		orderCount,
+		func(id int64) order { return order{0, id, 0, 0, id} },
+	)
 	store.splitSeller(pieceCount)
 	client := store.newClient(Config{})
 	client.version.Raise(clusterversion.Latest)
@@ -74,7 +79,12 @@ func (f *fakeStore) mutateLocked(m Mutation) {
 type listModel struct{ states []map[int64]order }
 
 // isValid reports whether actual is the list of a state, without some rows that were not in its range throughout.
-func (m *listModel) isValid(actual []order, limit int, isSelected func(order) bool, compare func(left, right order) int) bool {
+func (m *listModel) isValid(
+	actual []order,
+	limit int,
+	isSelected func(order) bool,
+	compare func(left, right order) int,
+) bool {
 	isInRange := func(state map[int64]order, id int64) bool {
 		o, exists := state[id]
 		return exists && isSelected(o) && (len(actual) < limit || compare(o, actual[limit-1]) <= 0)
@@ -89,9 +99,13 @@ func (m *listModel) isValid(actual []order, limit int, isSelected func(order) bo
 				return false
 			}
 		}
-		return !slices.ContainsFunc(actual, func(o order) bool { return m.states[position][o[columnID]] != o || !isSelected(o) })
+		return !slices.ContainsFunc(
+			actual,
+			func(o order) bool { return m.states[position][o[columnID]] != o || !isSelected(o) },
+		)
 	}
-	if len(actual) > limit || !slices.IsSortedFunc(actual, compare) || len(slices.Compact(slices.Clone(actual))) < len(actual) {
+	if len(actual) > limit || !slices.IsSortedFunc(actual, compare) ||
+		len(slices.Compact(slices.Clone(actual))) < len(actual) {
 		return false
 	}
 	for position := range m.states {
@@ -120,7 +134,13 @@ func TestListShowsOneInstant(t *testing.T) {
 		store.setReadHook(func(*protocol.ReadRequest) {
 			for len(model.states) < 40 && writeRandom.IntN(2) == 0 {
 				lastID += writeRandom.Int64N(200) / 199
-				o := order{0, lastID - writeRandom.Int64N(30), 0, writeRandom.Int64N(1000), lastID - writeRandom.Int64N(40)}
+				o := order{
+					0,
+					lastID - writeRandom.Int64N(30),
+					0,
+					writeRandom.Int64N(1000),
+					lastID - writeRandom.Int64N(40),
+				}
 				kind := []protocol.MutationKind{Replace, Replace, Delete}[writeRandom.IntN(3)]
 				store.mutateLocked(listedTable.newMutation(kind, o))
 				if rows = maps.Clone(rows); kind == Delete {
@@ -142,7 +162,14 @@ func TestListShowsOneInstant(t *testing.T) {
 		compare := func(left, right order) int {
 			return (&modelRun{table: listedTable}).compareOrders(index, Descending, left, right)
 		}
-		require.True(t, model.isValid(actual, scan.Limit, isSelected, compare), "step %d: list %v of %d states", step, actual, len(model.states))
+		require.True(
+			t,
+			model.isValid(actual, scan.Limit, isSelected, compare),
+			"step %d: list %v of %d states",
+			step,
+			actual,
+			len(model.states),
+		)
 	}
 	require.Equal(t, writeCount, store.writeCount.Load(), "write requests")
 }
@@ -187,7 +214,12 @@ func TestConcurrentListsShareRounds(t *testing.T) {
 	var lists sync.WaitGroup
 	for limit := 1; limit <= listCount; limit++ {
 		lists.Go(func() {
-			if orders := runList(t, client, newList(listedTable.Primary, limit)); len(orders) != limit || orders[0][columnID] != 1999 {
+			if orders := runList(
+				t,
+				client,
+				newList(listedTable.Primary, limit),
+			); len(orders) != limit ||
+				orders[0][columnID] != 1999 {
 				t.Errorf("list of %d returned %v", limit, orders)
 			}
 		})
@@ -226,10 +258,18 @@ func TestReadOnlyTransactionIsSerializedAtItsList(t *testing.T) {
 			for _, id := range []int64{1000 + readID, 99, 6} {
 				must(client.Mutate(t.Context(), listedTable.newMutation(Upsert, order{0, id, 0, 0, 1})))
 			}
-			read := listedTable.decodeOrder(must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{0, readID}))))
+			read := listedTable.decodeOrder(
+				must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{0, readID}))),
+			)
 			require.Equal(t, readID == 99, slices.Contains(listed, read))
 			writeCount := store.writeCount.Load()
-			require.Equal(t, isConflict, IsConflict(transaction.Commit(t.Context())), "after a read of order %d", readID)
+			require.Equal(
+				t,
+				isConflict,
+				IsConflict(transaction.Commit(t.Context())),
+				"after a read of order %d",
+				readID,
+			)
 			require.Equal(t, isConflict, store.writeCount.Load() > writeCount)
 			waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
 		}

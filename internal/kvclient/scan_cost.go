@@ -49,7 +49,11 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 	return nil
 }
 
-func (c *Client) readValidationCost(ctx context.Context, schema *rowcodec.Schema, selection *protocol.Selection) (uint64, error) {
+func (c *Client) readValidationCost(
+	ctx context.Context,
+	schema *rowcodec.Schema,
+	selection *protocol.Selection,
+) (uint64, error) {
 	source := &storageOrderSource{scanContext: scanContext{ctx: detachReadSet(ctx), client: c, schema: schema}}
 	source.countsOnly, source.countsCost = true, true
 	source.selection = selection.WithRange(&protocol.ListRange{Lower: selection.Lower, Upper: selection.Upper})

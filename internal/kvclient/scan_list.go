@@ -144,7 +144,9 @@ func (s *listSource) readPages(l *list) (*listGroup, error) {
 		return nil, nil
 	case !isAbandoned && pages.hasSingleVersion():
 		page := &pages.reads[0]
-		l.lastPieces = []pieceCursor{{start: s.selection.Start, end: s.selection.End, cursor: page.cursor, version: page.version}}
+		l.lastPieces = []pieceCursor{
+			{start: s.selection.Start, end: s.selection.End, cursor: page.cursor, version: page.version},
+		}
 		l.rows, l.firstPieces = l.rows[:min(len(l.rows), l.limit)], l.lastPieces
 		return nil, nil
 	}

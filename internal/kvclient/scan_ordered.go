@@ -81,10 +81,21 @@ func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 	for index, piece := range pieces {
 		rowLimit := r.rowLimit
 		if !filtersFirst {
-			rowLimit = estimatePieceRows(s.selection, rowLimit, getSpanShare(prefix, piece.Start, piece.End), s.shortRoundCount)
+			rowLimit = estimatePieceRows(
+				s.selection,
+				rowLimit,
+				getSpanShare(prefix, piece.Start, piece.End),
+				s.shortRoundCount,
+			)
 		}
 		scans[index] = &protocol.ScanRequest{
-			Selection: s.selection.WithSpan(piece.Start, piece.End), Order: s.order, RowLimit: uint32(rowLimit), FiltersFirst: filtersFirst,
+			Selection: s.selection.WithSpan(
+				piece.Start,
+				piece.End,
+			),
+			Order:        s.order,
+			RowLimit:     uint32(rowLimit),
+			FiltersFirst: filtersFirst,
 		}
 	}
 	start := time.Now()
@@ -94,7 +105,10 @@ func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 		}
 	}
 	spent := time.Since(start)
-	if err := runUntilError(len(scans), func(index int) error { return s.readPiece(r, scans[index], spent) }); err != nil {
+	if err := runUntilError(
+		len(scans),
+		func(index int) error { return s.readPiece(r, scans[index], spent) },
+	); err != nil {
 		return false, err
 	}
 	if r.trimRows(); len(r.rows) < r.rowLimit {
@@ -235,7 +249,10 @@ func (s *scanContext) recordOrderedRows(rows []scannedRow, frontier []byte, keyC
 		return nil
 	}
 	if s.scanned == nil {
-		check := &protocol.RangeCheck{Selection: s.selection.WithSpan(s.selection.Start, s.selection.End), Digest: &protocol.Digest{}}
+		check := &protocol.RangeCheck{
+			Selection: s.selection.WithSpan(s.selection.Start, s.selection.End),
+			Digest:    &protocol.Digest{},
+		}
 		s.scanned = &orderedRange{schema: s.schema, check: check, isExact: true}
 		if t.recordRange(s.schema, check); !t.size.hasUnrecordedReads {
 			t.orderedRanges = append(t.orderedRanges, s.scanned)

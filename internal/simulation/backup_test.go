@@ -21,13 +21,17 @@ func readBackup(directory string) map[rowID]int64 {
 		requireSuccess("compile a table of a backup", err)
 	}
 	for _, file := range manifest.Files {
-		requireSuccess("read a backup", backup.ReadDataFile(directory, file, func(tableID uint32, encoded []byte) error {
-			row, err := schemas[tableID].DecodeRow(nil, encoded)
-			if err == nil {
-				rows[rowID{schemas[tableID].Table.Name, row[0].Int(), row[1].Int(), row[2].Int()}] = row[valueColumn].Int()
-			}
-			return err
-		}))
+		requireSuccess(
+			"read a backup",
+			backup.ReadDataFile(directory, file, func(tableID uint32, encoded []byte) error {
+				row, err := schemas[tableID].DecodeRow(nil, encoded)
+				if err == nil {
+					id := rowID{schemas[tableID].Table.Name, row[0].Int(), row[1].Int(), row[2].Int()}
+					rows[id] = row[valueColumn].Int()
+				}
+				return err
+			}),
+		)
 	}
 	return rows
 }
@@ -44,7 +48,10 @@ func (c *cluster) checkBackup() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), protocol.MaxBackupPause/2)
 	defer cancel()
-	if _, err := backup.Create(ctx, backup.Config{Pool: c.pool, Controller: c.control, Directory: directory}); err != nil {
+	if _, err := backup.Create(
+		ctx,
+		backup.Config{Pool: c.pool, Controller: c.control, Directory: directory},
+	); err != nil {
 		return err
 	}
 	rows, changes := readBackup(directory), map[rowID]int64{}

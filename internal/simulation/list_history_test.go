@@ -78,7 +78,8 @@ func (r listResult) coversRow(row listedRow) bool {
 // checkResult checks what docs/sql.md promises for a list that has just ended.
 func (h *listHistory) checkResult(result listResult) {
 	isOutside := func(row listedRow) bool { return !result.coversRow(row) }
-	if len(result.listed) > result.limit || !slices.IsSortedFunc(result.listed, result.compareRows) || slices.ContainsFunc(result.listed, isOutside) {
+	if len(result.listed) > result.limit || !slices.IsSortedFunc(result.listed, result.compareRows) ||
+		slices.ContainsFunc(result.listed, isOutside) {
 		failf("list %+v is too long, unsorted or unfiltered", result)
 	}
 	instants, versionIndexes := interval{result.startTime, time.Now()}, map[int]int{}
@@ -87,7 +88,10 @@ func (h *listHistory) checkResult(result listResult) {
 		if row.value == absent { // Several versions have this value.
 			continue
 		}
-		versionIndex := slices.IndexFunc(h.rows[row.id], func(version listedVersion) bool { return version.value == row.value })
+		versionIndex := slices.IndexFunc(
+			h.rows[row.id],
+			func(version listedVersion) bool { return version.value == row.value },
+		)
 		if _, isDuplicate := versionIndexes[row.id]; versionIndex < 0 || isDuplicate && position < len(result.listed) {
 			failf("list %+v has row %+v twice, or a value that was never written", result, row)
 		}
@@ -99,7 +103,12 @@ func (h *listHistory) checkResult(result listResult) {
 		}
 		for index, version := range h.rows[row.id] {
 			if wasVisible, isKnown := isVisible[version.write]; isKnown && wasVisible != (index <= versionIndex) {
-				failf("list %+v shows part of the transaction that wrote value %d of row %d", result, version.value, row.id)
+				failf(
+					"list %+v shows part of the transaction that wrote value %d of row %d",
+					result,
+					version.value,
+					row.id,
+				)
 			}
 			isVisible[version.write] = index <= versionIndex
 		}

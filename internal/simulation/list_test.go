@@ -65,7 +65,10 @@ func (w *listWorkload) writeRows(r *router) bool {
 			kind, value = kvclient.Delete, absent
 		}
 		w.rows[id], ids = append(w.rows[id], listedVersion{write, value}), append(ids, id)
-		mutations = append(mutations, r.newMutation(kind, rowID{table: listedTable, seller: hotSeller, id: int64(id)}, value))
+		mutations = append(
+			mutations,
+			r.newMutation(kind, rowID{table: listedTable, seller: hotSeller, id: int64(id)}, value),
+		)
 	}
 	_, err := r.client.Mutate(context.Background(), mutations...)
 	switch r.classify(err) {
@@ -80,7 +83,11 @@ func (w *listWorkload) writeRows(r *router) bool {
 }
 
 func drawListQuery() listQuery {
-	return listQuery{limit: chooseOne(1, 3, 8, 30), minValue: chooseOne[int64](0, 0, 5, 9) * rankUnit, isByValue: rand.IntN(3) == 0}
+	return listQuery{
+		limit:     chooseOne(1, 3, 8, 30),
+		minValue:  chooseOne[int64](0, 0, 5, 9) * rankUnit,
+		isByValue: rand.IntN(3) == 0,
+	}
 }
 
 func (q listQuery) newScan(schema *rowcodec.Schema) kvclient.Scan {
@@ -93,7 +100,12 @@ func (q listQuery) newScan(schema *rowcodec.Schema) kvclient.Scan {
 	if q.minValue > 0 {
 		minimum := expression.NewConstant(rowcodec.NewInt(q.minValue))
 		var err error
-		scan.Filter, err = expression.CompileFilter(nil, schema, expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(valueColumn), minimum), nil)
+		scan.Filter, err = expression.CompileFilter(
+			nil,
+			schema,
+			expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(valueColumn), minimum),
+			nil,
+		)
 		requireSuccess("compile a filter", err)
 	}
 	return scan
@@ -114,13 +126,19 @@ func (w *listWorkload) runList(r *router, query listQuery) bool {
 			return scanner.Err()
 		}
 		id := max(0, len(w.rows)-1-rand.IntN(2*newestRowCount))
-		value, err := r.readValue(queryExecutor{executor, ctx}, rowID{table: listedTable, seller: hotSeller, id: int64(id)})
+		value, err := r.readValue(
+			queryExecutor{executor, ctx},
+			rowID{table: listedTable, seller: hotSeller, id: int64(id)},
+		)
 		result.others = []listedRow{{id, value}}
 		return err
 	}
 	var err error
 	if rand.IntN(4) > 0 {
-		_, err = r.client.RunQuery(context.Background(), func(ctx context.Context, _ *kvclient.ReadSet) error { return readList(ctx, r.client) })
+		_, err = r.client.RunQuery(
+			context.Background(),
+			func(ctx context.Context, _ *kvclient.ReadSet) error { return readList(ctx, r.client) },
+		)
 	} else {
 		transaction := r.client.Begin()
 		transaction.SetReadOnly()

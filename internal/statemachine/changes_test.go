@@ -11,7 +11,11 @@ import (
 )
 
 func (l *changeLog) listChanges(cursor *protocol.ChangeCursor) (changes []change, isKnown bool) {
-	isKnown = l.visitChanges(cursor.GetLogId(), cursor.GetPosition(), func(changed change) { changes = append(changes, changed) })
+	isKnown = l.visitChanges(
+		cursor.GetLogId(),
+		cursor.GetPosition(),
+		func(changed change) { changes = append(changes, changed) },
+	)
 	return changes, isKnown
 }
 

@@ -19,20 +19,31 @@ const listedSeller = 7
 var amountIndex = &protocol.Index{Id: 22, Name: "by_amount", ColumnIds: []uint32{1, 4}, Public: true}
 
 func (f *fixture) insertOrders(count int64) {
-	f.applyAll(encodeRequests(int(count), 1, func(id int64) *protocol.WriteRequest { return f.newOrder(listedSeller, id) }), 64)
+	f.applyAll(
+		encodeRequests(int(count), 1, func(id int64) *protocol.WriteRequest { return f.newOrder(listedSeller, id) }),
+		64,
+	)
 }
 
 // newAmountFilter returns "amount >= minimum".
 func (f *fixture) newAmountFilter(minimum int64) []byte {
 	constant := expression.NewConstant(rowcodec.NewInt(minimum))
-	filter, err := expression.CompileFilter(nil, f.orders, expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(3), constant), nil)
+	filter, err := expression.CompileFilter(
+		nil,
+		f.orders,
+		expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(3), constant),
+		nil,
+	)
 	require.NoError(f, err)
 	return filter
 }
 
 func (f *fixture) decodeRows(response *protocol.ReadResponse) (rows []protocol.PackedRow) {
 	require.Nil(f, response.Failure)
-	require.NoError(f, protocol.VisitPackedRows(response.Rows, func(row protocol.PackedRow) { rows = append(rows, row) }))
+	require.NoError(
+		f,
+		protocol.VisitPackedRows(response.Rows, func(row protocol.PackedRow) { rows = append(rows, row) }),
+	)
 	return rows
 }
 
@@ -40,7 +51,9 @@ func (f *fixture) decodeRows(response *protocol.ReadResponse) (rows []protocol.P
 func (f *fixture) readSortedRows(request *protocol.ReadRequest) (rows []protocol.PackedRow) {
 	selection := request.Scan.Selection.CloneVT()
 	for bytes.Compare(selection.Start, selection.End) < 0 {
-		response := f.read(&protocol.ReadRequest{Key: selection.Start, Scan: &protocol.ScanRequest{Selection: selection}})
+		response := f.read(
+			&protocol.ReadRequest{Key: selection.Start, Scan: &protocol.ScanRequest{Selection: selection}},
+		)
 		rows, selection.Start = append(rows, f.decodeRows(response)...), response.ResumeKey
 	}
 	slices.SortFunc(rows, func(left, right protocol.PackedRow) int {
@@ -63,7 +76,11 @@ func (f *fixture) drawOrderedScan(random *rand.Rand, lastID int64) *protocol.Rea
 	keys := f.orders.NewRange(index, []rowcodec.Value{rowcodec.NewInt(listedSeller)}, bounds[0], bounds[1])
 	request.Scan.Selection.Lower, request.Scan.Selection.Upper = keys.Lower, keys.Upper
 	if random.IntN(3) == 0 {
-		request.Scan.Selection.Filter, request.Scan.FiltersFirst = f.newAmountFilter(random.Int64N(3)), random.IntN(4) == 0
+		request.Scan.Selection.Filter, request.Scan.FiltersFirst = f.newAmountFilter(
+			random.Int64N(3),
+		), random.IntN(
+			4,
+		) == 0
 	}
 	return request
 }

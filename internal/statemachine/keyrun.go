@@ -96,7 +96,11 @@ func (s *keySlice) dropFirst() {
 
 // takeKeys returns the keys of a selection that starts in r, and narrows it to what follows them.
 func (r *keyRun) takeKeys(order protocol.ScanOrder, selection *protocol.Selection) keySlice {
-	keys := keySlice{r.data, r.getEntries(selection.Lower, selection.Upper), order == protocol.ScanOrder_ORDER_DESCENDING}
+	keys := keySlice{
+		r.data,
+		r.getEntries(selection.Lower, selection.Upper),
+		order == protocol.ScanOrder_ORDER_DESCENDING,
+	}
 	if keys.isDescending {
 		selection.Upper = r.lower
 	} else {

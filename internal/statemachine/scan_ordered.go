@@ -86,7 +86,11 @@ func (o *orderedScan) countKey(key []byte) {
 // readCaches takes the cached keys from the state that the request is planned against,
 // and adds their rows for as long as that is quick.
 func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) error {
-	if o.indexID = getKeyIndexID(partition, o.selection); o.scan.FiltersFirst || state.rows.cache == nil || o.indexID == "" {
+	if o.indexID = getKeyIndexID(
+		partition,
+		o.selection,
+	); o.scan.FiltersFirst || state.rows.cache == nil ||
+		o.indexID == "" {
 		return nil
 	}
 	o.keys, o.rows = state.keys, state.newSnapshotRows()
@@ -219,7 +223,8 @@ func (o *orderedScan) scanKeys(onKey func()) error {
 	}
 	// A page from cached keys can cost a seek for each row, which the scan of a small seller does not.
 	isExpensive := c.visitedCount+stepsPerSeek*c.seekCount > stepsPerSeek*min(o.keyBudget, len(top.candidates))
-	if o.keys != nil && c.resumeKey == nil && (isExpensive || scanned != o.selection || o.omitsValues || o.lastKey != nil) {
+	if o.keys != nil && c.resumeKey == nil &&
+		(isExpensive || scanned != o.selection || o.omitsValues || o.lastKey != nil) {
 		o.keys.addRun(&o.rows, o.indexID, newKeyRun(scanned, top))
 	}
 	o.response.ResumeKey = c.getResumeKey(false)

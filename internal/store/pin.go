@@ -30,7 +30,12 @@ func (s *Store) servePin(ctx context.Context, request *protocol.PinRequest) (*pr
 	defer cancel()
 	switch storeID := s.config.Identity.StoreId; {
 	case request.StoreId != storeID || request.BackupId == 0:
-		return nil, fmt.Errorf("store %d received a step of backup %d for store %d", storeID, request.BackupId, request.StoreId)
+		return nil, fmt.Errorf(
+			"store %d received a step of backup %d for store %d",
+			storeID,
+			request.BackupId,
+			request.StoreId,
+		)
 	case request.Step == protocol.PinRequest_PAUSE:
 		if !pause.start(request.BackupId, maxPause) {
 			return nil, fmt.Errorf("another backup has paused store %d", storeID)
@@ -41,7 +46,11 @@ func (s *Store) servePin(ctx context.Context, request *protocol.PinRequest) (*pr
 		s.spawn(func() { s.releaseEntriesWhilePaused(request.BackupId) })
 	case request.Step == protocol.PinRequest_PIN:
 		for behind := slices.Clone(s.replicas.list()); ; {
-			if behind = slices.DeleteFunc(behind, (*replica).isSettled); len(behind) == 0 || wait.Sleep(ctx, pinPollInterval) != nil {
+			if behind = slices.DeleteFunc(
+				behind,
+				(*replica).isSettled,
+			); len(behind) == 0 ||
+				wait.Sleep(ctx, pinPollInterval) != nil {
 				return response, s.node.RunOnApplier(func() error { return s.pinReplicas(request.BackupId) })
 			}
 		}
@@ -118,7 +127,11 @@ func (s *Store) reportPin(request *protocol.PinRequest) (*protocol.PinResponse, 
 		}
 	}
 	if s.exports.pause.backupID.Load() != request.BackupId {
-		return nil, fmt.Errorf("store %d resumed its writes after %v", request.StoreId, time.Duration(request.MaxPauseNanoseconds))
+		return nil, fmt.Errorf(
+			"store %d resumed its writes after %v",
+			request.StoreId,
+			time.Duration(request.MaxPauseNanoseconds),
+		)
 	}
 	return response, nil
 }
