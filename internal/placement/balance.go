@@ -25,7 +25,7 @@ const (
 func (r *round) balanceStores() {
 	// After a sharp fall in load, the averages describe traffic that has ended.
 	hasLoadFallen := r.totalLoad < r.averageTotalLoad/2 && r.meanUsage[loadDimension] > minBalancedLoad/4
-	if len(r.activeStores) < 2 || hasLoadFallen {
+	if len(r.activeStores) < 2 || hasLoadFallen || r.now < r.loadChangeTime+routineDelay {
 		return
 	}
 	r.recordImbalances()
@@ -41,6 +41,14 @@ func (r *round) balanceStores() {
 		} else if source.copyCount == 0 && !r.isAtOperatorLimit() {
 			r.recordFailedSearch(source)
 		}
+	}
+}
+
+// recordLoadChange notes when the cluster's load last changed sharply. Partitions report
+// such a change at different times, which looks like an imbalance.
+func (r *round) recordLoadChange() {
+	if max(r.totalLoad, r.referenceLoad) > urgentOverloadFactor*min(r.totalLoad, r.referenceLoad)+minHotCost {
+		r.referenceLoad, r.loadChangeTime = r.totalLoad, r.now
 	}
 }
 

@@ -107,7 +107,8 @@ func divideRange(descriptor *protocol.Descriptor, prefix []byte, columnCount, pi
 	var keys [][]byte
 	previous := hashvector.NormalizeBoundary(prefix)
 	for index := uint64(1); index < uint64(pieceCount) && index*step <= lastHash-firstHash; index++ {
-		key := hashvector.NormalizeBoundary(hashvector.AppendHash(bytes.Clone(prefix), descriptor.Layout, columnCount, firstHash+index*step))
+		key := hashvector.NormalizeBoundary(
+			hashvector.AppendHash(bytes.Clone(prefix), descriptor.Layout, columnCount, firstHash+index*step))
 		if isInnerKey(descriptor, key) && !bytes.Equal(key, previous) {
 			keys, previous = append(keys, key), key
 		}

@@ -44,7 +44,8 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 		p.history.averageLoad = load{write: minBalancedLoad}
 		target := r.selectInitialPlacement(p, len(partitions))
 		if len(target.voters) <= group.ReplicaCount/2 {
-			return nil, fmt.Errorf("place table group %d: replication factor is %d, but only %d stores are up and have disk space",
+			return nil, fmt.Errorf(
+				"place table group %d: replication factor is %d, but only %d stores are up and have disk space",
 				groupID, group.ReplicaCount, len(target.voters))
 		}
 		target.leader = nil
@@ -55,7 +56,8 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 	}
 	assignLeaders(placements)
 	for index, target := range placements {
-		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, listStoreIDs(removeStore(target.voters, target.leader))...)
+		followerIDs := listStoreIDs(removeStore(target.voters, target.leader))
+		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, followerIDs...)
 	}
 	return partitions, nil
 }
@@ -73,7 +75,8 @@ func (r *round) selectInitialPlacement(p *partition, placedCount int) placement 
 	s := r.newSelector(p)
 	s.peerLimit, s.isUrgent, s.sharingCost = initialCopysetCount*(p.group.ReplicaCount-1), true, 1e-4
 	target := s.selectPlacement(nil)
-	if meanCount := float64(placedCount*p.group.ReplicaCount) / float64(max(1, len(r.activeStores))); countReplicas(target) > meanCount {
+	meanCount := float64(placedCount*p.group.ReplicaCount) / float64(max(1, len(r.activeStores)))
+	if countReplicas(target) > meanCount {
 		s.peerLimit = peerLimit
 		if wider := s.selectPlacement(nil); countReplicas(wider) < countReplicas(target)-1 {
 			return wider

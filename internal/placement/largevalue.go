@@ -110,7 +110,8 @@ func (r *round) cutLargeValue(v largeValue, p *partition) {
 	if (p.set != nil && pieceCount < 2) || !r.canSplit(p, routineClass) {
 		return
 	}
-	keys := append(divideRange(p.descriptor, v.prefix, 1, pieceCount), getValueSpan(v.prefix).listInnerKeys(p.descriptor)...)
+	keys := divideRange(p.descriptor, v.prefix, 1, pieceCount)
+	keys = append(keys, getValueSpan(v.prefix).listInnerKeys(p.descriptor)...)
 	slices.SortFunc(keys, bytes.Compare)
 	if len(keys) > 0 {
 		r.addOperator(p, Operator{Kind: Split, SplitKeys: keys, HotKey: v.sampleKey, HotColumnCount: 1,

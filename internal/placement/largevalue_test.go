@@ -27,8 +27,11 @@ func (m *model) reportSellerSizes() {
 		}
 		prefix := m.makeKey(uint64(seller))
 		keys, partitions := getValueSpan(prefix), m.cluster.Partitions[m.findPartitionIndex(prefix):]
-		for ; len(partitions) > 0 && bytes.Compare(partitions[0].Route.Partition.Start, keys.end) < 0; partitions = partitions[1:] {
-			p := &partitions[0]
+		for index := range partitions {
+			p := &partitions[index]
+			if bytes.Compare(p.Route.Partition.Start, keys.end) >= 0 {
+				break
+			}
 			sizeBytes := uint64(float64(sellerBytes) * getHashShare(p.Route.Partition, prefix))
 			if p.SizeBytes += sizeBytes; sizeBytes >= m.planner.config.SpreadValueBytes {
 				p.LargeValues = append(p.LargeValues, &protocol.LargeValue{SampleKey: prefix, SizeBytes: sizeBytes})

@@ -63,5 +63,5 @@ func TestAddedStoreIsFilledWithoutCPUPressure(t *testing.T) {
 	m.addStore("zone0", "added")
 	m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.2})
 	m.runFor(10 * time.Second)
-	require.Less(t, getMaxDeviation(m.getReplicaCounts()), 0.5)
+	require.Less(t, getMaxDeviation(m.getStoreLoads()), 0.35)
 }

@@ -106,7 +106,8 @@ func (r *round) colocatePair(left, right *partition) {
 		return !slices.Contains(moved.voters, s) && !s.canReceive(moved.SizeBytes)
 	})
 	if !lacksSpace && isSafeMove(moved, target) && canStartCopies(moved, target) {
-		r.addMove(moved, target, Operator{Reason: fmt.Sprintf("colocation for a merge with partition %d", fixed.descriptor.PartitionId)})
+		r.addMove(moved, target,
+			Operator{Reason: fmt.Sprintf("colocation for a merge with partition %d", fixed.descriptor.PartitionId)})
 		fixed.history.cooldownEndTime = max(fixed.history.cooldownEndTime, r.now+minCooldown)
 	}
 }

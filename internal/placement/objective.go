@@ -150,7 +150,8 @@ func (o *objective) getTransferGain(source, target *store, moved *usage) float64
 	gain := 0.0
 	for dimension, amount := range moved {
 		if amount != 0 && o.weights[dimension] != 0 {
-			gain += o.getNetGain(dimension, o.getStoreGain(source, dimension, -amount)+o.getStoreGain(target, dimension, amount), amount)
+			storeGain := o.getStoreGain(source, dimension, -amount) + o.getStoreGain(target, dimension, amount)
+			gain += o.getNetGain(dimension, storeGain, amount)
 		}
 	}
 	return gain

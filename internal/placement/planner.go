@@ -13,6 +13,9 @@ type Planner struct {
 	roundNumber              uint64
 	// averageTotalLoad is the moving average of round.totalLoad.
 	averageTotalLoad float64
+	// referenceLoad is round.totalLoad at loadChangeTime.
+	referenceLoad  float64
+	loadChangeTime time.Duration
 	// routineStartTime is when spreading, merges and balancing may start operators again.
 	routineStartTime   time.Duration
 	partitionHistories map[uint64]*partitionHistory
@@ -48,6 +51,7 @@ func NewPlanner(config Config) *Planner {
 // priority: each one sees the operators of the earlier steps as complete.
 func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r := p.startRound(cluster)
+	r.recordLoadChange()
 	r.measureValues()
 	r.splitHotValues()
 	r.spreadPieceSets(urgentClass)

@@ -94,7 +94,8 @@ func (r *round) getMinConflictCount(replicaCount int) int {
 	for range min(replicaCount, len(r.activeStores)) {
 		var best *store
 		for _, candidate := range r.activeStores {
-			if !slices.Contains(voters, candidate) && (best == nil || countConflictsWith(candidate, voters) < countConflictsWith(best, voters)) {
+			if !slices.Contains(voters, candidate) &&
+				(best == nil || countConflictsWith(candidate, voters) < countConflictsWith(best, voters)) {
 				best = candidate
 			}
 		}
@@ -148,7 +149,8 @@ func (r *round) repairMembership(p *partition) {
 	if hasMembership(p.descriptor, target.voters, absent) || len(target.voters) == 0 {
 		p.history.nextRepairTime = r.now + repairSearchInterval
 	} else if canStartCopies(p, target) {
-		r.addRepair(p, target, Operator{Learners: listStoreIDs(absent), Reason: r.describeDamage(p, len(target.voters) < p.group.ReplicaCount)})
+		reason := r.describeDamage(p, len(target.voters) < p.group.ReplicaCount)
+		r.addRepair(p, target, Operator{Learners: listStoreIDs(absent), Reason: reason})
 	}
 }
 
@@ -199,7 +201,8 @@ func (r *round) separateReplicas(p *partition) {
 	if countConflicts(target.voters) >= countConflicts(p.voters) || !isSafeMove(p, target) {
 		p.history.nextRepairTime = r.now + repairSearchInterval
 	} else if canStartCopies(p, target) {
-		r.addRepair(p, target, Operator{Reason: fmt.Sprintf("the replica on store %d shares a zone or machine with another", worst.ID)})
+		r.addRepair(p, target,
+			Operator{Reason: fmt.Sprintf("the replica on store %d shares a zone or machine with another", worst.ID)})
 	}
 }
 
@@ -213,7 +216,8 @@ func (r *round) transferAllLeaders(source *store) {
 		if p.leader != source || !p.isStable || !r.canStartOperator(p, repairClass) || r.isAtOperatorLimit() {
 			continue
 		}
-		if targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.canLead() }); len(targets) > 0 {
+		targets := slices.DeleteFunc(slices.Clone(p.voters), func(s *store) bool { return !s.canLead() })
+		if len(targets) > 0 {
 			r.addRepair(p, placement{voters: p.voters, leader: findLeastUsed(targets, leaderCountDimension)},
 				Operator{Reason: fmt.Sprintf("the disk of store %d is full", source.ID)})
 		}

@@ -289,7 +289,8 @@ func (r *round) addMove(p *partition, target placement, operator Operator) {
 }
 
 func (r *round) cancelMove(p *partition) {
-	if partitionID := p.descriptor.PartitionId; p.operator.Kind == Move && !slices.Contains(r.plan.Cancellations, partitionID) {
+	partitionID := p.descriptor.PartitionId
+	if p.operator.Kind == Move && !slices.Contains(r.plan.Cancellations, partitionID) {
 		r.plan.Cancellations = append(r.plan.Cancellations, partitionID)
 	}
 }

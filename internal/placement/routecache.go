@@ -52,7 +52,8 @@ func (r *round) findHistory(reports []Partition, previous *partitionHistory) (*p
 	history.valuePrefix = findContainingValue(descriptor)
 	history.replicas = make([]cachedReplica, len(descriptor.Replicas))
 	for index, replica := range descriptor.Replicas {
-		history.replicas[index] = cachedReplica{replica.StoreId, replica.Role == protocol.ReplicaRole_ROLE_VOTER, replica.IsNewVoter()}
+		isStableVoter := replica.Role == protocol.ReplicaRole_ROLE_VOTER
+		history.replicas[index] = cachedReplica{replica.StoreId, isStableVoter, replica.IsNewVoter()}
 	}
 	return history, group
 }

@@ -187,7 +187,8 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		}
 		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
 		candidateRank.siblingCount, candidateRank.cost = int(p.set.getCounts(candidate).replicaCount), math.Inf(-1)
-		if (best != nil && bestRank.isBetter(candidateRank)) || !s.isEligible(candidate) || slices.Contains(voters, candidate) {
+		if (best != nil && bestRank.isBetter(candidateRank)) ||
+			!s.isEligible(candidate) || slices.Contains(voters, candidate) {
 			continue
 		}
 		isMember := slices.Contains(p.voters, candidate)
@@ -275,7 +276,8 @@ func countConflicts(voters []*store) int {
 // isSafeMove reports whether target has as many voters as the partition has now
 // and tolerates the loss of a zone or machine equally well.
 func isSafeMove(p *partition, target placement) bool {
-	return target.leader != nil && len(target.voters) >= len(p.voters) && countConflicts(target.voters) <= countConflicts(p.voters)
+	return target.leader != nil && len(target.voters) >= len(p.voters) &&
+		countConflicts(target.voters) <= countConflicts(p.voters)
 }
 
 func removeStore(stores []*store, removed *store) []*store {

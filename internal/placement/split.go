@@ -48,7 +48,7 @@ func (r *round) splitByLoad(p *partition, maxFraction float64) {
 	meanLoad := max(r.meanUsage[loadDimension], r.meanCurrentLoad)
 	cost := min(p.history.averageLoad.getDivisibleCost(), p.currentLoad.getDivisibleCost())
 	if cost <= max(minHotCost, maxFraction*meanLoad) || r.config.DisableLoadSplits ||
-		!r.isSettled(p) || !r.canSplit(p, routineClass) {
+		r.now < r.loadChangeTime+settlingTime || !r.isSettled(p) || !r.canSplit(p, routineClass) {
 		return
 	}
 	// Any two of the pieces are too warm to merge again.

@@ -158,7 +158,8 @@ func TestWarmSellersAreBalancedWithoutUrgentCopies(t *testing.T) {
 		m.runFor(10 * time.Second)
 		checkLoadRatio(m, 10*time.Second)
 		operators := m.takeOperators()
-		t.Logf("%d sellers: %d splits and %d moves", sellerCount, countOperators(operators, Split), countOperators(operators, Move))
+		t.Logf("%d sellers: %d splits and %d moves", sellerCount,
+			countOperators(operators, Split), countOperators(operators, Move))
 		require.LessOrEqual(t, countOperators(operators, Split), int(sellerCount))
 		if sellerCount > 5 {
 			require.False(t, slices.ContainsFunc(operators, func(operator Operator) bool { return operator.IsUrgent }))
@@ -215,4 +216,19 @@ func TestSlowStoreReceivesNoLeaderOrReplica(t *testing.T) {
 	placed, err := PlaceGroup(&m.cluster, modelGroupID+1, m.layout, Group{ReplicaCount: 3, InitialPartitionCount: 24})
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(placed, func(p InitialPartition) bool { return p.StoreIDs[0] == slowStoreID }))
+}
+
+// The partitions of a busy cluster report the start of an even load over two seconds.
+func TestStartOfLoadMovesNothing(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 48, zoneCount: 3})
+	m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.9})
+	m.runFor(time.Minute)
+	for position, index := range m.random.Perm(len(m.partitions)) {
+		m.cluster.Partitions[index].Load = &protocol.PartitionLoad{WritesPerSecond: 600, ReadsPerSecond: 600}
+		if position%12 == 0 {
+			m.runRound()
+		}
+	}
+	m.runFor(time.Minute)
+	require.Empty(t, formatOperators(m.takeOperators()))
 }
