@@ -54,7 +54,9 @@ func (s *service) runPlanner() {
 		if err := s.applyPlan(&plan); err != nil && s.ctx.Err() == nil {
 			s.logger.Error("cannot start the planned operators", "error", err)
 		}
-		_ = wait.Sleep(s.ctx, urgentPauseFactor*duration)
+		if !plan.NeedsNextRound {
+			_ = wait.Sleep(s.ctx, urgentPauseFactor*duration)
+		}
 	}
 }
 

@@ -92,6 +92,7 @@ func (v *value) getKeyShare(p *partition) float64 {
 // needsCut reports whether one partition has too much of a hot value's ownLoad.
 func (r *round) needsCut(v *value, ownLoad load) bool {
 	if r.now-v.history.hotStartTime < confirmationTime {
+		r.plan.NeedsNextRound = r.plan.NeedsNextRound || (v.isUrgent && len(v.partitions) == 1)
 		return false
 	}
 	if len(v.partitions) == 1 {
@@ -159,6 +160,7 @@ func (r *round) addValueSplit(p *partition, cuts []cut, isUrgent bool) {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
+	r.plan.NeedsNextRound = r.plan.NeedsNextRound || isUrgent
 	p.history.pieceLoads = estimatePieceLoads(p, cuts, keys)
 
 	largest := slices.MaxFunc(cuts, func(a, b cut) int { return cmp.Compare(a.load.getTotal(), b.load.getTotal()) })

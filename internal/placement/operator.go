@@ -83,6 +83,9 @@ type Plan struct {
 	Cancellations []uint64
 	// ReleasedPins are to be removed from Cluster.Pins.
 	ReleasedPins []Pin
+	// NeedsNextRound is set while an urgent split waits for its confirmation or its moves.
+	// The caller should not rest before the next round.
+	NeedsNextRound bool
 	// HotValues is sorted by descending load.
 	HotValues []HotValue
 }

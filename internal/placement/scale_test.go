@@ -75,7 +75,7 @@ func BenchmarkConvergence(b *testing.B) {
 	}
 }
 
-// BenchmarkLargeValues spreads the largest of 40,000 sellers above 64 MiB on 300 stores,
+// BenchmarkLargeValues starts to spread the largest of 40,000 sellers above 64 MiB on 300 stores,
 // as after an upgrade. Run it with -benchtime 1x.
 func BenchmarkLargeValues(b *testing.B) {
 	for b.Loop() {
@@ -84,12 +84,8 @@ func BenchmarkLargeValues(b *testing.B) {
 		for rank := range uint64(40_000) {
 			m.sellerBytes = append(m.sellerBytes, min(1<<30-rank, 2.7e12/(rank+1)))
 		}
-		elapsed := m.runUntilQuiet(20*time.Minute, 10*time.Second)
-		b.Logf("%d partitions after %v; %.1f TB copied; peers mean %.1f, max %.0f", len(m.partitions), elapsed,
-			m.copiedBytes/1e12, getMean(m.getPeerCounts()), slices.Max(m.getPeerCounts()))
-		b.ReportMetric(float64(m.slowestRound.Milliseconds()), "ms/slowest-round")
-		m.slowestRound = 0
 		m.runFor(10 * time.Second)
-		b.ReportMetric(float64(m.slowestRound.Milliseconds()), "ms/slowest-quiet-round")
+		b.ReportMetric(float64(len(m.partitions)), "partitions")
+		b.ReportMetric(float64(m.slowestRound.Milliseconds()), "ms/slowest-round")
 	}
 }

@@ -5,18 +5,25 @@ import (
 	"slices"
 )
 
+// maxPendingSetCount bounds the copies, and the time of a round, while many large values are spread.
+const maxPendingSetCount = 64
+
 // spreadPieceSets spreads the urgent sets, without the limit on copies, or the others.
 // A set whose pieces are due to merge is left alone.
 func (r *round) spreadPieceSets(class operatorClass) {
+	pendingCount := 0
 	for _, set := range r.pieceSets {
 		history := set.partitions[0].history
-		isDue := set.isHot || r.now >= max(r.routineStartTime, history.nextSpreadTime)
+		isDue := set.isHot ||
+			(pendingCount < maxPendingSetCount && r.now >= max(r.routineStartTime, history.nextSpreadTime))
 		if len(set.partitions) < 2 || set.isSplitting || set.isUrgent != (class == urgentClass) ||
 			(!set.isUrgent && (!isDue || r.isAtOperatorLimit())) {
 			continue
 		}
 		if r.isMerging(set) || !r.spreadPieces(set, class) {
 			history.nextSpreadTime = r.now + repairSearchInterval
+		} else {
+			pendingCount++
 		}
 	}
 }
