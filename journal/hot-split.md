@@ -1,5 +1,7 @@
 # When to split a hot value, and how many ways
 
+[one-plan.md](one-plan.md) and [load-model.md](load-model.md) describe what has since replaced these rules.
+
 ## Problem
 
 A step to 35% puts 1.8 times the mean store load on one leader of 12 stores. The busiest store must be within 1.25

@@ -8,7 +8,7 @@ import (
 )
 
 // The thresholds compare a value's divisible cost with the mean load of a store.
-// See journal/hot-split.md.
+// See journal/one-plan.md.
 const (
 	// hotFraction makes a value hot at 16% of the writes of 12 stores.
 	hotFraction = 1.0
