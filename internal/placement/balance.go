@@ -151,7 +151,7 @@ func (r *round) listMoveCandidates(source *store) []moveCandidate {
 	receivers := r.listReceivers(source)
 	candidates := make([]moveCandidate, len(receivers))
 	for _, p := range source.partitions {
-		if !r.canBalance(p) || !canSendCopy(p) {
+		if !r.canBalance(p) || !canSendCopy(p) || p.hasSlowVoter() {
 			continue
 		}
 		moved, leaderUsage := r.getReplicaUsage(p)

@@ -93,7 +93,7 @@ func (r *round) canMerge(left, right *partition) bool {
 // canStartMerge requires every replica to be up, because a merge freezes the
 // right partition until all its replicas have applied the freeze.
 func (r *round) canStartMerge(p *partition) bool {
-	return p.isStable && r.canStartOperator(p, routineClass)
+	return p.isStable && !p.hasSlowVoter() && r.canStartOperator(p, routineClass)
 }
 
 func (r *round) colocatePair(left, right *partition) {

@@ -317,6 +317,9 @@ func canStartCopies(p *partition, target placement) bool {
 	return true
 }
 
+// hasSlowVoter reports whether a change of membership could make requests wait for a slow store.
+func (p *partition) hasSlowVoter() bool { return slices.ContainsFunc(p.voters, (*store).isSlow) }
+
 func canSendCopy(p *partition) bool {
 	return p.leader == nil || p.leader.copyCount < maxCopiesPerStore
 }
