@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newPartitionsCommand(),
 		newHotCommand(),
 		newEventsCommand(),
+		newHistoryCommand(),
 		newCheckCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -70,10 +70,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		return ignoreCancellation(ctx, err)
 	}
 	go running.ReleaseMemoryWhenIdle(ctx)
-	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses), func() dashboard.Latency {
-		summary := running.GetSummary()
-		return dashboard.Latency{ReadP99Milliseconds: summary.Reads.P99Milliseconds, WriteP99Milliseconds: summary.Writes.P99Milliseconds}
-	})
+	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses))
 	n.markStarted(listener.Addr().String(), func() bool { return running.CheckReady() == nil })
 	<-ctx.Done()
 	n.drain(running.Drain)

@@ -37,6 +37,7 @@ type statusView struct {
 	Jobs                 []string         `json:"jobs"`
 
 	UnavailablePartitions []unavailableView `json:"unavailable_partitions"`
+	DownNodes             []downNodeView    `json:"down_nodes"`
 	Waits                 []waitView        `json:"missing_nodes"`
 }
 
@@ -100,6 +101,7 @@ func newStatusCommand() *cobra.Command {
 			probe, err := session.controller.ProbeController(ctx, member.Address, &protocol.ProbeControllerRequest{})
 			view.Controllers[index].IsUp = err == nil && probe.Identity.GetStoreId() == member.ControllerId
 		}
+		view.DownNodes = listDownNodes(view, status.DownNodes)
 		if session.isJSON {
 			return session.printJSON(view)
 		}
@@ -122,8 +124,13 @@ func (s *adminSession) getSettledStatus(ctx context.Context) (*protocol.ClusterS
 	defer cancel()
 	for startTime := time.Now(); ; {
 		status, err := s.controller.GetFreshStatus(ctx)
-		if err != nil || !slices.ContainsFunc(status.Stores, isAwaited) || time.Since(startTime) > firstHeartbeatTimeout {
-			return status, err
+		if err != nil {
+			return nil, err
+		}
+		// isAwaited covers a store that has just registered.
+		hasHeartbeats := !slices.ContainsFunc(status.Stores, isAwaited) || time.Since(startTime) > firstHeartbeatTimeout
+		if hasHeartbeats && !status.IsCollectingReports {
+			return status, nil
 		}
 		if err := wait.Sleep(ctx, statusPollInterval); err != nil {
 			return nil, err
@@ -178,12 +185,21 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 }
 
 func (v *statusView) printTables(output io.Writer) error {
-	fmt.Fprintf(output, "partitions: %d, under-replicated: %d, unavailable: %d, routers: %d\n\n", v.PartitionCount, v.UnderReplicatedCount, v.UnavailableCount, v.RouterCount)
+	fmt.Fprintf(output, "partitions: %d, under-replicated: %d, unavailable: %d, routers: %d\n",
+		v.PartitionCount, v.UnderReplicatedCount, v.UnavailableCount, v.RouterCount)
+	printDownNodes(output, v.DownNodes)
+	fmt.Fprintln(output)
 	err := printTable(output, "CONTROLLER ROLE STATE", v.Controllers, func(member controllerView) []any {
 		return []any{member.Address, member.Role, map[bool]string{true: "up", false: "down"}[member.IsUp]}
 	})
 	fmt.Fprintln(output)
 	err = errors.Join(err, printTable(output, "STORE ADDRESS ZONE STATE REPLICAS LEADERS SIZE FREE WRITES/S READS/S CPU", v.Stores, func(store storeView) []any {
+		if !store.isRunning() { // Its last statistics are stale.
+			return []any{
+				store.ID, store.Address, store.Zone, store.State, store.ReplicaCount, "",
+				humanize.IBytes(store.SizeBytes), "", "", "", "",
+			}
+		}
 		return []any{
 			store.ID, store.Address, store.Zone, store.formatState(), store.ReplicaCount, store.LeaderCount, humanize.IBytes(store.SizeBytes),
 			humanize.IBytes(store.DiskAvailableBytes), formatRate(store.WritesPerSecond), formatRate(store.ReadsPerSecond), fmt.Sprintf("%.2f", store.CoresUsed),
@@ -220,6 +236,8 @@ func (v *statusView) printTables(output io.Writer) error {
 	}
 	return err
 }
+
+func (v storeView) isRunning() bool { return v.State == "up" || v.State == "draining" }
 
 func (v storeView) formatState() string {
 	switch {

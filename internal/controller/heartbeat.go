@@ -46,10 +46,7 @@ func (s *service) handleHeartbeat(ctx context.Context, request *protocol.StoreHe
 		return nil, err
 	}
 	now := time.Now()
-	if state.isDead {
-		state.isDead = false
-		s.queueEventLocked(newStoreEvent(state.record, "is up again"))
-	}
+	state.isDead = false
 	// After a controller failover the boot id is unknown, and the leaders' reports are current.
 	isRestarted := state.bootID != 0 && state.bootID != request.BootId
 	if isRestarted && request.Full && len(request.Partitions)+len(request.Followers) < s.directory.replicaCounts[state.record.StoreId] {

@@ -1,12 +1,16 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kvclient"
+	"github.com/hotsplit/hotsplit/internal/placement"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/rowcodec"
 )
@@ -17,12 +21,17 @@ const (
 	maxValueTextCount    = 4096
 	// rowLookupTimeout bounds the reads that recover string values from rows.
 	rowLookupTimeout = 500 * time.Millisecond
+	// rowSearchInterval spaces the scans for a value without rows, which add to its load.
+	rowSearchInterval = 30 * time.Second
 )
 
 // valueText holds the names and values of leading partition columns.
 type valueText struct {
-	names, values []string
+	names, values []string  // Empty if they are unknown.
+	searchTime    time.Time // Of the last scan for a row of an unknown value.
 }
+
+func (t *valueText) isKnown() bool { return t != nil && len(t.names) > 0 }
 
 // String returns, for example, "seller_id=88".
 func (t *valueText) String() string {
@@ -38,13 +47,20 @@ func (s *service) listHotValues(ctx context.Context, request *protocol.ListHotVa
 	if request.Limit != 0 {
 		limit = clampLimit(request.Limit, maxHotValueCount)
 	}
-	response := &protocol.ListHotValuesResponse{}
+	isSelected := func(groupID uint32) bool { return request.GroupId == 0 || request.GroupId == groupID }
+	return &protocol.ListHotValuesResponse{Values: s.describeHotValues(ctx, limit, isSelected)}, nil
+}
+
+// describeHotValues returns the limit hottest values for whose group isSelected returns true.
+func (s *service) describeHotValues(
+	ctx context.Context, limit int, isSelected func(groupID uint32) bool,
+) (values []*protocol.HotValue) {
 	var sampleKeys [][]byte
 	var columnCounts []int
 	s.mu.Lock()
 	for _, hot := range s.hotValues {
 		group := s.catalog.GetGroupByID(hashvector.GetGroupID(hot.Prefix))
-		if group == nil || request.GroupId != 0 && request.GroupId != group.Id || len(response.Values) == limit {
+		if group == nil || len(values) == limit || !isSelected(group.Id) {
 			continue
 		}
 		value := &protocol.HotValue{
@@ -55,18 +71,55 @@ func (s *service) listHotValues(ctx context.Context, request *protocol.ListHotVa
 		for _, entry := range s.directory.listSpan(start, end) {
 			value.PartitionIds = append(value.PartitionIds, entry.route.Partition.PartitionId)
 		}
-		response.Values, sampleKeys, columnCounts = append(response.Values, value), append(sampleKeys, hot.SampleKey), append(columnCounts, hot.ColumnCount)
+		values = append(values, value)
+		sampleKeys, columnCounts = append(sampleKeys, hot.SampleKey), append(columnCounts, hot.ColumnCount)
 	}
 	s.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, 2*rowLookupTimeout)
 	defer cancel()
-	for index, value := range response.Values {
-		if text := s.decodeValue(ctx, sampleKeys[index], columnCounts[index]); text != nil {
+	for index, value := range values {
+		if text := s.findValueText(ctx, value.Prefix, sampleKeys[index], columnCounts[index]); text != nil {
 			value.ColumnNames, value.ColumnValues = text.names, text.values
 		}
 	}
-	return response, nil
+	return values
+}
+
+// isHotKey reports whether key belongs to a value that the planner treats as hot.
+func (s *service) isHotKey(key []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.hotValues, func(value placement.HotValue) bool {
+		return value.IsHot && bytes.HasPrefix(key, value.Prefix)
+	})
+}
+
+// findValueText is decodeValue with a fallback to any row of prefix. Stores report no sampleKey
+// for a split value whose pieces are each lightly loaded.
+func (s *service) findValueText(ctx context.Context, prefix, sampleKey []byte, columnCount int) *valueText {
+	if text := s.decodeValue(ctx, sampleKey, columnCount); text != nil {
+		return text
+	}
+	s.mu.Lock()
+	cached, tables := s.valueTexts[string(prefix)], s.catalog.ListGroupTables(hashvector.GetGroupID(prefix))
+	s.mu.Unlock()
+	if cached.isKnown() || cached != nil && time.Since(cached.searchTime) < rowSearchInterval || ctx.Err() != nil {
+		return cached
+	}
+	s.cacheValueText(string(prefix), &valueText{searchTime: time.Now()})
+	for _, schema := range tables {
+		scan := kvclient.Scan{Schema: schema, Limit: 1}
+		scan.Range = schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+		scan.Range.Prefix = prefix
+		scanner := s.rows.Scan(ctx, scan)
+		row, hasRow := scanner.Next()
+		scanner.Close()
+		if hasRow {
+			return s.decodeValue(ctx, row.Key, columnCount)
+		}
+	}
+	return nil
 }
 
 // decodeValue returns the first columnCount partition column values of a row
@@ -87,8 +140,10 @@ func (s *service) decodeValue(ctx context.Context, key []byte, columnCount int) 
 	s.mu.Unlock()
 	tableID, _ := rowcodec.GetIndexID(layout, key)
 	schema := snapshot.GetTableByID(tableID)
-	if text != nil || schema == nil {
+	if text.isKnown() {
 		return text
+	} else if schema == nil {
+		return nil
 	}
 
 	values, ok := schema.DecodePartitionValues(key, nil)
@@ -104,13 +159,17 @@ func (s *service) decodeValue(ctx context.Context, key []byte, columnCount int) 
 	for index, column := range schema.PartitionColumns[:columnCount] {
 		text.names, text.values = append(text.names, schema.Columns[column].Name), append(text.values, formatValue(values[index]))
 	}
+	s.cacheValueText(prefix, text)
+	return text
+}
+
+func (s *service) cacheValueText(prefix string, text *valueText) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.valueTexts) >= maxValueTextCount {
 		clear(s.valueTexts)
 	}
 	s.valueTexts[prefix] = text
-	return text
 }
 
 func formatValue(value rowcodec.Value) string {

@@ -58,6 +58,10 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		return
 	}
 	status, _ := s.getStatus(context.Background(), nil)
+	sendGauge(m.leader, 1)
+	if status.IsCollectingReports { // The counts would raise false alerts.
+		return
+	}
 	storeCounts := map[protocol.StoreState]uint32{}
 	for _, storeStatus := range status.Stores {
 		storeCounts[storeStatus.State]++
@@ -65,7 +69,6 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	for state := range protocol.StoreState_name {
 		sendGauge(m.stores, storeCounts[protocol.StoreState(state)], FormatStoreState(protocol.StoreState(state)))
 	}
-	sendGauge(m.leader, 1)
 	sendGauge(m.partitions, status.PartitionCount, "all")
 	sendGauge(m.partitions, status.UnderReplicatedCount, "under_replicated")
 	sendGauge(m.partitions, status.UnavailableCount, "unavailable")

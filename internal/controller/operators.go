@@ -113,6 +113,7 @@ func (s *service) endOperator(running *operator, pieceCount int, err error) {
 	}
 
 	if record.HotKey != nil {
+		event.IsValueSplit = event.Kind == "split" && (record.Urgent || s.isHotKey(record.HotKey))
 		if text := s.decodeValue(s.ctx, record.HotKey, int(record.HotColumnCount)); text != nil {
 			event.Description += " for " + text.String()
 		}

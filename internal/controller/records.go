@@ -32,6 +32,9 @@ const (
 	storeTag         = 's' // Store id: StoreRecord.
 	substitutionTag  = 'u' // Partition id: WitnessQuery with a granted substitution.
 	sharedStoreTag   = 'w' // NodeAddress with catalogCopier.sharedStoreID.
+	// The monitor loads the records from livenessTag on.
+	livenessTag = 'x' // Name: NodeLiveness.
+	sampleTag   = 'y' // Start time: LoadSample.
 )
 
 const (
@@ -100,7 +103,7 @@ func (s *service) confirmLeadership(ctx context.Context) error {
 	return nil
 }
 
-// loadState reads all records. It runs before the service is shared.
+// loadState reads all records but the monitor's. It runs before the service is shared.
 func (s *service) loadState() (err error) {
 	// The barrier follows, in the log, any write whose outcome an earlier
 	// service of this term did not learn.
@@ -110,7 +113,12 @@ func (s *service) loadState() (err error) {
 	if s.catalog, err = catalog.NewSnapshot(&protocol.Catalog{}, nil); err != nil {
 		return err
 	}
-	start, end := hashvector.GetGroupSpan(hashvector.ControllerGroupID)
+	start, _ := hashvector.GetGroupSpan(hashvector.ControllerGroupID)
+	return s.scanRecords(start, newKey(livenessTag), s.loadRecord)
+}
+
+// scanRecords calls load for each record in [start, end), in key order.
+func (s *service) scanRecords(start, end []byte, load func(tag byte, value []byte) error) error {
 	for !bytes.Equal(start, end) {
 		ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
 		response := s.store.Read(ctx, statemachine.NewRawScan(start, end))
@@ -123,7 +131,7 @@ func (s *service) loadState() (err error) {
 			return err
 		}
 		for _, pair := range pairs {
-			if err := s.loadRecord(pair.Key[hashvector.GroupPrefixLength], pair.Value); err != nil {
+			if err := load(pair.Key[hashvector.GroupPrefixLength], pair.Value); err != nil {
 				return fmt.Errorf("load record %x: %w", pair.Key, err)
 			}
 		}

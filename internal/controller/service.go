@@ -38,6 +38,7 @@ type service struct {
 	kills     killRelay
 	upgrade   upgradeState
 	copier    catalogCopier
+	monitor   *monitor
 
 	updateLock     semaphore // Held by commitUpdate.
 	membershipLock semaphore // Held while the controller group changes.
@@ -84,6 +85,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.copier.lock, s.substitutions = make(semaphore, 1), map[uint64]*protocol.WitnessQuery{}
+	s.monitor = newMonitor(s)
 	s.watchers = newWatchHub(s.clusterID, term, s.listControllerAddresses)
 	s.directory = newDirectory(s.watchers.queueRoute)
 	s.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: s, Now: c.config.Now})
@@ -117,6 +119,7 @@ func (s *service) startServing() {
 	s.startGoroutine(s.runPlanner)
 	s.startGoroutine(s.superviseMembers)
 	s.startGoroutine(s.runUpgrade)
+	s.monitor.start()
 	s.startGoroutine(s.runCatalogCopies)
 	for _, saved := range s.operators {
 		s.launchOperator(saved)

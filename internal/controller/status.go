@@ -71,6 +71,7 @@ func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 	defer s.mu.Unlock()
 	status.Settings, status.CatalogVersion = s.cluster.Settings, s.catalog.GetVersion()
 	status.ClusterVersion, status.UpgradeBlockers = uint32(s.getClusterVersion()), s.upgrade.listBlockers()
+	status.IsCollectingReports, status.DownNodes = s.isCollectingReports(), s.monitor.getOverview().GetDownNodes()
 	s.addStoreStatus(status)
 	for _, running := range s.listOperators() {
 		record := running.record
@@ -122,7 +123,7 @@ func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
 
 // addPartitionStatus counts one partition in status and in its stores. The caller holds mu.
 func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
-	partition, load := entry.route.Partition, entry.getLoad(now)
+	partition, load := entry.route.Partition, s.getCurrentLoad(entry, now)
 	var voterCount, laggingCount, oldVoterCount, workingOldVoterCount int
 	var leaderStoreID uint64
 	workingStoreIDs := make([]uint64, 0, 8) // Stays on the stack.
@@ -152,7 +153,9 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 		}
 		storeStatus.ReplicaCount++
 		storeStatus.SizeBytes += entry.sizeBytes
-		storeStatus.WritesPerSecond += load.GetWritesPerSecond()
+		if isRunning {
+			storeStatus.WritesPerSecond += load.GetWritesPerSecond()
+		}
 		if entry.isLedBy(state, now) {
 			if isRunning {
 				leaderStoreID = replica.StoreId

@@ -30,6 +30,7 @@ func (s *service) superviseMembers() {
 				silentProbes[storeID] = previous[storeID] + 1
 			}
 		}
+		s.monitor.silentProbes.Store(new(silentProbes))
 		for _, member := range group.GetReplicas() {
 			s.correctRole(group, member, silentProbes)
 		}

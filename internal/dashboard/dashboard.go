@@ -1,22 +1,23 @@
-// Package dashboard serves a page that shows a cluster's load, splits and moves.
+// Package dashboard serves a page that shows a cluster's load, splits, moves and failures.
 //
-// The page polls one JSON endpoint and keeps the history itself, so a node whose
-// dashboard is not open does no work for it. The controller is asked at most
-// once per poll interval, however many pages are open. The page inserts every
-// string from the cluster as text. The caller provides authentication.
+// The leading controller measures the cluster and keeps the history; this package relays both
+// as JSON and holds no state, so every node serves the same page. The page inserts every string
+// from the cluster as text. The caller provides authentication.
 package dashboard
 
 import (
 	"context"
 	"embed"
-	"encoding/json"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -24,59 +25,29 @@ import (
 //go:embed static
 var staticFiles embed.FS
 
-const (
-	minPollInterval = 250 * time.Millisecond
-	// pollIntervalFactor times the duration of a fetch passes before the next one,
-	// which bounds the controller's work for a large partition map.
-	pollIntervalFactor = 5
-	fetchTimeout       = 5 * time.Second
-	hotValueCount      = 6
-	eventCount         = 40
-)
+// fetchTimeout is short, so that the page soon learns which controllers do not answer.
+const fetchTimeout = 2 * time.Second
 
 // Controller is the part of controlclient.Client that the dashboard reads.
 type Controller interface {
-	GetStatus(ctx context.Context) (*protocol.ClusterStatus, error)
-	GetCatalog(ctx context.Context) (*protocol.Catalog, error)
-	ListPartitions(ctx context.Context, groupID uint32) ([]*protocol.PartitionStatus, error)
-	ListHotValues(ctx context.Context, groupID uint32, limit int) ([]*protocol.HotValue, error)
-	ListEvents(ctx context.Context, request *protocol.ListEventsRequest) ([]*protocol.ClusterEvent, error)
+	GetOverview(context.Context) (*protocol.Overview, error)
+	ListLoadSamples(context.Context, *protocol.ListLoadSamplesRequest) (*protocol.ListLoadSamplesResponse, error)
+	GetAddresses() []string
+	ProbeController(
+		ctx context.Context, address string, request *protocol.ProbeControllerRequest,
+	) (*protocol.ProbeControllerResponse, error)
 }
 
-// Latency describes the statements of one router in the last second.
-type Latency struct {
-	ReadP99Milliseconds  float64 `json:"readP99"`
-	WriteP99Milliseconds float64 `json:"writeP99"`
-}
-
-// clusterState is one reading of the controller. It is immutable.
-type clusterState struct {
-	status     *protocol.ClusterStatus
-	catalog    *protocol.Catalog
-	partitions []*protocol.PartitionStatus
-	hotValues  []*protocol.HotValue
-	events     []*protocol.ClusterEvent
-
-	fetchTime    time.Time
-	pollInterval time.Duration
-}
-
-type server struct {
-	controller Controller
-	getLatency func() Latency
-	fetches    singleflight.Group
-	// state is accessed only inside fetches.
-	state *clusterState
-}
+type server struct{ controller Controller }
 
 // Register serves the dashboard under /dashboard/ on mux and redirects / to it.
-// getLatency is nil on a node that is not a router.
-func Register(mux *http.ServeMux, controller Controller, getLatency func() Latency) {
-	s := &server{controller: controller, getLatency: getLatency}
+func Register(mux *http.ServeMux, controller Controller) {
+	s := server{controller}
 	files, _ := fs.Sub(staticFiles, "static") // Fails only for an invalid name.
 	mux.Handle("GET /{$}", http.RedirectHandler("/dashboard/", http.StatusFound))
 	mux.Handle("GET /dashboard/", addSecurityHeaders(http.StripPrefix("/dashboard/", http.FileServerFS(files))))
-	mux.Handle("GET /dashboard/snapshot", addSecurityHeaders(http.HandlerFunc(s.serveSnapshot)))
+	mux.Handle("GET /dashboard/overview", addSecurityHeaders(http.HandlerFunc(s.serveOverview)))
+	mux.Handle("GET /dashboard/history", addSecurityHeaders(http.HandlerFunc(s.serveHistory)))
 }
 
 func addSecurityHeaders(next http.Handler) http.Handler {
@@ -88,57 +59,60 @@ func addSecurityHeaders(next http.Handler) http.Handler {
 	})
 }
 
-func (s *server) serveSnapshot(writer http.ResponseWriter, request *http.Request) {
-	var groupID uint64
-	if text := request.URL.Query().Get("group"); text != "" {
+func (s server) serveOverview(writer http.ResponseWriter, request *http.Request) {
+	s.relayResponse(writer, request, func(ctx context.Context) (proto.Message, error) {
+		return s.controller.GetOverview(ctx)
+	})
+}
+
+func (s server) serveHistory(writer http.ResponseWriter, request *http.Request) {
+	query := &protocol.ListLoadSamplesRequest{}
+	for name, field := range map[string]*int64{"start": &query.StartTime, "end": &query.EndTime, "step": &query.Step} {
 		var err error
-		if groupID, err = strconv.ParseUint(text, 10, 32); err != nil {
-			http.Error(writer, "invalid group: expected a table group id in decimal", http.StatusBadRequest)
+		if *field, err = strconv.ParseInt(request.URL.Query().Get(name), 10, 64); err != nil {
+			http.Error(writer, "invalid "+name+": expected milliseconds in decimal", http.StatusBadRequest)
 			return
 		}
 	}
-	state, err, _ := s.fetches.Do("", func() (any, error) { return s.getState() })
-	if err != nil {
-		http.Error(writer, "cannot read the controller: "+err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	result := buildSnapshot(state.(*clusterState), uint32(groupID))
-	if s.getLatency != nil {
-		result.Latency = new(s.getLatency())
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(result) // Fails only if the client has gone.
+	s.relayResponse(writer, request, func(ctx context.Context) (proto.Message, error) {
+		return s.controller.ListLoadSamples(ctx, query)
+	})
 }
 
-// getState returns the last reading if it is recent, and otherwise a new one.
-func (s *server) getState() (*clusterState, error) {
-	if s.state != nil && time.Since(s.state.fetchTime) < s.state.pollInterval {
-		return s.state, nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+func (s server) relayResponse(
+	writer http.ResponseWriter, request *http.Request, fetch func(context.Context) (proto.Message, error),
+) {
+	ctx, cancel := context.WithTimeout(request.Context(), fetchTimeout)
 	defer cancel()
-	state := &clusterState{fetchTime: time.Now()}
-	var group errgroup.Group
-	group.Go(func() (err error) { state.status, err = s.controller.GetStatus(ctx); return err })
-	group.Go(func() (err error) { state.partitions, err = s.controller.ListPartitions(ctx, 0); return err })
-	group.Go(func() (err error) {
-		state.hotValues, err = s.controller.ListHotValues(ctx, 0, hotValueCount)
-		return err
-	})
-	group.Go(func() (err error) {
-		state.events, err = s.controller.ListEvents(ctx, &protocol.ListEventsRequest{Latest: true, Limit: eventCount})
-		return err
-	})
-	err := group.Wait()
-	if s.state != nil && s.state.catalog.GetVersion() == state.status.GetCatalogVersion() {
-		state.catalog = s.state.catalog
-	} else if err == nil {
-		state.catalog, err = s.controller.GetCatalog(ctx)
-	}
+	response, err := fetch(ctx)
 	if err != nil {
-		return nil, err
+		http.Error(writer, s.describeOutage(request.Context(), err), http.StatusServiceUnavailable)
+		return
 	}
-	state.pollInterval = max(minPollInterval, pollIntervalFactor*time.Since(state.fetchTime))
-	s.state = state
-	return state, nil
+	encoded, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(response)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(encoded) // Fails only if the client has gone.
+}
+
+// describeOutage names the controllers that this node cannot reach, or else gives cause.
+func (s server) describeOutage(ctx context.Context, cause error) string {
+	addresses := s.controller.GetAddresses()
+	sentences := make([]string, len(addresses))
+	var probes sync.WaitGroup
+	for index, address := range addresses {
+		probes.Go(func() {
+			if _, err := s.controller.ProbeController(ctx, address, &protocol.ProbeControllerRequest{}); err != nil {
+				sentences[index] = fmt.Sprintf(" Controller %s is unreachable.", address)
+			}
+		})
+	}
+	probes.Wait()
+	if text := strings.Join(sentences, ""); text != "" {
+		return "No leading controller answers." + text
+	}
+	return "No leading controller answers: " + cause.Error()
 }

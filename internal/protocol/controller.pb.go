@@ -2498,8 +2498,12 @@ type ClusterStatus struct {
 	ClusterVersion        uint32                  `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The nodes that have not reported the version of the leading controller's binary.
 	UpgradeBlockers []string `protobuf:"bytes,31,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A new leader still awaits reports, so store states and partition counts are not yet known.
+	IsCollectingReports bool `protobuf:"varint,40,opt,name=is_collecting_reports,json=isCollectingReports,proto3" json:"is_collecting_reports,omitempty"`
+	// As of the latest load sample.
+	DownNodes     []*NodeLiveness `protobuf:"bytes,41,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2630,6 +2634,91 @@ func (x *ClusterStatus) GetUpgradeBlockers() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetIsCollectingReports() bool {
+	if x != nil {
+		return x.IsCollectingReports
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetDownNodes() []*NodeLiveness {
+	if x != nil {
+		return x.DownNodes
+	}
+	return nil
+}
+
+type NodeLiveness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "store", "controller" or "router".
+	Kind    string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// For example "store 3 at db3:7100".
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// When the node was found to be down. Zero while it is up.
+	DownUnixNanoseconds int64 `protobuf:"varint,4,opt,name=down_unix_nanoseconds,json=downUnixNanoseconds,proto3" json:"down_unix_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *NodeLiveness) Reset() {
+	*x = NodeLiveness{}
+	mi := &file_controller_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLiveness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLiveness) ProtoMessage() {}
+
+func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLiveness.ProtoReflect.Descriptor instead.
+func (*NodeLiveness) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *NodeLiveness) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *NodeLiveness) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeLiveness) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeLiveness) GetDownUnixNanoseconds() int64 {
+	if x != nil {
+		return x.DownUnixNanoseconds
+	}
+	return 0
+}
+
 type UnavailablePartition struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -2643,7 +2732,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2744,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2757,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UnavailablePartition) GetPartitionId() uint64 {
@@ -2711,7 +2800,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2812,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2825,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -2774,7 +2863,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2875,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2888,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2839,7 +2928,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2940,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2953,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -2886,7 +2975,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2987,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3000,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -2953,7 +3042,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3054,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3067,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -3061,7 +3150,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3162,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3175,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -3103,7 +3192,7 @@ type ClusterEvent struct {
 	EventId uint64 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	// When the operation ended.
 	UnixNanoseconds int64 `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	// "split", "merge", "move", "leader", "schema", "store", "controller" or "settings".
+	// "split", "merge", "move", "leader", "schema", "store", "controller", "router" or "settings".
 	Kind                string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	GroupId             uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	PartitionId         uint64 `protobuf:"varint,5,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -3111,14 +3200,16 @@ type ClusterEvent struct {
 	Reason              string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	DurationNanoseconds int64  `protobuf:"varint,8,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
 	// Nonempty if the operation was cancelled.
-	Error         string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	// The split isolated or cut a hot value.
+	IsValueSplit  bool `protobuf:"varint,20,opt,name=is_value_split,json=isValueSplit,proto3" json:"is_value_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3221,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3234,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -3209,6 +3300,13 @@ func (x *ClusterEvent) GetError() string {
 	return ""
 }
 
+func (x *ClusterEvent) GetIsValueSplit() bool {
+	if x != nil {
+		return x.IsValueSplit
+	}
+	return false
+}
+
 // ListEventsRequest returns events in ascending order: the oldest retained ones
 // above after_id, or the newest ones if latest is set.
 type ListEventsRequest struct {
@@ -3225,7 +3323,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3335,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3348,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3290,7 +3388,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3400,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3413,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3341,7 +3439,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3451,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3464,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3410,7 +3508,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3520,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3533,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3471,7 +3569,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3581,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3594,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{44}
+	return file_controller_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3515,7 +3613,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3625,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3638,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{45}
+	return file_controller_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3734,7 +3832,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x10target_store_ids\x18\n" +
 	" \x03(\x04R\x0etargetStoreIds\"-\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
-	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\"\xa1\x05\n" +
+	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\"\x8c\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
@@ -3751,7 +3849,15 @@ const file_controller_proto_rawDesc = "" +
 	"\x04jobs\x18\v \x03(\tR\x04jobs\x12U\n" +
 	"\x16unavailable_partitions\x18\x14 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x15unavailablePartitions\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12)\n" +
-	"\x10upgrade_blockers\x18\x1f \x03(\tR\x0fupgradeBlockers\"\xb5\x01\n" +
+	"\x10upgrade_blockers\x18\x1f \x03(\tR\x0fupgradeBlockers\x122\n" +
+	"\x15is_collecting_reports\x18( \x01(\bR\x13isCollectingReports\x125\n" +
+	"\n" +
+	"down_nodes\x18) \x03(\v2\x16.hotsplit.NodeLivenessR\tdownNodes\"\x84\x01\n" +
+	"\fNodeLiveness\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x122\n" +
+	"\x15down_unix_nanoseconds\x18\x04 \x01(\x03R\x13downUnixNanoseconds\"\xb5\x01\n" +
 	"\x14UnavailablePartition\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12&\n" +
@@ -3789,7 +3895,7 @@ const file_controller_proto_rawDesc = "" +
 	"\funsplittable\x18\n" +
 	" \x01(\bR\funsplittable\"C\n" +
 	"\x15ListHotValuesResponse\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.hotsplit.HotValueR\x06values\"\xa9\x02\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.hotsplit.HotValueR\x06values\"\xcf\x02\n" +
 	"\fClusterEvent\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x12\x12\n" +
@@ -3799,7 +3905,8 @@ const file_controller_proto_rawDesc = "" +
 	"\vdescription\x18\x06 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x121\n" +
 	"\x14duration_nanoseconds\x18\b \x01(\x03R\x13durationNanoseconds\x12\x14\n" +
-	"\x05error\x18\t \x01(\tR\x05error\"p\n" +
+	"\x05error\x18\t \x01(\tR\x05error\x12$\n" +
+	"\x0eis_value_split\x18\x14 \x01(\bR\fisValueSplit\"p\n" +
 	"\x11ListEventsRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -3851,7 +3958,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -3887,77 +3994,79 @@ var file_controller_proto_goTypes = []any{
 	(*OperatorStatus)(nil),                // 31: hotsplit.OperatorStatus
 	(*GetStatusRequest)(nil),              // 32: hotsplit.GetStatusRequest
 	(*ClusterStatus)(nil),                 // 33: hotsplit.ClusterStatus
-	(*UnavailablePartition)(nil),          // 34: hotsplit.UnavailablePartition
-	(*ListPartitionsRequest)(nil),         // 35: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 36: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 37: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 38: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 39: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 40: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 41: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 42: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 43: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 44: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 45: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 46: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 47: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 48: hotsplit.Route
-	(*Replica)(nil),                       // 49: hotsplit.Replica
-	(*Catalog)(nil),                       // 50: hotsplit.Catalog
-	(*Database)(nil),                      // 51: hotsplit.Database
-	(*TableGroup)(nil),                    // 52: hotsplit.TableGroup
-	(*Table)(nil),                         // 53: hotsplit.Table
-	(*Column)(nil),                        // 54: hotsplit.Column
-	(*Index)(nil),                         // 55: hotsplit.Index
-	(*StoreStatistics)(nil),               // 56: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 57: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 58: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 59: hotsplit.StoreIdentity
+	(*NodeLiveness)(nil),                  // 34: hotsplit.NodeLiveness
+	(*UnavailablePartition)(nil),          // 35: hotsplit.UnavailablePartition
+	(*ListPartitionsRequest)(nil),         // 36: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 37: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 38: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 39: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 40: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 41: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 42: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 43: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 44: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 45: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 46: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 47: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 48: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 49: hotsplit.Route
+	(*Replica)(nil),                       // 50: hotsplit.Replica
+	(*Catalog)(nil),                       // 51: hotsplit.Catalog
+	(*Database)(nil),                      // 52: hotsplit.Database
+	(*TableGroup)(nil),                    // 53: hotsplit.TableGroup
+	(*Table)(nil),                         // 54: hotsplit.Table
+	(*Column)(nil),                        // 55: hotsplit.Column
+	(*Index)(nil),                         // 56: hotsplit.Index
+	(*StoreStatistics)(nil),               // 57: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 58: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 59: hotsplit.PartitionLoad
+	(*StoreIdentity)(nil),                 // 60: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	48, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	49, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
 	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	49, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	50, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	50, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	48, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	51, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	52, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	50, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	51, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	51, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	49, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	52, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	53, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
 	18, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
 	19, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
 	20, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
 	21, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
 	22, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	53, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	54, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
 	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	53, // 15: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	54, // 16: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	55, // 17: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	54, // 15: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	55, // 16: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	56, // 17: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
 	25, // 18: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
 	26, // 19: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
 	27, // 20: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
 	1,  // 21: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
 	0,  // 22: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	56, // 23: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	57, // 24: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	57, // 23: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	58, // 24: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
 	4,  // 25: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
 	30, // 26: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
 	29, // 27: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
 	31, // 28: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	34, // 29: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	48, // 30: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	58, // 31: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	36, // 32: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	39, // 33: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	41, // 34: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	59, // 35: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	48, // 36: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	59, // 37: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	35, // 29: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	34, // 30: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	49, // 31: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	59, // 32: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	37, // 33: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	40, // 34: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	42, // 35: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	60, // 36: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	49, // 37: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	60, // 38: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -3998,7 +4107,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,8 @@ func (r *Router) ReleaseMemoryWhenIdle(ctx context.Context) {
 	ticker := time.NewTicker(idleCheckInterval)
 	defer ticker.Stop()
 	sample := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var allocatedAtRelease, statementsAtCheck uint64
+	var allocatedAtRelease uint64
+	totalsAtCheck := r.metrics.readTotals()
 	for {
 		select {
 		case <-ctx.Done():
@@ -31,13 +32,12 @@ func (r *Router) ReleaseMemoryWhenIdle(ctx context.Context) {
 		}
 		runtimemetrics.Read(sample)
 		allocated, totals := sample[0].Value.Uint64(), r.metrics.readTotals()
-		statementCount := totals.reads[len(totals.reads)-1] + totals.writes[len(totals.writes)-1]
-		if statementCount == statementsAtCheck && (allocatedAtRelease == 0 || allocated-allocatedAtRelease > minReleaseBytes) {
+		if totals.EqualVT(totalsAtCheck) && (allocatedAtRelease == 0 || allocated-allocatedAtRelease > minReleaseBytes) {
 			runtime.GC() // A sync.Pool keeps its contents through one collection.
 			debug.FreeOSMemory()
 			unmapExecutablePages()
 			allocatedAtRelease = allocated
 		}
-		statementsAtCheck = statementCount
+		totalsAtCheck = totals
 	}
 }

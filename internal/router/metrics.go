@@ -2,14 +2,13 @@ package router
 
 import (
 	"bytes"
-	"context"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hotsplit/hotsplit/internal/loadhistory"
 	"github.com/hotsplit/hotsplit/internal/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
@@ -47,28 +46,21 @@ const (
 
 var executionPathNames = [...]string{"cached", "engine"}
 
-// latencyBounds are the histogram's upper bounds, in seconds.
-var latencyBounds = []float64{.0001, .00025, .0005, .001, .002, .003, .005, .0075, .01, .015, .025, .05, .1, .25, .5, 1, 2, 5, 10}
-
-// metrics records every statement and summarizes each second.
+// metrics records every statement.
 type metrics struct {
 	durations *prometheus.HistogramVec
 	// histograms holds the children of durations, so that recording needs no lookup.
 	histograms [len(statementKindNames)][len(executionPathNames)]prometheus.Histogram
 	errors     *prometheus.CounterVec
 	errorCount atomic.Uint64
-
-	summary atomic.Pointer[Summary]
-	cancel  context.CancelFunc
-	running sync.WaitGroup
 }
 
-func startMetrics() *metrics {
+func newMetrics() *metrics {
 	m := &metrics{
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "hotsplit_router_statement_duration_seconds",
 			Help:    "Time to run a statement, by first keyword and by whether a cached plan or the SQL engine ran it.",
-			Buckets: latencyBounds,
+			Buckets: loadhistory.LatencyBounds,
 		}, []string{"kind", "path"}),
 		errors: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "hotsplit_router_statement_errors_total",
@@ -80,16 +72,7 @@ func startMetrics() *metrics {
 			m.histograms[kind][path] = m.durations.WithLabelValues(kindName, pathName).(prometheus.Histogram)
 		}
 	}
-	m.summary.Store(&Summary{})
-	ctx, cancel := context.WithCancel(context.Background())
-	m.cancel = cancel
-	m.running.Go(func() { m.updateSummaries(ctx) })
 	return m
-}
-
-func (m *metrics) close() {
-	m.cancel()
-	m.running.Wait()
 }
 
 func (m *metrics) register(

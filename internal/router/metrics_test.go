@@ -1,11 +1,15 @@
 package router
 
 import (
-	"math"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/loadhistory"
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 )
 
@@ -17,29 +21,27 @@ func TestClassifyStatement(t *testing.T) {
 	}
 }
 
-func TestSummaryCoversTheLastSecond(t *testing.T) {
+func TestReportsCountEachStatementOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := startMetrics()
-		defer m.close()
+		m := newMetrics()
+		var reports []*protocol.RouterReport
+		stop := startReporter(m, "router:1", func(_ context.Context, report *protocol.RouterReport) error {
+			reports = append(reports, report)
+			return nil
+		})
 		synctest.Wait()
-		for range 98 {
-			m.recordStatement(classifyStatement([]byte("SELECT")), pathCached, 1500*time.Microsecond, nil)
-		}
-		for range 2 {
-			m.recordStatement(classifyStatement([]byte("SELECT")), pathEngine, 40*time.Millisecond, nil)
-		}
-		m.recordStatement(classifyStatement([]byte("COMMIT")), pathCached, time.Minute, sqlerror.New(sqlerror.Retryable, "conflict"))
-		time.Sleep(summaryInterval + time.Millisecond)
-		summary := m.summary.Load()
-		if reads := summary.Reads; reads.StatementsPerSecond != 100 || math.Abs(reads.P50Milliseconds-1.51) > 0.01 || math.Abs(reads.P99Milliseconds-37.5) > 0.01 {
-			t.Errorf("reads: %+v", reads)
-		}
-		if summary.Writes != (LatencySummary{1, 10_000, 10_000}) || summary.ErrorsPerSecond != 1 {
-			t.Errorf("writes and errors: %+v", summary)
-		}
-		time.Sleep(summaryInterval)
-		if summary := m.summary.Load(); *summary != (Summary{}) {
-			t.Errorf("idle second: %+v", summary)
-		}
+		m.recordStatement(classifyStatement([]byte("SELECT")), pathCached, 1500*time.Microsecond, nil)
+		m.recordStatement(classifyStatement([]byte("SELECT")), pathEngine, 1600*time.Microsecond, nil)
+		conflict := sqlerror.New(sqlerror.Retryable, "conflict")
+		m.recordStatement(classifyStatement([]byte("COMMIT")), pathCached, time.Minute, conflict)
+		time.Sleep(idleReportPeriod*reportInterval + time.Millisecond)
+		stop()
+
+		expected := loadhistory.NewStatementCounts()
+		expected.Reads[4], expected.Writes[len(loadhistory.LatencyBounds)], expected.ErrorCount = 2, 1, 1
+		require.Len(t, reports, 4, "start, statements, idle, stop")
+		require.True(t, expected.EqualVT(reports[1].Statements), reports[1])
+		require.Nil(t, reports[2].Statements)
+		require.True(t, reports[3].IsStopping)
 	})
 }

@@ -107,8 +107,10 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	kills := startKillListener(ctx, controller, engine)
 	r.closers = append(r.closers, kills.close)
 	plans := fastpath.NewCache(engine, kv, watcher)
-	r.metrics = startMetrics()
-	r.closers = append(r.closers, r.metrics.close)
+	r.metrics = newMetrics()
+	// A report that times out must not make the other calls look for a new leader.
+	sendReport := controlclient.New(pool, controller.GetAddresses()).ReportRouter
+	r.closers = append(r.closers, startReporter(r.metrics, getReportedAddress(config.Listener), sendReport))
 	memory := memorybudget.New(cmp.Or(config.MemoryBytes, 1<<30))
 	stopRefusing()
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
@@ -136,13 +138,6 @@ func (r *Router) CheckReady() error {
 		return errors.New("router is shutting down")
 	}
 	return nil
-}
-
-// GetSummary returns the rates and latencies of the last complete second.
-func (r *Router) GetSummary() Summary {
-	summary := *r.metrics.summary.Load()
-	summary.ConnectionCount = r.server.GetConnectionCount()
-	return summary
 }
 
 // Drain stops accepting clients and waits, until ctx ends, for the running

@@ -1,4 +1,7 @@
-// Drawing and formatting that the charts share.
+// Drawing that the charts share. A period has startTime, endTime and the samples between them.
+
+// The width of the labels to the left of the charts over time.
+export const axisWidth = 56;
 
 export function getColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
@@ -30,16 +33,24 @@ export function drawLine(context, points, color, { lineWidth = 1, dash = [] } = 
   context.stroke();
 }
 
-// The width of the labels to the left of the charts over time.
-export const axisWidth = 112;
+// Returns the function that maps a time to its horizontal position.
+export function createTimeScale({ startTime, endTime }, width) {
+  return (time) => {
+    const fraction = Math.min(1, Math.max(0, (time - startTime) / (endTime - startTime)));
+    return axisWidth + fraction * (width - axisWidth);
+  };
+}
 
-// Returns the horizontal scale of the charts over time. It ends at the last
-// snapshot and grows with the history.
-export function createTimeScale(history, width) {
-  const minDuration = 15_000;
-  const endTime = history.at(-1).time;
-  const duration = Math.max(minDuration, endTime - history[0].time);
-  return { endTime, duration, getX: (time) => width - ((endTime - time) / duration) * (width - axisWidth) };
+// Shades the parts of a period that none of samples covers.
+export function drawGaps(context, period, samples, getX, top, bottom) {
+  let left = axisWidth;
+  for (const { startTime, endTime } of [...samples, { startTime: period.endTime }]) {
+    const gapWidth = getX(startTime) - left;
+    context.fillStyle = getColor("gap");
+    context.fillRect(left, top, gapWidth, bottom - top);
+    if (gapWidth > 50) drawText(context, "no data", left + gapWidth / 2, bottom - 10, "muted", "center");
+    left = getX(endTime);
+  }
 }
 
 // Shows the text that describe(x, y) returns while the pointer is over canvas.
@@ -49,20 +60,7 @@ export function attachTooltip(canvas, describe) {
   canvas.onpointermove = (event) => {
     tooltip.textContent = describe(event.offsetX, event.offsetY) ?? "";
     tooltip.hidden = tooltip.textContent === "";
-    tooltip.style.left = `${Math.min(event.clientX + 14, innerWidth - tooltip.offsetWidth - 8)}px`;
+    tooltip.style.left = `${Math.max(0, Math.min(event.clientX + 14, innerWidth - tooltip.offsetWidth - 8))}px`;
     tooltip.style.top = `${event.clientY + 14}px`;
   };
-}
-
-export function formatNumber(number) {
-  return Math.round(number).toLocaleString("en-US");
-}
-
-export function formatCount(count, noun) {
-  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
-}
-
-export function formatBytes(byteCount) {
-  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
-  return `${(byteCount / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
 }

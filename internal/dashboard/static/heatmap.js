@@ -1,11 +1,15 @@
 // The heat map: time runs to the right and the hash space downward. One value
-// has no width in the hash space, so each hot value gets a magnified strip in
-// which the position is the hash of the second column. A strip is coloured by
-// the share of the whole value, which a split does not change.
+// has no width in the hash space, so each hot value gets a magnified strip with
+// a stripe for each of its partitions. A strip is coloured by the share of the
+// whole value, which a split does not change.
 
-import { attachTooltip, axisWidth, createTimeScale, drawLine, drawText, formatBytes, formatCount, formatNumber, getColor, prepareCanvas } from "./canvas.js";
+import {
+  attachTooltip, axisWidth, createTimeScale, drawGaps, drawLine, drawText, getColor, prepareCanvas,
+} from "./canvas.js";
+import { getEventTime, isHighlighted, listPeakValues } from "./data.js";
+import { formatCount, formatNumber, formatShare, formatTime } from "./format.js";
 
-const hashDigitCount = 16;
+const positionCount = 2 ** 16;
 const maxMagnifiedCount = 4;
 const markerHeight = 18;
 const rateColors = [[18, 25, 46], [38, 62, 130], [74, 111, 196], [176, 206, 255]];
@@ -25,134 +29,112 @@ function interpolateColor(colors, fraction) {
   return `rgb(${low.map((channel, index) => channel + (high[index] - channel) * (position % 1))})`;
 }
 
-function getFirstHash(boundary) {
-  return boundary.slice(0, hashDigitCount).padEnd(hashDigitCount, "0");
-}
-
-function getHashFraction(digits) {
-  return parseInt(digits.slice(0, 8).padEnd(8, "0"), 16) / 2 ** 32;
-}
-
-// Returns the labels of the most recently highlighted values, by first hash.
-function findMagnifiedValues(history) {
-  const labels = new Map();
-  for (const snapshot of history.toReversed()) {
-    for (const value of snapshot.hotValues) {
-      const hash = getFirstHash(value.prefix);
-      if (value.isHighlighted && value.groupID === snapshot.groupID && !labels.has(hash) && labels.size < maxMagnifiedCount) {
-        labels.set(hash, value.label);
-      }
-    }
-  }
-  return labels;
-}
-
-function createHashScale(hashes, top, height) {
-  const stripHeight = height * Math.min(0.42, 0.64 / Math.max(1, hashes.length));
-  const getY = (boundary) => {
-    const firstHash = getFirstHash(boundary);
-    let y = top + getHashFraction(firstHash) * (height - stripHeight * hashes.length);
-    for (const hash of hashes) {
-      if (hash < firstHash) y += stripHeight;
-      if (hash === firstHash) y += stripHeight * getHashFraction(boundary.slice(hashDigitCount));
-    }
-    return y;
-  };
-  return { getY, stripHeight };
+// Returns the strips of the hottest values, and the function that maps a band's start to its top.
+function layOutStrips(samples, groupID, height) {
+  const highlighted = samples.map(({ values }) => ({ values: values.filter(isHighlighted) }));
+  const values = listPeakValues(highlighted, groupID).slice(0, maxMagnifiedCount);
+  values.sort((a, b) => (a.hashes < b.hashes ? -1 : 1));
+  const stripHeight = height * Math.min(0.42, 0.64 / Math.max(1, values.length));
+  const getTop = (position, stripCount) => Math.round(
+    markerHeight + (position / positionCount) * (height - stripHeight * values.length) + stripHeight * stripCount);
+  const strips = values.map(({ hashes, label }, index) => {
+    const position = parseInt(hashes.slice(0, 4).padEnd(4, "0"), 16);
+    return { hashes, label, position, top: getTop(position, index), bottom: getTop(position, index + 1) };
+  });
+  return { strips, getY: (position) => getTop(position, strips.filter((strip) => strip.position < position).length) };
 }
 
 // The brightest colour is at least several times the mean, so that even traffic
 // does not look hot.
-function findMaximumRate(history) {
-  let maximum = 50;
-  for (const { bands } of history) {
-    const rates = bands.map((band) => band.requestsPerSecond);
-    maximum = Math.max(maximum, ...rates, (3 * rates.reduce((sum, rate) => sum + rate, 0)) / Math.max(1, rates.length));
-  }
-  return maximum;
+function findMaximumRate(groups) {
+  const getMean = (rates) => rates.reduce((sum, rate) => sum + rate, 0) / Math.max(1, rates.length);
+  return Math.max(50, ...groups.map(({ bandRates }) => Math.max(...bandRates, 3 * getMean(bandRates))));
 }
 
-function drawStripLabel(context, label, top, height) {
-  const x = axisWidth - 8;
-  drawLine(context, [[x + 4, top + 1], [x, top + 1], [x, top + height - 1], [x + 4, top + height - 1]], "hot", { lineWidth: 1.5 });
-  while (label.length > 1 && context.measureText(label).width > x - 8) {
-    label = `${label.slice(0, Math.min(40, label.length - 2))}…`;
+// A label that is too long loses its middle, because keys such as UUIDs may differ at either end.
+function drawStripLabel(context, { label, top, bottom }, width) {
+  const x = axisWidth - 6;
+  drawLine(context, [[x + 4, top + 1], [x, top + 1], [x, bottom - 1], [x + 4, bottom - 1]], "hot", { lineWidth: 1.5 });
+  let text = label;
+  for (let count = label.length >> 1; count > 0 && context.measureText(text).width > width - axisWidth - 16; count--) {
+    text = `${label.slice(0, count)}…${label.slice(-count)}`;
   }
-  drawText(context, label, x - 6, top + height / 2, "hot", "right");
-}
-
-function drawEventMarkers(context, events, timeScale, height) {
-  let labelEnd = 0;
-  let lastMark;
-  for (const event of events) {
-    const x = timeScale.getX(event.time);
-    if (x < axisWidth || x > timeScale.getX(timeScale.endTime)) continue;
-    if (event.kind !== "split") {
-      drawLine(context, [[x, markerHeight - 7], [x, markerHeight - 2]], event.kind === "merge" ? "write" : "read");
-      lastMark = { x, kind: event.kind };
-    } else if (x - 30 > labelEnd) {
-      drawLine(context, [[x, 2], [x, height]], "text", { dash: [3, 3] });
-      drawText(context, "split", x - 5, 7, "text", "right");
-      labelEnd = x;
-    }
-  }
-  if (lastMark?.x > labelEnd) {
-    drawText(context, lastMark.kind === "merge" ? "merges" : "moves", lastMark.x + 6, markerHeight - 6, lastMark.kind === "merge" ? "write" : "read");
-  }
-}
-
-// Draws the history of one table group and returns the rate of the brightest colour.
-export function drawHeatMap(canvas, history, events) {
-  const { context, width, height } = prepareCanvas(canvas);
-  const timeScale = createTimeScale(history, width);
-  const { groupID } = history.at(-1);
-  const snapshots = history.filter((snapshot) => snapshot.groupID === groupID);
-  const magnified = findMagnifiedValues(snapshots);
-  const { getY, stripHeight } = createHashScale([...magnified.keys()], markerHeight, height - markerHeight);
-  const maximumRate = findMaximumRate(snapshots);
-
-  const drawColumn = ({ bands, hotValues }, left, right) => {
-    const fillRow = (color, top, bottom) => {
-      context.fillStyle = color;
-      // Columns overlap by a pixel, so that fractional zoom leaves no seams.
-      context.fillRect(left - 1, top, right - left + 1, bottom - top >= 4 ? bottom - top - 1 : bottom - top);
-    };
-    const tops = [...bands.map((band) => Math.round(getY(band.start))), height];
-    bands.forEach((band, index) => fillRow(interpolateColor(rateColors, band.requestsPerSecond / maximumRate), tops[index], tops[index + 1]));
-    for (const hash of magnified.keys()) {
-      const share = hotValues.find((value) => value.groupID === groupID && getFirstHash(value.prefix) === hash)?.share ?? 0;
-      const [stripTop, stripBottom] = [getY(hash), getY(hash) + stripHeight].map(Math.round);
-      const edges = [stripTop, ...tops.filter((top) => top > stripTop && top < stripBottom), stripBottom];
-      fillRow(getColor("page"), stripTop, stripBottom);
-      edges.slice(1).forEach((bottom, index) => {
-        const gap = bottom - edges[index] >= 8 && bottom < stripBottom ? 1 : 0;
-        fillRow(interpolateColor(shareColors, share / fullShare), edges[index], bottom - gap);
-      });
-    }
-  };
-
   context.fillStyle = getColor("page");
-  context.fillRect(axisWidth, markerHeight, width, height);
-  // A column per pixel or two bounds the work for a long history.
-  let right = width;
-  for (let index = history.length - 1; index > 0; index--) {
-    const left = Math.round(timeScale.getX(history[index - 1].time));
-    if (right - left < 2) continue;
-    if (history[index].groupID === groupID) drawColumn(history[index], left, right);
-    right = left;
+  context.fillRect(axisWidth + 3, top + 3, context.measureText(text).width + 8, 16);
+  drawText(context, text, axisWidth + 7, top + 11, "hot");
+}
+
+function drawEventMarkers(context, { samples, startTime, endTime }, groupID, getX, height) {
+  let labelEnd = 0;
+  for (const sample of samples) {
+    if (sample.moveCount > 0) {
+      const y = markerHeight - 3;
+      drawLine(context, [[getX(sample.startTime), y], [getX(sample.endTime), y]], "read", { lineWidth: 3 });
+    }
+    for (const event of sample.events) {
+      const time = getEventTime(event);
+      if (event.kind !== "split" || event.groupId !== groupID || time < startTime || time > endTime) continue;
+      if (getX(time) - 30 < labelEnd) continue;
+      labelEnd = getX(time);
+      drawLine(context, [[labelEnd, 2], [labelEnd, height]], "text", { dash: [3, 3] });
+      drawText(context, "split", labelEnd - 5, 6, "text", "right");
+    }
   }
-  for (const [hash, label] of magnified) {
-    drawStripLabel(context, label, getY(hash), stripHeight);
+}
+
+// Draws one table group and returns the rate of the brightest colour.
+export function drawHeatMap(canvas, period, groupID) {
+  const { context, width, height } = prepareCanvas(canvas);
+  const getX = createTimeScale(period, width);
+  const findGroup = ({ groups }) => groups.find((group) => group.groupId === groupID);
+  const findValue = ({ values }, { hashes }) =>
+    values.find((value) => value.groupId === groupID && value.hashes === hashes);
+  const samples = period.samples.filter(findGroup);
+  const { strips, getY } = layOutStrips(samples, groupID, height - markerHeight);
+  const maximumRate = findMaximumRate(samples.map(findGroup));
+
+  for (const sample of samples) {
+    const [left, right] = [Math.floor(getX(sample.startTime)), Math.ceil(getX(sample.endTime))];
+    const fillRow = (color, top, bottom, isSeparated = bottom - top >= 4) => {
+      context.fillStyle = color;
+      context.fillRect(left, top, right - left, bottom - top - (isSeparated ? 1 : 0));
+    };
+    const { bandStarts, bandRates } = findGroup(sample);
+    const tops = [...bandStarts.map(getY), height];
+    fillRow("black", markerHeight, height, false);
+    bandRates.forEach((rate, index) => {
+      fillRow(interpolateColor(rateColors, rate / maximumRate), tops[index], tops[index + 1]);
+    });
+    for (const strip of strips) {
+      const { share = 0, partitionCount = 1 } = findValue(sample, strip) ?? {};
+      const stripeCount = Math.min(partitionCount, strip.bottom - strip.top);
+      const getEdge = (index) => Math.round(strip.top + ((strip.bottom - strip.top) * index) / stripeCount);
+      fillRow("black", strip.top, strip.bottom, false);
+      for (let index = 0; index < stripeCount; index++) {
+        fillRow(interpolateColor(shareColors, share / fullShare), getEdge(index), getEdge(index + 1));
+      }
+    }
   }
-  drawEventMarkers(context, events.filter((event) => event.groupID === groupID && !event.error && event.kind !== "schema"), timeScale, height);
-  drawText(context, "hash 00…", axisWidth - 14, markerHeight + 6, "muted", "right");
-  drawText(context, "ff…", axisWidth - 14, height - 6, "muted", "right");
+  drawGaps(context, period, samples, getX, markerHeight, height);
+  drawEventMarkers(context, period, groupID, getX, height);
+  strips.forEach((strip) => drawStripLabel(context, strip, width));
+  drawText(context, "00…", axisWidth - 10, markerHeight + 6, "muted", "right");
+  drawText(context, "ff…", axisWidth - 10, height - 6, "muted", "right");
 
   attachTooltip(canvas, (x, y) => {
-    const band = snapshots.find((snapshot) => timeScale.getX(snapshot.time) >= x)?.bands.findLast((other) => getY(other.start) <= y);
-    if (!band || x < timeScale.getX(history[0].time)) return null;
-    const note = band.partitionCount > 1 ? `, the busiest of ${formatCount(band.partitionCount, "partition")}` : "";
-    return `p${band.partitionID}${note}\n${formatNumber(band.requestsPerSecond)} requests/s\n${formatBytes(band.sizeBytes)}, led by store ${band.leaderStoreID}`;
+    const sample = samples.find(({ startTime, endTime }) => getX(startTime) <= x && x < getX(endTime));
+    if (!sample) return null;
+    const time = formatTime(sample.startTime);
+    if (y < markerHeight) return `${time}\n${formatNumber(sample.moveCount)} moves and merges`;
+    const strip = strips.find(({ top, bottom }) => top <= y && y < bottom);
+    const value = strip && findValue(sample, strip);
+    if (strip) {
+      return value && `${time}\n${value.label}\n` +
+        `${formatShare(value.share)} of the load in ${formatCount(value.partitionCount, "partition")}`;
+    }
+    const { bandStarts, bandRates } = findGroup(sample);
+    const rate = bandRates[bandStarts.findLastIndex((start) => getY(start) <= y)] ?? 0;
+    return `${time}\n${formatNumber(rate)} requests/s on the stripe's busiest partition`;
   });
   return maximumRate;
 }

@@ -1,72 +1,144 @@
-// Polls the node, keeps the recent snapshots and redraws the page.
+// Polls the node and redraws the page.
 
-import { formatCount, formatNumber } from "./canvas.js";
-import { drawLineChart, drawStoreChart, getLoadRatio } from "./charts.js";
+import { axisWidth } from "./canvas.js";
+import { drawLineChart, drawStoreChart } from "./charts.js";
+import { fetchMessage, History, listPeakValues, selectBusiestGroup } from "./data.js";
+import { setContent } from "./dom.js";
+import { formatCompactNumber, formatNumber, formatTime } from "./format.js";
 import { drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
-import { setContent, showActivity, showAlert, showGroups, showHotValues, showSummary } from "./panels.js";
+import { showEvents, showGroups, showHotValues, showOperators, showStores } from "./panels.js";
+import { listAlerts, showAlerts, showSummary } from "./summary.js";
+import { changeView, readView } from "./view.js";
 
-const historyMilliseconds = 180_000;
-const retryMilliseconds = 1000;
-const requestTimeoutMilliseconds = 10_000;
+const pollMilliseconds = 500;
+// The controller takes a sample each second. Without a new one for this long, the present is unknown.
+const staleMilliseconds = 2500;
 
-const history = [];
-const eventsByID = new Map();
-let requestedGroupID = "";
+const getElement = (id) => document.getElementById(id);
 
-function recordSnapshot(snapshot) {
-  if (snapshot.time === history.at(-1)?.time) return;
-  // The clock of the node was set back.
-  if (snapshot.time < history.at(-1)?.time) history.length = 0;
-  history.push(snapshot);
-  const oldestTime = snapshot.time - historyMilliseconds;
-  while (history[0].time < oldestTime) history.shift();
-  snapshot.events.forEach((event) => eventsByID.set(event.id, event));
-  eventsByID.forEach((event, id) => event.time < oldestTime && eventsByID.delete(id));
+let view = readView();
+let history = new History(view.duration);
+let overview = null;
+// When the newest sample arrived, by this computer's clock, which may differ from the cluster's.
+let arrivalTime = Date.now();
+let failureMessage = "";
+let groupID;
+
+function isStale() {
+  return failureMessage !== "" || Date.now() - arrivalTime > staleMilliseconds;
 }
 
-function drawCharts() {
-  if (history.length === 0) return;
-  const getCanvas = (id) => document.getElementById(id);
-  setContent("rate-maximum", `${formatNumber(drawHeatMap(getCanvas("heat-map"), history, [...eventsByID.values()]))} requests/s`);
-  drawLineChart(getCanvas("ratio-chart"), history, {
-    series: [["hot", getLoadRatio]], minimum: 1, step: 1, formatValue: (ratio) => `${ratio}×`,
+function getClusterTime() {
+  return overview ? overview.sample.endTime + (isStale() ? Date.now() - arrivalTime : 0) : Date.now();
+}
+
+function getPeriod() {
+  const endTime = view.endTime || getClusterTime();
+  const startTime = endTime - view.duration;
+  return { startTime, endTime, samples: history.samples.filter((sample) => sample.endTime > startTime) };
+}
+
+function drawTimeline(period) {
+  const hasLoad = (sample) => sample.hasLoad;
+  setContent("rate-maximum", `${formatNumber(drawHeatMap(getElement("heat-map"), period, groupID))} requests/s`);
+  drawLineChart(getElement("rate-chart"), period, {
+    series: [
+      ["writes/s", "write", (sample) => (sample.hasLoad ? sample.writesPerSecond : null)],
+      ["reads/s", "read", (sample) => (sample.hasLoad ? sample.readsPerSecond : null)],
+      ["failed statements/s", "error", (sample) => sample.errorsPerSecond || null],
+    ],
+    minimum: 0, minRange: 10, formatValue: formatCompactNumber, isMeasured: hasLoad,
   });
-  drawLineChart(getCanvas("latency-chart"), history, {
-    series: [["write", ({ latency }) => latency?.writeP99 || null], ["read", ({ latency }) => latency?.readP99 || null]],
-    minimum: 0, step: 10, formatValue: (milliseconds) => `${milliseconds} ms`, hasTimeLabels: true,
+  drawLineChart(getElement("ratio-chart"), period, {
+    series: [["busiest store", "hot", (sample) => sample.loadRatio || null]],
+    minimum: 1, minRange: 1, formatValue: (ratio) => `${formatCompactNumber(ratio)}×`, isMeasured: hasLoad,
   });
-  drawStoreChart(getCanvas("store-chart"), history.at(-1));
+  drawLineChart(getElement("latency-chart"), period, {
+    series: [["write", "write", ({ writeP99 }) => writeP99 || null], ["read", "read", ({ readP99 }) => readP99 || null]],
+    minimum: 0, minRange: 10, isMeasured: () => true, hasTimeLabels: true,
+    formatValue: (milliseconds) => milliseconds < 1000
+      ? `${formatCompactNumber(milliseconds)} ms` : `${formatCompactNumber(milliseconds / 1000)} s`,
+  });
 }
 
-function describeReplication({ unavailableCount, underReplicatedCount }) {
-  if (unavailableCount > 0) return `${formatCount(unavailableCount, "partition")} without a leader or a majority of working replicas`;
-  return underReplicatedCount > 0 ? `${formatCount(underReplicatedCount, "partition")} with a missing replica` : "";
+// A live view has the figures of the current sample, and a past one the peaks of its period.
+function showFigures(samples, prefix) {
+  const showPeak = (id, field, format) => {
+    const peak = Math.max(0, ...samples.map((sample) => sample[field]));
+    setContent(id, peak > 0 ? prefix + format(peak) : "");
+  };
+  showPeak("load-ratio", "loadRatio", (ratio) => `${ratio.toFixed(2)}×`);
+  showPeak("write-latency", "writeP99", (milliseconds) => `write ${milliseconds.toFixed(1)} ms`);
+  showPeak("read-latency", "readP99", (milliseconds) => `read ${milliseconds.toFixed(1)} ms`);
+  const values = samples.some((sample) => sample.hasLoad) ? listPeakValues(samples, groupID) : null;
+  showHotValues(values, `${prefix}share of the cluster's load`);
 }
 
-async function pollSnapshot() {
-  let delay = retryMilliseconds;
+function renderPage() {
+  const current = isStale() ? null : overview;
+  const staleMessage = overview ? `Not updating since ${formatTime(overview.sample.endTime)}.` : "Not updating.";
+  showSummary(current, groupID);
+  showAlerts(current ? listAlerts(current) : [`${staleMessage} ${failureMessage}`]);
+  if (!overview) return;
+  const period = getPeriod();
+  const stores = current && !current.isCollectingReports ? current.stores : [];
+  getElement("live").ariaPressed = view.endTime === 0;
+  showGroups(overview.groupNames, groupID, view.groupID);
+  if (view.endTime) showFigures(period.samples, "peak ");
+  else showFigures(current ? [current.sample] : [], "");
+  showStores(stores);
+  showOperators(current);
+  showEvents(overview);
+  drawStoreChart(getElement("store-chart"), stores);
+  drawTimeline(period);
+}
+
+async function updatePage() {
   try {
-    // location.origin has no credentials, which fetch refuses in a URL.
-    const url = new URL(`snapshot?group=${encodeURIComponent(requestedGroupID)}`, location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
-    if (!response.ok) throw new Error(await response.text());
-    const snapshot = await response.json();
-    delay = snapshot.pollMilliseconds;
-    recordSnapshot(snapshot);
-    showAlert(describeReplication(snapshot));
-    showSummary(snapshot);
-    showGroups(snapshot, requestedGroupID);
-    showHotValues(snapshot);
-    showActivity(snapshot);
-    drawCharts();
+    const latest = await fetchMessage("overview");
+    const responseTime = Date.now();
+    await history.fetchSamples(view.endTime || latest.sample.endTime);
+    if (latest.sample.endTime !== overview?.sample.endTime) arrivalTime = responseTime;
+    [overview, failureMessage] = [latest, ""];
+    const groupIDs = Object.keys(overview.groupNames).map(Number);
+    groupID = groupIDs.includes(view.groupID) ? view.groupID : selectBusiestGroup(history.samples, groupIDs, groupID);
   } catch (error) {
-    showAlert(`Not updating: ${error.message}`);
+    failureMessage = error.message;
   }
-  setTimeout(pollSnapshot, delay);
+  renderPage();
 }
 
-document.getElementById("rate-scale").style.background = rateGradient;
-document.getElementById("share-scale").style.background = shareGradient;
-document.getElementById("group").onchange = (event) => (requestedGroupID = event.target.value);
-addEventListener("resize", drawCharts);
-pollSnapshot();
+function pollNode() {
+  updatePage().finally(() => setTimeout(pollNode, pollMilliseconds));
+}
+
+// Shows the period that ends at endTime, or the live one if that is not in the past.
+function showPeriod(endTime, duration = view.duration) {
+  changeView({ duration, endTime: endTime < getClusterTime() ? endTime : 0 });
+}
+
+getElement("rate-scale").style.background = rateGradient;
+getElement("share-scale").style.background = shareGradient;
+getElement("duration").value = view.duration / 1000;
+getElement("duration").onchange = ({ target }) => changeView({ duration: 1000 * target.value });
+getElement("group").onchange = ({ target }) => changeView({ groupID: Number(target.value) });
+getElement("earlier").onclick = () => showPeriod(getPeriod().endTime - view.duration / 2);
+getElement("later").onclick = () => showPeriod(getPeriod().endTime + view.duration / 2);
+getElement("live").onclick = () => changeView({ endTime: 0 });
+for (const canvas of document.querySelectorAll("#timeline canvas")) {
+  canvas.ondblclick = ({ offsetX }) => {
+    const time = getPeriod().startTime + (view.duration * (offsetX - axisWidth)) / (canvas.clientWidth - axisWidth);
+    const duration = view.duration > 900_000 ? 900_000 : 60_000;
+    showPeriod(time + duration / 2, duration);
+  };
+}
+addEventListener("hashchange", () => {
+  view = readView();
+  history = new History(view.duration);
+  getElement("duration").value = view.duration / 1000;
+  updatePage();
+});
+addEventListener("resize", () => overview && renderPage());
+// A request that hangs must not leave old figures on the page.
+setInterval(() => isStale() && renderPage(), pollMilliseconds);
+pollNode();

@@ -1,15 +1,11 @@
-// The parts of the page that are text. Strings from the cluster reach the
-// document only through createElement and textContent, so they are never markup.
+// The lists beside the charts.
 
-import { formatCount, formatNumber } from "./canvas.js";
-import { getLoadRatio, isRunning } from "./charts.js";
-
-function createElement(tagName, className, ...children) {
-  const element = document.createElement(tagName);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
+import { describeStore } from "./charts.js";
+import { getEventTime, isHighlighted } from "./data.js";
+import { createElement, setContent, setRows } from "./dom.js";
+import { formatNumber, formatShare, formatTime } from "./format.js";
+import { describeSpread } from "./summary.js";
+import { formatLocation } from "./view.js";
 
 function createBar(fraction) {
   const fill = createElement("i", "");
@@ -17,89 +13,70 @@ function createBar(fraction) {
   return createElement("div", "bar", fill);
 }
 
-export function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+function createRow(className, title, note, detail, ...others) {
+  return createElement("li", className,
+    createElement("div", "", createElement("span", "", title), createElement("span", "note", note)),
+    createElement("small", "", detail), ...others);
 }
 
-function formatShare(share) {
-  return `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
-}
-
-function describeSpread(value) {
-  return `${formatCount(value.partitionCount, "partition")} on ${formatCount(value.storeCount, "store")}`;
-}
-
-function describeCluster(snapshot) {
-  const highlighted = snapshot.hotValues.filter((value) => value.isHighlighted);
-  const [hottest] = highlighted;
-  if (snapshot.groups.length === 0) return ["No tables yet."];
-  if (getLoadRatio(snapshot) === null) return ["The cluster is idle."];
-  if (!hottest) return ["No value is hot."];
-  let outcome = hottest.partitionCount > 1 ? `. It is split into ${describeSpread(hottest)}.` : `, all in ${describeSpread(hottest)}.`;
-  if (hottest.isUnsplittable) outcome = ". It is a whole partition key and cannot be split.";
-  return [createElement("b", "", hottest.label), ` has ${formatShare(hottest.share)} of the load${outcome}`];
-}
-
-export function showSummary(snapshot) {
-  setContent("headline", ...describeCluster(snapshot));
-  setContent("write-rate", formatNumber(snapshot.writesPerSecond));
-  setContent("read-rate", formatNumber(snapshot.readsPerSecond));
-  setContent("partition-count", formatNumber(snapshot.partitionCount));
-  setContent("store-count", `${snapshot.stores.filter(isRunning).length}/${snapshot.stores.length}`);
-  const ratio = getLoadRatio(snapshot);
-  setContent("load-ratio", ratio === null ? "" : `${ratio.toFixed(2)}×`);
-  const { latency } = snapshot;
-  setContent("latency-note", latency ? "of statements on this router" : "Open a router's dashboard to see latency.");
-  setContent("write-latency", latency?.writeP99 ? `write ${latency.writeP99.toFixed(1)} ms` : "");
-  setContent("read-latency", latency?.readP99 ? `read ${latency.readP99.toFixed(1)} ms` : "");
-}
-
-export function showAlert(message) {
-  setContent("alert", message);
-  document.getElementById("alert").hidden = message === "";
-}
-
-// Replacing the options would close an open menu, so it is done only on a change.
-export function showGroups({ groups, groupID }, requestedGroupID) {
+export function showGroups(groupNames, groupID, requestedID) {
+  const isRequested = requestedID in groupNames;
+  const automaticName = !isRequested && groupID in groupNames ? `${groupNames[groupID]} (automatic)` : "automatic";
+  setContent("group", new Option(automaticName, ""),
+    ...Object.entries(groupNames).map(([id, name]) => new Option(name, id)));
   const select = document.getElementById("group");
-  const busiestName = requestedGroupID ? "" : groups.find((group) => group.id === groupID)?.name;
-  const options = [new Option(busiestName ? `${busiestName} (busiest)` : "busiest table group", ""), ...groups.map((group) => new Option(group.name, group.id))];
-  const describe = (list) => JSON.stringify([...list].map((option) => [option.value, option.text]));
-  if (describe(options) !== describe(select.options)) {
-    select.replaceChildren(...options);
-    select.value = groups.some((group) => String(group.id) === requestedGroupID) ? requestedGroupID : "";
+  const value = isRequested ? String(requestedID) : "";
+  // An assignment would move the highlight of an open menu.
+  if (select.value !== value) select.value = value;
+}
+
+export function showStores(stores) {
+  setRows("stores", stores.map(describeStore).map(([title, detail]) => createRow("", title, "", detail)), "Unknown.");
+}
+
+// The hashes of the listed values, in their order.
+let listedHashes = [];
+
+// values is null if they are unknown.
+export function showHotValues(values, note) {
+  const selection = getSelection();
+  const rows = [...(values ?? [])];
+  // Values with similar shares would swap rows under the selection.
+  if (!selection.isCollapsed && selection.containsNode(document.getElementById("hot-values"), true)) {
+    const order = [...listedHashes, ...rows.map((value) => value.hashes)];
+    rows.sort((a, b) => order.indexOf(a.hashes) - order.indexOf(b.hashes));
   }
+  listedHashes = rows.map((value) => value.hashes);
+  setContent("hot-value-note", note);
+  setRows("hot-values", rows.map((value) => {
+    const bar = createBar(value.share);
+    bar.classList.toggle("hot", isHighlighted(value));
+    const detail = value.isUnsplittable ? "cannot be split" : describeSpread(value);
+    return createRow("", value.label, formatShare(value.share), detail, bar);
+  }), values ? "No value has a noticeable share." : "Unknown.");
 }
 
-function setRows(id, rows, emptyText) {
-  setContent(id, ...(rows.length > 0 || !emptyText ? rows : [createElement("li", "empty", emptyText)]));
+function createEventRow(event, title) {
+  const className = event.error ? "failed" : event.kind === "split" ? "split" : "";
+  return createRow(className, title, formatTime(getEventTime(event)), event.error || event.reason);
 }
 
-export function showHotValues({ hotValues }) {
-  setRows("hot-values", hotValues.map((value) => createElement("li", value.isHighlighted ? "hot" : "",
-    createElement("div", "",
-      createElement("span", "", value.label),
-      createElement("small", "", value.isUnsplittable ? "cannot be split" : describeSpread(value)),
-      createElement("span", "value", formatShare(value.share))),
-    createBar(value.share))), "No value has a noticeable share.");
+export function showEvents({ latestEvents, majorEvents }) {
+  const latestRows = latestEvents.toReversed().map((event) => createEventRow(event, event.description));
+  setRows("events", latestRows, "Nothing has happened yet.");
+  setRows("major-events", majorEvents.toReversed().map((event) => {
+    const link = createElement("a", "", event.description);
+    link.href = formatLocation({ groupID: event.groupId, duration: 60_000, endTime: getEventTime(event) + 40_000 });
+    return createEventRow(event, link);
+  }), "None.");
 }
 
-function createActivityRow(className, description, reason, note) {
-  const row = createElement("li", className,
-    createElement("div", "", createElement("span", "", description), createElement("small", "value", note)),
-    createElement("div", "", createElement("small", "", reason)));
-  row.title = `${description}\n${reason}`;
-  return row;
-}
-
-export function showActivity({ operators, operatorCount, events }) {
-  setContent("operator-count", `${formatNumber(operatorCount)} in progress`);
-  setRows("operators", operators.map((operator) => {
-    const row = createActivityRow("", operator.description, operator.reason, formatShare(operator.progress));
-    row.append(createBar(operator.progress));
-    return row;
+// overview is null if the present is unknown.
+export function showOperators(overview) {
+  setContent("operator-count", overview ? `${formatNumber(overview.operatorCount)} in progress` : "");
+  setRows("operators", (overview?.operators ?? []).map(({ description, reason, progress }) => {
+    const copiedBytes = progress.reduce((sum, copy) => sum + Math.min(copy.copiedBytes, copy.totalBytes), 0);
+    const fraction = copiedBytes / Math.max(1, progress.reduce((sum, copy) => sum + copy.totalBytes, 0));
+    return createRow("", description, formatShare(fraction), reason, createBar(fraction));
   }));
-  setRows("events", events.toReversed().map((event) => createActivityRow(
-    event.error ? "failed" : event.kind === "split" ? "split" : "", event.description, event.error || event.reason,
-    new Date(event.time).toLocaleTimeString("en-GB"))), "Nothing has happened yet.");
 }
