@@ -168,6 +168,9 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(), LaggingCount: store.LaggingCount,
 			SlowReason: statistics.GetSlowReason(),
 		})
+		if added := &view.Stores[len(view.Stores)-1]; !added.isRunning() {
+			added.LeaderCount, added.CoresUsed = 0, 0
+		}
 	}
 	for _, operator := range status.Operators {
 		running := operatorView{

@@ -78,6 +78,10 @@ func newStoreNode(storeID uint64, address string) *protocol.NodeLiveness {
 	return &protocol.NodeLiveness{Kind: "store", Address: address, Name: name}
 }
 
+func (t *livenessTable) isDown(node *protocol.NodeLiveness) bool {
+	return t.nodes[node.Name].GetDownUnixNanoseconds() != 0
+}
+
 // observeNode records the condition of node, and returns for how long it has been down.
 func (t *livenessTable) observeNode(node *protocol.NodeLiveness, condition nodeCondition, now time.Time) time.Duration {
 	t.isObserved[node.Name] = true

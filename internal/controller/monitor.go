@@ -16,6 +16,8 @@ import (
 
 const (
 	sampleInterval = time.Second
+	// A sample that is later than maxSampleDelay shows that this process may have missed heartbeats.
+	maxSampleDelay = 400 * time.Millisecond
 	// maxSampleDuration separates a late sample from a pause of this process, which leaves a gap.
 	maxSampleDuration = 2500 * time.Millisecond
 	// idleSaveInterval spares an idle cluster a replicated write each second.
@@ -130,8 +132,11 @@ func (m *monitor) loadRecord(tag byte, value []byte) (err error) {
 func (m *monitor) beginSample(elapsed time.Duration) *protocol.LoadSample {
 	endTime := m.service.controller.config.Now().UnixMilli()
 	sample := &protocol.LoadSample{StartTime: endTime - sampleInterval.Milliseconds(), EndTime: endTime}
+	if elapsed > sampleInterval+maxSampleDelay {
+		m.listeningSince = time.Now()
+	}
 	if elapsed > maxSampleDuration {
-		m.listeningSince, m.hadReports = time.Now(), false
+		m.hadReports = false
 	} else if latest := m.latest.Load(); latest != nil {
 		previousEnd := latest.overview.Sample.EndTime
 		if previousEnd < endTime && endTime-previousEnd <= maxSampleDuration.Milliseconds() {

@@ -62,8 +62,11 @@ func (m *monitor) observeNodes(overview *protocol.Overview, status *protocol.Clu
 		}
 		if store.State != protocol.StoreState_STORE_LOST {
 			condition := m.classifyStore(store)
+			if conditions[condition]++; condition == nodeDown && m.service.isStoreStarting(store.StoreId) {
+				condition = nodeUnknown
+			}
 			m.liveness.observeNode(newStoreNode(store.StoreId, store.Address), condition, now)
-			if conditions[condition]++; condition == nodeUnknown {
+			if condition == nodeUnknown {
 				load.State = "unknown"
 			}
 		} else if store.ReplicaCount == 0 {
@@ -92,7 +95,19 @@ func (m *monitor) classifyStore(store *protocol.StoreStatus) nodeCondition {
 	if store.State == protocol.StoreState_STORE_UP || store.State == protocol.StoreState_STORE_DRAINING {
 		return nodeUp
 	}
+	// A store that was already down, or silent for long, does not make the cluster's load unknown.
+	if m.liveness.isDown(newStoreNode(store.StoreId, store.Address)) || store.State == protocol.StoreState_STORE_DEAD {
+		return nodeDown
+	}
 	return classifySilence(time.Time{}, m.listeningSince, storeDownTimeout)
+}
+
+// isStoreStarting reports whether a store has just registered, and may not have sent a heartbeat yet.
+func (s *service) isStoreStarting(storeID uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.stores[storeID]
+	return state != nil && state.heartbeatTime.IsZero() && time.Since(state.registrationTime) < firstReportTimeout
 }
 
 func (m *monitor) classifyController(member *protocol.ControllerStatus) nodeCondition {

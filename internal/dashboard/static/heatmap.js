@@ -94,7 +94,9 @@ export function drawHeatMap(canvas, period, groupID) {
   const maximumRate = findMaximumRate(samples.map(findGroup));
 
   for (const sample of samples) {
-    const [left, right] = [Math.floor(getX(sample.startTime)), Math.ceil(getX(sample.endTime))];
+    // Whole device pixels leave no seams between columns at a fractional zoom.
+    const left = Math.floor(getX(sample.startTime) * devicePixelRatio) / devicePixelRatio;
+    const right = Math.ceil(getX(sample.endTime) * devicePixelRatio) / devicePixelRatio;
     const fillRow = (color, top, bottom, isSeparated = bottom - top >= 4) => {
       context.fillStyle = color;
       context.fillRect(left, top, right - left, bottom - top - (isSeparated ? 1 : 0));
