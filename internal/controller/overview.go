@@ -16,6 +16,8 @@ const (
 	// A sample has the hottest sampledValueCount values, of which at most groupValueCount are of one table group.
 	sampledValueCount = 12
 	groupValueCount   = 6
+	// sampledPageSize bounds the time for which a sample holds the service's mu.
+	sampledPageSize = 1000
 	// labelTimeout bounds the delay of a sample by the row lookups for its labels.
 	labelTimeout = 300 * time.Millisecond
 )
@@ -23,13 +25,16 @@ const (
 // observeCluster completes sample and returns the overview that contains it.
 func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview {
 	s := m.service
-	status, _ := s.getStatus(s.ctx, nil) // Only a fresh status can fail.
-	overview := &protocol.Overview{
-		Sample: sample, PartitionCount: status.PartitionCount, OperatorCount: uint32(len(status.Operators)),
-		Operators: status.Operators[:min(len(status.Operators), listedOperatorCount)],
-	}
+	overview := &protocol.Overview{Sample: sample}
+	route, _ := s.controller.getLeadership()
+	s.mu.Lock()
+	status, isPlannerWaiting := s.newStatus(route), s.isAwaitingReports()
+	stores := s.addStoreStatus(status)
+	s.mu.Unlock()
+	overview.GroupNames = m.readDirectory(status, stores)
+	overview.PartitionCount, overview.OperatorCount = status.PartitionCount, uint32(len(status.Operators))
+	overview.Operators = status.Operators[:min(len(status.Operators), listedOperatorCount)]
 	conditions := m.observeNodes(overview, status)
-	isPlannerWaiting := m.readDirectory(overview)
 	isCollecting := status.IsCollectingReports || conditions[nodeUnknown] > 0
 	hasReports := !isCollecting && !isPlannerWaiting && conditions[nodeUp] > 0
 	// The planner finds the hot values in its first round after the reports are complete.
@@ -92,7 +97,7 @@ func (m *monitor) observeNodes(overview *protocol.Overview, status *protocol.Clu
 }
 
 func (m *monitor) classifyStore(store *protocol.StoreStatus) nodeCondition {
-	if store.State == protocol.StoreState_STORE_UP || store.State == protocol.StoreState_STORE_DRAINING {
+	if isStoreRunning(store) {
 		return nodeUp
 	}
 	// A store that was already down, or silent for long, does not make the cluster's load unknown.
@@ -121,33 +126,39 @@ func (m *monitor) classifyController(member *protocol.ControllerStatus) nodeCond
 	}
 }
 
-// readDirectory fills m.partitions and overview.GroupNames.
-func (m *monitor) readDirectory(overview *protocol.Overview) (isPlannerWaiting bool) {
-	s, now := m.service, time.Now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	m.partitions, overview.GroupNames = m.partitions[:0], map[uint32]string{}
+// readDirectory fills m.partitions, counts them in status and stores, and returns the names of their groups.
+func (m *monitor) readDirectory(
+	status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus,
+) map[uint32]string {
+	s, now, groupNames := m.service, time.Now(), map[uint32]string{}
+	m.partitions = m.partitions[:0]
 	var group *protocol.TableGroup
-	s.directory.byStart.Ascend(func(entry *directoryEntry) bool {
+	readEntry := func(entry *directoryEntry) {
+		s.addPartitionStatus(status, stores, entry, now)
 		if groupID := hashvector.GetGroupID(entry.start); group.GetId() != groupID {
 			if group = s.catalog.GetGroupByID(groupID); group == nil {
-				return true
+				return
 			}
-			overview.GroupNames[groupID] = group.Name
+			groupNames[groupID] = group.Name
 		}
-		partition := loadhistory.Partition{Route: entry.route, Load: s.getCurrentLoad(entry, now)}
+		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
 		m.partitions = append(m.partitions, partition)
-		return true
-	})
-	return s.isAwaitingReports()
-}
-
-// getCurrentLoad is entry.getLoad without the last report of a store that is down. The caller holds mu.
-func (s *service) getCurrentLoad(entry *directoryEntry, now time.Time) *protocol.PartitionLoad {
-	if leader := s.stores[entry.route.LeaderStoreId]; leader == nil || !leader.isRunning() {
-		return nil
 	}
-	return entry.getLoad(now)
+	for next := new(directoryEntry); next != nil; {
+		first, count := next, 0
+		next = nil
+		s.mu.Lock()
+		s.directory.byStart.AscendGreaterOrEqual(first, func(entry *directoryEntry) bool {
+			if count++; count > sampledPageSize {
+				next = entry
+				return false
+			}
+			readEntry(entry)
+			return true
+		})
+		s.mu.Unlock()
+	}
+	return groupNames
 }
 
 func (m *monitor) listHotValues() []*protocol.HotValue {

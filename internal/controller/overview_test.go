@@ -36,7 +36,8 @@ func BenchmarkSampleDirectory(b *testing.B) {
 	}
 	m := newMonitor(s)
 	for b.Loop() {
-		s.addStoreStatus(&protocol.ClusterStatus{Settings: &protocol.ClusterSettings{ReplicationFactor: 3}})
-		m.readDirectory(&protocol.Overview{})
+		status := &protocol.ClusterStatus{Settings: &protocol.ClusterSettings{ReplicationFactor: 3}}
+		m.readDirectory(status, s.addStoreStatus(status))
 	}
+	require.Len(b, m.partitions, partitionCount)
 }

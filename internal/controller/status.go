@@ -59,20 +59,33 @@ func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 			return nil, err
 		}
 	}
-	status := &protocol.ClusterStatus{ClusterId: s.clusterID, RouterCount: uint32(s.watchers.getRouterCount())}
 	route, _ := s.controller.getLeadership()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := s.newStatus(route)
+	stores, now := s.addStoreStatus(status), time.Now()
+	for _, entry := range s.directory.byID {
+		s.addPartitionStatus(status, stores, entry, now)
+	}
+	unavailable := status.UnavailablePartitions
+	slices.SortFunc(unavailable, func(a, b *protocol.UnavailablePartition) int {
+		return cmp.Compare(a.PartitionId, b.PartitionId)
+	})
+	status.UnavailablePartitions = unavailable[:min(len(unavailable), maxListedPartitionCount)]
+	return status, nil
+}
+
+// newStatus returns a status without stores and partitions. route is the controller group's. The caller holds mu.
+func (s *service) newStatus(route *protocol.Route) *protocol.ClusterStatus {
+	status := &protocol.ClusterStatus{ClusterId: s.clusterID, RouterCount: uint32(s.watchers.getRouterCount())}
 	for _, member := range route.GetPartition().GetReplicas() {
 		status.Controllers = append(status.Controllers, &protocol.ControllerStatus{
 			ControllerId: member.StoreId, Address: member.Address, Leader: member.StoreId == route.LeaderStoreId, Voter: member.IsNewVoter(),
 		})
 	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	status.Settings, status.CatalogVersion = s.cluster.Settings, s.catalog.GetVersion()
 	status.ClusterVersion, status.UpgradeBlockers = uint32(s.getClusterVersion()), s.upgrade.listBlockers()
 	status.IsCollectingReports, status.DownNodes = s.isCollectingReports(), s.monitor.getOverview().GetDownNodes()
-	s.addStoreStatus(status)
 	for _, running := range s.listOperators() {
 		record := running.record
 		operatorStatus := &protocol.OperatorStatus{
@@ -89,11 +102,11 @@ func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 			status.Jobs = append(status.Jobs, record.Description)
 		}
 	}
-	return status, nil
+	return status
 }
 
-// addStoreStatus adds the stores and the partition counts. The caller holds mu.
-func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
+// addStoreStatus adds the stores, and returns them by id. The caller holds mu.
+func (s *service) addStoreStatus(status *protocol.ClusterStatus) map[uint64]*protocol.StoreStatus {
 	now := time.Now()
 	stores := make(map[uint64]*protocol.StoreStatus, len(s.stores))
 	for _, state := range s.listStores() {
@@ -111,19 +124,27 @@ func (s *service) addStoreStatus(status *protocol.ClusterStatus) {
 		stores[record.StoreId] = storeStatus
 		status.Stores = append(status.Stores, storeStatus)
 	}
+	return stores
+}
 
-	status.PartitionCount = uint32(len(s.directory.byID))
-	for _, entry := range s.directory.byID {
-		s.addPartitionStatus(status, stores, entry, now)
+func isStoreRunning(store *protocol.StoreStatus) bool {
+	return store.State == protocol.StoreState_STORE_UP || store.State == protocol.StoreState_STORE_DRAINING
+}
+
+// getCurrentLoad is getLoad without the last report of a store that is down.
+func (e *directoryEntry) getCurrentLoad(
+	stores map[uint64]*protocol.StoreStatus, now time.Time,
+) *protocol.PartitionLoad {
+	if leader := stores[e.route.LeaderStoreId]; leader == nil || !isStoreRunning(leader) {
+		return nil
 	}
-	unavailable := status.UnavailablePartitions
-	slices.SortFunc(unavailable, func(a, b *protocol.UnavailablePartition) int { return cmp.Compare(a.PartitionId, b.PartitionId) })
-	status.UnavailableCount, status.UnavailablePartitions = uint32(len(unavailable)), unavailable[:min(len(unavailable), maxListedPartitionCount)]
+	return e.getLoad(now)
 }
 
 // addPartitionStatus counts one partition in status and in its stores. The caller holds mu.
 func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
-	partition, load := entry.route.Partition, s.getCurrentLoad(entry, now)
+	partition, load := entry.route.Partition, entry.getCurrentLoad(stores, now)
+	status.PartitionCount++
 	var voterCount, laggingCount, oldVoterCount, workingOldVoterCount int
 	var leaderStoreID uint64
 	workingStoreIDs := make([]uint64, 0, 8) // Stays on the stack.
@@ -135,7 +156,7 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 		if storeStatus == nil {
 			continue
 		}
-		isRunning := storeStatus.State == protocol.StoreState_STORE_UP || storeStatus.State == protocol.StoreState_STORE_DRAINING
+		isRunning := isStoreRunning(storeStatus)
 		_, isRecovering := slices.BinarySearch(state.recoveringIDs, partition.PartitionId)
 		if replica.IsOldVoter() { // A joint configuration needs a majority of these too.
 			oldVoterCount++
@@ -170,6 +191,7 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 	// The piece of a split has no leader hint until its first report.
 	isNewPiece := entry.route.LeaderStoreId == 0 && partition.Generation > 1 && entry.isSizeEstimated && now.Sub(entry.hintTime) < leaderChangeTimeout
 	if leaderStoreID == 0 && !isNewPiece || 2*len(workingStoreIDs) <= voterCount || 2*workingOldVoterCount <= oldVoterCount {
+		status.UnavailableCount++
 		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
 			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
 		})
