@@ -139,7 +139,7 @@ func (m *monitor) readDirectory(
 			if group = s.catalog.GetGroupByID(groupID); group == nil {
 				return
 			}
-			groupNames[groupID] = group.Name
+			groupNames[groupID] = s.getDisplayName(group)
 		}
 		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
 		m.partitions = append(m.partitions, partition)
@@ -159,6 +159,14 @@ func (m *monitor) readDirectory(
 		s.mu.Unlock()
 	}
 	return groupNames
+}
+
+// getDisplayName names an implicit group, whose own name is generated, after its table. The caller holds mu.
+func (s *service) getDisplayName(group *protocol.TableGroup) string {
+	if tables := s.catalog.ListGroupTables(group.Id); group.Implicit && len(tables) == 1 {
+		return tables[0].Table.Database + "." + tables[0].Table.Name
+	}
+	return group.Name
 }
 
 func (m *monitor) listHotValues() []*protocol.HotValue {
