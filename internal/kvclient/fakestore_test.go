@@ -108,7 +108,7 @@ func (f *fakeStore) newClient(config Config) *Client {
 		config.Directory = f
 	}
 	if config.Timeout == 0 {
-		config.Timeout = 15 * time.Second // The tests assert no speed.
+		config.Timeout = slowdownFactor * 15 * time.Second // The tests assert no speed.
 	}
 	client := New(config)
 	f.t.Cleanup(func() {

@@ -1,0 +1,5 @@
+//go:build !race
+
+package kvclient
+
+const slowdownFactor = 1
