@@ -24,6 +24,8 @@ p99 of the whole cluster. One that only the routers could not reach kept its key
 - Six periods for unreachability let a request take 2.1 s, so that rule uses four.
 - With all stores under a quota, one whose log writes happened to span its pauses looked like a slow disk. A write now counts only if it
   also stands out from the store's own timer delay.
+- Each later leader change between healthy stores still cost 150 ms, because a new leader fetches row locks from all replicas. It now skips
+  a store that has handed over.
 - A move test modelled a saturated leader by delaying its messages only. That is now a slow store, so the test also reports its CPU use.
 
 ## Measurements

@@ -23,6 +23,7 @@ type Workload struct {
 type performanceMonitor struct {
 	detector    slowness.Detector
 	periodStart time.Time
+	leadingTime time.Time     // When the store last led a group or was not slow.
 	workload    Workload      // At periodStart.
 	logWrite    time.Duration // The longest in this period.
 	timerDelay  time.Duration // Likewise. Owned by the ticker.
@@ -31,7 +32,7 @@ type performanceMonitor struct {
 // peerPerformance holds the measurements of one peer. It is guarded by Node.mu.
 type peerPerformance struct {
 	slowness.Peer
-	isSlow bool
+	isSlow, hasHandedOver bool
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -65,7 +66,7 @@ func (n *Node) measureBatch(p *peer, batch *protocol.RaftBatch, now time.Time) {
 			RoundTrip: time.Duration(report.RoundTripNanoseconds), LogWrite: time.Duration(report.LogWriteNanoseconds),
 			CPUCores: report.CpuCores,
 		}
-		state.isSlow = report.IsSlow
+		state.isSlow, state.hasHandedOver = report.IsSlow, report.HasHandedOver
 		state.receivedRedirects += report.RedirectCount
 	}
 }
@@ -87,6 +88,14 @@ func (n *Node) GetSlowReason() string {
 	return n.performance.detector.GetReason()
 }
 
+// HasHandedOver reports whether a peer is slow and has led nothing for a second.
+func (n *Node) HasHandedOver(storeID uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := n.peers[storeID]
+	return p != nil && p.performance.hasHandedOver
+}
+
 // endPerformancePeriod updates the detector, and adds its report to the next batch for each peer.
 func (n *Node) endPerformancePeriod(peers []*peer) {
 	if n.config.GetWorkload == nil {
@@ -99,15 +108,21 @@ func (n *Node) endPerformancePeriod(peers []*peer) {
 	if reason != previousReason {
 		n.logAfterUnlock(slog.LevelWarn, "store performance changed", "slow", reason != "", "reason", reason)
 	}
-	if reason != "" {
+	if reason == "" {
+		n.performance.leadingTime = now
+	} else {
 		for _, g := range n.listGroups() {
-			g.handOverFromSlowStore()
+			if g.state == raft.StateLeader {
+				n.performance.leadingTime = now
+				g.handOverFromSlowStore()
+			}
 		}
 	}
 	for _, p := range peers {
 		p.output.Performance = &protocol.PerformanceReport{
 			RoundTripNanoseconds: int64(report.RoundTrip), LogWriteNanoseconds: int64(report.LogWrite), CpuCores: report.CPUCores,
 			IsSlow: reason != "" || n.draining, RedirectCount: p.performance.sentRedirects.Swap(0),
+			HasHandedOver: now.Sub(n.performance.leadingTime) >= time.Second,
 		}
 		if p.performance.isSlow {
 			n.reads.avoidPeer(p, now.Add(2*heartbeatInterval))
@@ -138,7 +153,7 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 
 // handOverFromSlowStore makes a leader start a transfer to a voter that can serve at once.
 func (g *Group) handOverFromSlowStore() {
-	if g.state != raft.StateLeader || g.raw.BasicStatus().LeadTransferee != raft.None {
+	if g.raw.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	var candidates []*member

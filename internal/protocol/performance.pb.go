@@ -31,6 +31,8 @@ type PerformanceReport struct {
 	IsSlow bool `protobuf:"varint,4,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// The requests that the sender redirected to the receiver since its previous report.
 	RedirectCount uint64 `protobuf:"varint,5,opt,name=redirect_count,json=redirectCount,proto3" json:"redirect_count,omitempty"`
+	// The sender is slow and has led nothing for a second.
+	HasHandedOver bool `protobuf:"varint,6,opt,name=has_handed_over,json=hasHandedOver,proto3" json:"has_handed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,17 +102,25 @@ func (x *PerformanceReport) GetRedirectCount() uint64 {
 	return 0
 }
 
+func (x *PerformanceReport) GetHasHandedOver() bool {
+	if x != nil {
+		return x.HasHandedOver
+	}
+	return false
+}
+
 var File_performance_proto protoreflect.FileDescriptor
 
 const file_performance_proto_rawDesc = "" +
 	"\n" +
-	"\x11performance.proto\x12\bhotsplit\"\xda\x01\n" +
+	"\x11performance.proto\x12\bhotsplit\"\x82\x02\n" +
 	"\x11PerformanceReport\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x122\n" +
 	"\x15log_write_nanoseconds\x18\x02 \x01(\x03R\x13logWriteNanoseconds\x12\x1b\n" +
 	"\tcpu_cores\x18\x03 \x01(\x01R\bcpuCores\x12\x17\n" +
 	"\ais_slow\x18\x04 \x01(\bR\x06isSlow\x12%\n" +
-	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCountB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
+	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCount\x12&\n" +
+	"\x0fhas_handed_over\x18\x06 \x01(\bR\rhasHandedOverB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"
 
 var (
 	file_performance_proto_rawDescOnce sync.Once

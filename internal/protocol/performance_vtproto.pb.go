@@ -31,6 +31,7 @@ func (m *PerformanceReport) CloneVT() *PerformanceReport {
 	r.CpuCores = m.CpuCores
 	r.IsSlow = m.IsSlow
 	r.RedirectCount = m.RedirectCount
+	r.HasHandedOver = m.HasHandedOver
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -61,6 +62,9 @@ func (this *PerformanceReport) EqualVT(that *PerformanceReport) bool {
 		return false
 	}
 	if this.RedirectCount != that.RedirectCount {
+		return false
+	}
+	if this.HasHandedOver != that.HasHandedOver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -102,6 +106,16 @@ func (m *PerformanceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasHandedOver {
+		i--
+		if m.HasHandedOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RedirectCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedirectCount))
@@ -157,6 +171,9 @@ func (m *PerformanceReport) SizeVT() (n int) {
 	}
 	if m.RedirectCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RedirectCount))
+	}
+	if m.HasHandedOver {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -279,6 +296,26 @@ func (m *PerformanceReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHandedOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHandedOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -418,6 +455,26 @@ func (m *PerformanceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHandedOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHandedOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

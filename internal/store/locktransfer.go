@@ -94,7 +94,8 @@ func (s *Store) importLocks(partition *protocol.Descriptor, members []*protocol.
 	request := &protocol.TakeLocksRequest{Start: partition.Start, End: partition.End}
 	var calls sync.WaitGroup
 	for _, member := range members {
-		if member.StoreId == s.config.Identity.StoreId || !s.node.IsStoreLive(member.StoreId) {
+		// A slow store that leads nothing has no contended locks left, and would delay the first writes.
+		if id := member.StoreId; id == s.config.Identity.StoreId || !s.node.IsStoreLive(id) || s.node.HasHandedOver(id) {
 			continue
 		}
 		calls.Go(func() {
