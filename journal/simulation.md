@@ -110,6 +110,8 @@ What broke replay or the harness:
 29. Seed 11 of `TestListsUnderRandomFaults` at d19c608. A follower acknowledged a split and missed both messages with its commit. The idle leader
     sent no more, so the unsplit replica refused the children's snapshots for ever. A leader now stays active until its live followers have applied
     its last control command.
+30. Seed 305711 at 28482e2. A store that was cut off missed a split, and the parent was then merged away. The child counted as possibly older than
+    the process, and waited for a voter whose disk was lost. A merged parent that was not frozen on this store now vouches for its children too.
 
 The run at ab27127 acknowledged 32 million requests through 137,000 injected faults, 155,000 splits, 153,000 merges and 275,000 moves.
 A fix changes the schedule of every seed, so a seed that passes afterwards does not prove it; only the failure rate does.

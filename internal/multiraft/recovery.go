@@ -382,6 +382,6 @@ func (r *recovery) evaluate(local localState, now time.Time) recoveryActions {
 		}
 		return recoveryActions{}
 	}
-	r.waiting, r.floorTerm, r.floorEntry, r.inheritIndex = false, term, floor, maxIndex
+	r.waiting, r.floorTerm, r.floorEntry, r.inheritIndex = false, term, floor, max(maxIndex, floor.index)
 	return recoveryActions{hasEndedWait: true, hasLostEntries: hasLostEntries}
 }

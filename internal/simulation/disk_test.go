@@ -176,6 +176,27 @@ func TestChildOfARemovedParentRestoresQuorum(t *testing.T) {
 	})
 }
 
+// As above, but the parent is then merged away, so no descriptor of it tells store 3 of its removal.
+func TestChildOfAMergedParentRestoresQuorum(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		leftID, boundary := s.parentID, s.getWatchedBoundary()
+		middleID := s.split(boundary[:len(boundary)-2])[0]
+		time.Sleep(time.Second)
+		s.intercept = isRaftTo("store3")
+		s.parentID = middleID
+		s.splitAtWatchedRow()
+		s.parentID = leftID
+		s.move(leftID, 1, 2, 4)
+		s.move(middleID, 1, 2, 4)
+		s.merge(middleID)
+		restore := s.getStore(2).cutPower()
+		time.Sleep(time.Second)
+		s.intercept = nil
+		s.writeWatchedRow()
+		restore()
+	})
+}
+
 // The old disk of store 3 precedes a split and its removal from the parent. Only stores 1 and 3
 // had the child's last write, so the child must wait for store 1.
 func TestChildOfARolledBackParentRecovers(t *testing.T) {

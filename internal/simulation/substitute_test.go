@@ -68,6 +68,7 @@ func TestRandomFaultsDuringSubstitutions(t *testing.T) {
 		})
 		j.injectFaults(drawFaults(), 2*faultPeriod)
 		stop()
+		j.forgetLostDisksIfBlocked() // A controller may have lost its disk.
 		s.workloads.requireProgress()
 		s.router = s.routers[0].current.router
 	})

@@ -179,8 +179,9 @@ func (r *replica) putDeletion(batch *pebble.Batch, newer *protocol.Descriptor) e
 	r.store.logger.Info("destroying replica", "partition", r.id, "replica", r.replicaID)
 	r.stop()
 	r.isDestroyed = true
-	// The span of a merged partition may have been split by entries that are not in its log.
-	if newer.PartitionId == r.id {
+	// The span of a merged partition may have been split by entries that are not in its log. But a
+	// replica that is not frozen has missed an entry before the merge, so those splits are later still.
+	if newer.PartitionId == r.id || r.state.Load().FrozenFor == 0 {
 		r.store.recordMissedParent(r)
 	}
 	r.store.replicas.addDeparted(newer)
