@@ -32,6 +32,9 @@ work: the write p99 was 20 to 100 ms before the return, so these show stalls and
 | The same, and no leadership while it catches up | 2 min | 3,000 | 0.23 s | 0 |
 | Background reads; all stores on tmpfs | 100 s | 3,000 | 0.09 s | 0 |
 
+With five stores and 1,000 partitions, most replicas were rebuilt elsewhere during a 2 minute outage, and the store received 530 to 560
+snapshots as they moved back. No request failed. The longest took 0.17 s in one run, and 1.7 s in another at a load average of 120.
+
 The remaining second looked like the kernel's 8 MiB read-ahead delaying log syncs. `FADV_RANDOM` cut the bytes read from 47 to 34 MB and
 gained nothing visible, so it was dropped. The events showed another cause: the planner gave the store leaderships in its first second,
 and in a similar run 14 MB then waited for its applier.
