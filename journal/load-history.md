@@ -56,3 +56,5 @@ logged each change of the headline and the alerts. One run.
 | Pause the serving router for 20 s | 1.8 unknown; 5.0 names it; afterwards the charts have the cluster's real samples |
 | Pause all stores | 2.7 "No store is running", with each name |
 | Kill three of six stores | 3.1 "9 of 19 partitions cannot serve", with each name |
+
+A program that sent 1,200 reports a second over 1,200 connections raised an idle controller from 0.03 to 0.12 cores.

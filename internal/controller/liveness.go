@@ -83,7 +83,9 @@ func (t *livenessTable) isDown(node *protocol.NodeLiveness) bool {
 }
 
 // observeNode records the condition of node, and returns for how long it has been down.
-func (t *livenessTable) observeNode(node *protocol.NodeLiveness, condition nodeCondition, now time.Time) time.Duration {
+func (t *livenessTable) observeNode(
+	node *protocol.NodeLiveness, condition nodeCondition, now time.Time,
+) time.Duration {
 	t.isObserved[node.Name] = true
 	previous := t.nodes[node.Name]
 	switch downTime := previous.GetDownUnixNanoseconds(); {

@@ -27,9 +27,8 @@ func (c *testCluster) listSamples() []*protocol.LoadSample {
 func (c *testCluster) waitForDownNodes(expectedAddresses ...string) {
 	c.t.Helper()
 	c.waitForStatus("the expected nodes are down", func(status *protocol.ClusterStatus) bool {
-		return slices.EqualFunc(status.DownNodes, expectedAddresses, func(node *protocol.NodeLiveness, address string) bool {
-			return node.Address == address
-		})
+		hasAddress := func(node *protocol.NodeLiveness, address string) bool { return node.Address == address }
+		return slices.EqualFunc(status.DownNodes, expectedAddresses, hasAddress)
 	})
 }
 

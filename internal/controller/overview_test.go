@@ -25,7 +25,8 @@ func BenchmarkSampleDirectory(b *testing.B) {
 		s.stores[storeID] = &storeState{record: &protocol.StoreRecord{StoreId: storeID}, heartbeatTime: future}
 	}
 	start, end := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
-	boundaries := slices.Concat([][]byte{start}, hashvector.DividePrefix(layout, start, 0, partitionCount), [][]byte{end})
+	boundaries := slices.Concat(
+		[][]byte{start}, hashvector.DividePrefix(layout, start, 0, partitionCount), [][]byte{end})
 	for index := range uint64(partitionCount) {
 		partition := &protocol.Descriptor{PartitionId: index + 2, Start: boundaries[index], End: boundaries[index+1]}
 		for offset := range uint64(3) {

@@ -44,7 +44,7 @@ func (c *fakeController) startSale(label string) {
 func testSale(ctx context.Context, t *testing.T) {
 	c := newFakeController(300)
 	c.startSale(markupText)
-	c.overview.LatestEvents = c.overview.Sample.Events
+	c.overview.LatestEvents = []*protocol.ClusterEvent{{Description: markupText, Error: "duplicate key \xff"}}
 	c.overview.GroupNames[ordersGroupID], c.overview.Stores[0].Address = markupText, markupText
 	c.overview.Operators = []*protocol.OperatorStatus{
 		{Description: "move " + markupText, Progress: []*protocol.CopyProgress{{CopiedBytes: 1, TotalBytes: 4}}},
@@ -53,6 +53,7 @@ func testSale(ctx context.Context, t *testing.T) {
 	p := openPage(ctx, t, newMux(c))
 	p.waitForText("#headline", markupText+" has 35% of the load. It is split into 16 partitions on 12 stores.")
 	p.waitForText("body", "300/300", "6,400", "write 7.5 ms", "move "+markupText, "25%", "split p7 for "+markupText)
+	p.waitForText("#events", "duplicate key \uFFFD")
 	p.waitUntil(`document.getElementById("alert").hidden && ` + newColorCondition("heat-map", "hot", 0.9))
 	require.Zero(t, evaluateScript[int](p, "document.images.length"), "a string from the cluster became an element")
 }
@@ -87,7 +88,9 @@ func testControllerFailover(ctx context.Context, t *testing.T) {
 	require.Equal(t, "The cluster's state is unknown.", p.getText("#headline"))
 	p.requireUnknownLoad()
 
-	c.changeState(func() { c.err, c.overview.IsCollectingReports, c.overview.Sample = nil, true, &protocol.LoadSample{} })
+	c.changeState(func() {
+		c.err, c.overview.IsCollectingReports, c.overview.Sample = nil, true, &protocol.LoadSample{}
+	})
 	p.waitForText("#headline", "The controller is collecting the stores' reports.")
 	p.requireUnknownLoad()
 
@@ -107,6 +110,7 @@ func testDownNodes(ctx context.Context, t *testing.T) {
 	}
 	p := openPage(ctx, t, newMux(c))
 	p.waitForText("header", "12 of 24 partitions cannot serve.", "3/6")
+	p.waitForText("#alert", "3 nodes are down")
 	p.waitForText("#alert", "store 3 at db3:7100 is down", "controller db2:7000 is down", "router app9:4000 is down")
 
 	c.changeState(func() { c.overview.Sample.UnavailableCount = 0 })

@@ -15,9 +15,13 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/hotsplit/hotsplit/internal/protocol"
 )
@@ -89,6 +93,7 @@ func (s server) relayResponse(
 		http.Error(writer, s.describeOutage(request.Context(), err), http.StatusServiceUnavailable)
 		return
 	}
+	replaceInvalidText(response)
 	encoded, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(response)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -96,6 +101,19 @@ func (s server) relayResponse(
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	_, _ = writer.Write(encoded) // Fails only if the client has gone.
+}
+
+// replaceInvalidText makes every string field UTF-8, which JSON requires. An event can quote a binary key.
+func replaceInvalidText(message proto.Message) {
+	_ = protorange.Range(message.ProtoReflect(), func(values protopath.Values) error { // The callback never fails.
+		last := values.Index(-1)
+		text, isText := last.Value.Interface().(string)
+		if isText && last.Step.Kind() == protopath.FieldAccessStep && !utf8.ValidString(text) {
+			validText := protoreflect.ValueOfString(strings.ToValidUTF8(text, "\uFFFD"))
+			values.Index(-2).Value.Message().Set(last.Step.FieldDescriptor(), validText)
+		}
+		return nil
+	})
 }
 
 // describeOutage names the controllers that this node cannot reach, or else gives cause.

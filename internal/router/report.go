@@ -34,7 +34,9 @@ type reporter struct {
 }
 
 // startReporter returns a function that ends the reports and announces the router's shutdown.
-func startReporter(m *metrics, address string, send func(context.Context, *protocol.RouterReport) error) (stop func()) {
+func startReporter(
+	m *metrics, address string, send func(context.Context, *protocol.RouterReport) error,
+) (stop func()) {
 	r := &reporter{metrics: m, send: send, address: address, bootID: rand.Uint64(), totals: m.readTotals()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

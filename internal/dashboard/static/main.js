@@ -54,7 +54,10 @@ function drawTimeline(period) {
     minimum: 1, minRange: 1, formatValue: (ratio) => `${formatCompactNumber(ratio)}×`, isMeasured: hasLoad,
   });
   drawLineChart(getElement("latency-chart"), period, {
-    series: [["write", "write", ({ writeP99 }) => writeP99 || null], ["read", "read", ({ readP99 }) => readP99 || null]],
+    series: [
+      ["write", "write", (sample) => sample.writeP99 || null],
+      ["read", "read", (sample) => sample.readP99 || null],
+    ],
     minimum: 0, minRange: 10, isMeasured: () => true, hasTimeLabels: true,
     formatValue: (milliseconds) => milliseconds < 1000
       ? `${formatCompactNumber(milliseconds)} ms` : `${formatCompactNumber(milliseconds / 1000)} s`,

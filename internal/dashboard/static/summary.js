@@ -51,6 +51,7 @@ export function listAlerts({ sample, underReplicatedCount, downNodes, stores }) 
   return [
     ...describePartitions(sample.unavailableCount, "without a leader or a majority of working replicas"),
     ...describePartitions(underReplicatedCount, "with a missing replica"),
+    ...(nodes.length > 1 ? [`${formatNumber(nodes.length)} nodes are down:`] : []),
     ...nodes.map((node) => `${node.name} is down since ${formatTime(node.downUnixNanoseconds / 1e6)}`),
     ...stores.filter((store) => isRunning(store) && store.slowReason)
       .map((store) => `store ${store.storeId} at ${store.address} is slow: ${store.slowReason}`),
