@@ -1,15 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/statemachine"
 	"github.com/hotsplit/hotsplit/internal/wait"
@@ -84,16 +83,18 @@ func (r *replica) isSettled() bool {
 
 // pinReplicas runs on the applier.
 func (s *Store) pinReplicas(backupID uint64) error {
-	start, _ := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
-	span := pebble.KeyRange{Start: start, End: hashvector.AppendGroupPrefix(nil, math.MaxUint32)}
 	replicas, isIncomplete := s.replicas.list(), s.node.ListIncompleteLogs()
-	added := &pin{
-		snapshot: s.db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{span}),
-		plans:    make(map[uint64]statemachine.ExportPlan, len(replicas)),
-	}
+	added := &pin{plans: make(map[uint64]statemachine.ExportPlan, len(replicas))}
+	// Any other span may be under an excise that has begun, and Pebble panics if a new snapshot covers that.
+	var spans []pebble.KeyRange
 	for _, r := range replicas {
 		if r.stopped.Load() {
 			continue
+		}
+		if last := len(spans) - 1; last >= 0 && bytes.Equal(spans[last].End, r.start) {
+			spans[last].End = r.getPartition().End
+		} else {
+			spans = append(spans, getRowSpan(r.getPartition()))
 		}
 		added.plans[r.id] = r.machine.PlanExport(r.getPartition())
 		added.replicas = append(added.replicas, &protocol.PinnedReplica{
@@ -101,6 +102,7 @@ func (s *Store) pinReplicas(backupID uint64) error {
 			HasAppliedLog: r.hasAppliedLog() && !isIncomplete[r.id], Transactions: r.machine.DescribeTransactions(),
 		})
 	}
+	added.snapshot = s.db.NewEventuallyFileOnlySnapshot(spans)
 	s.exports.addPin(backupID, added)
 	return nil
 }
