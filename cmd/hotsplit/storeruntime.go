@@ -16,6 +16,9 @@ const (
 	// the collector little. Growth costs more: each allocation then touches a new page.
 	// See journal/background-work.md.
 	storeGarbageCollectionPercent = 25
+	// Cold reads allocate a block each, at a rate that does not depend on the budget. A small
+	// heap, which is about half of it, may therefore grow by this much between collections.
+	minStoreHeapGrowthBytes = 64 << 20
 	// executableBytes covers the executable's resident pages, which the Go runtime
 	// does not count. It is not deducted from the first minHeapBudget bytes, because
 	// a smaller limit would keep the collector running.
@@ -40,11 +43,12 @@ func getHeapBudget(memoryBytes int64) int64 {
 // budget, except for what GOGC, GOMEMLIMIT and GOMAXPROCS set, and adapts it until ctx
 // ends. It returns the number of CPUs that the store may use.
 func tuneStoreRuntime(ctx context.Context, memoryBytes int64) int {
+	memoryBytes = cmp.Or(memoryBytes, defaultStoreMemory)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(storeGarbageCollectionPercent)
+		debug.SetGCPercent(max(storeGarbageCollectionPercent, int(100*minStoreHeapGrowthBytes/(memoryBytes/2))))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(cmp.Or(memoryBytes, defaultStoreMemory) / 100 * storeRuntimeMemoryPercent)
+		debug.SetMemoryLimit(memoryBytes / 100 * storeRuntimeMemoryPercent)
 	}
 	maxCount := runtime.GOMAXPROCS(0)
 	if maxCount > idleStoreProcessorCount {
