@@ -64,7 +64,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
 	defer cancel()
 	for pollPeriod := minProgressPoll; ; pollPeriod = min(pollPeriod*3/2, maxProgressPoll) {
-		partition := r.getPartition()
+		partition, isTransferBlocked := r.getPartition(), false
 		if status := r.group.GetStatus(); !status.Leading {
 			if status.LeaderStoreID != 0 || r.stopped.Load() {
 				r.endHold()
@@ -74,6 +74,11 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 			step := reconfigureStep{replica: r, target: target, partition: partition}
 			step.commitIndex, step.members = r.group.PollProgress(target.Urgent)
 			progress = step.listProgress()
+			// The copy of a hot piece follows the transfer to its interim leader, and must not wait for a dead one.
+			isTransferBlocked = target.Urgent && isAtTarget(partition, target) &&
+				slices.ContainsFunc(step.members, func(m multiraft.MemberProgress) bool {
+					return m.StoreId == target.LeaderStoreId && !m.Live
+				})
 			step.holdIfCongested()
 			next, isDone := step.choose()
 			if isDone {
@@ -94,7 +99,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 				pollPeriod = minProgressPoll
 			}
 		}
-		if wait.Sleep(ctx, pollPeriod) != nil {
+		if wait.Sleep(ctx, pollPeriod) != nil || isTransferBlocked {
 			return false, progress, nil
 		}
 	}
