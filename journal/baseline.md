@@ -17,4 +17,4 @@ It used less CPU: 604 µs at 16,000 and 509 µs at 22,000.
 
 Without a sale, on eight CPUs of a quiet machine, the baseline held 27,000, 31,600 and 29,200 requests/s of the order mix. Commit
 bf680ea, alternating with it, held 28,200, 28,200 and 37,100. Its median is inside the baseline's range, so these runs show no
-gain in the held rate. [Performance](../docs/performance.md) describes the machines and the method.
+gain in the held rate. [The measurements of f897b38](measurements-f897b38.md) describe the machines and the method.

@@ -3,7 +3,7 @@
 ## Problem
 
 A store refused more than 1,024 requests in progress for one partition, and the router retried for 1.9 s before it answered 1213. With
-`--no-retry` and one-CPU stores (the method is in docs/overload.md), that did far worse than "late refusals":
+`--no-retry` and one-CPU stores (the method is under [Results](#results)), that did far worse than "late refusals":
 
 - The waiting requests held all of the application's connections, so half of the other sellers' requests failed too.
 - A request that took over 200 ms marked its store as silent and asked both followers, from a backoff of 0.5 ms: about 15 more requests in
@@ -27,6 +27,15 @@ Two rules were added to CoDel's. A queue that is shrinking does not shed, becaus
 70% load. And a store with few waiters never sheds, because sixteen bulk loaders would otherwise get 1213 for being slow.
 
 ## Results
+
+Three stores of one CPU each and two routers, on one machine:
+
+```sh
+hotsplit cluster start --dir data --routers 2 --cpus-per-store 1 --auto-split=false
+hotsplit bench flash-sale --dir data --no-retry --warmup 0s --before 0s --ramp 0s --hold 7s --hot-share 0.95 --partitions 96 \
+    --preload 10000 --hot-preload 5000 --timeout 3s --connections 12000 --rate 80000 --mix update=1 --note-bytes 1000
+# The lists: --hold 6s --connections 6000 --rate 2400 --mix list=1,update=3 --list-limit 500
+```
 
 Before is cb24ed3. Runs alternated, and the figures exclude the first 2 s, except for the count of 1180. In the runs before, most refusals are the
 generator's own, after 3 s without a connection.

@@ -1,8 +1,8 @@
 //go:build linux
 
 // Package floor measures what the kernel and the hardware charge for a message and
-// for a sync, without any of hotsplit's code. The roofline in docs/performance.md
-// is built from these figures.
+// for a sync, without any of hotsplit's code. The roofline in
+// journal/measurements-f897b38.md is built from these figures.
 package floor
 
 import (
