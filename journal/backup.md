@@ -47,3 +47,6 @@ in the worst 10 s was 59, 51 and 44 ms. A store here has 15,000 replicas, and pi
 
 `TestBackupsUnderRandomFaults` checks each backup's balances against its ledger: 599 backups in 24 seeds. Without the pause 2 of 12 seeds fail, and with the oldest
 pin chosen in place of the newest, 3.
+
+Seed 100 then crashed a store. The one snapshot covered the whole key space, and so also a span that a move was excising at that moment, which Pebble
+answers with a panic. It now covers only the running replicas, and seeds 100 to 299 pass.

@@ -133,3 +133,5 @@ Seeds 1 to 12 of the two list simulations, 24 runs, and the list tests of `inter
 | Holds delay nothing | 12 | No |
 
 The first two need a round that outlasts whole writes, so the unit test, which writes between any two requests, is the stronger check.
+
+The held rate with 10% lists has not been compared with that with 1%.
