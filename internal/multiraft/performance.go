@@ -16,6 +16,8 @@ import (
 type Workload struct {
 	RequestCount uint64
 	CPUTime      time.Duration
+	// UnansweredCount is the part of RequestCount that is running or queued.
+	UnansweredCount uint64
 }
 
 // performanceMonitor measures this store for a slowness.Detector, in periods that end
@@ -133,7 +135,8 @@ func (n *Node) endPerformancePeriod(peers []*peer) {
 func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observation {
 	monitor, workload := &n.performance, n.config.GetWorkload()
 	observation := slowness.Observation{
-		Now: now, LogWrite: monitor.logWrite, RequestCount: workload.RequestCount - monitor.workload.RequestCount,
+		Now: now, LogWrite: monitor.logWrite,
+		RequestCount:   monitor.workload.UnansweredCount + workload.RequestCount - monitor.workload.RequestCount,
 		CPUCores:       float64(workload.CPUTime-monitor.workload.CPUTime) / float64(max(1, now.Sub(monitor.periodStart))),
 		CPUUtilization: n.pacer.utilization, TimerDelay: monitor.timerDelay,
 	}

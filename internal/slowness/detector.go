@@ -54,8 +54,8 @@ type Observation struct {
 	// TimerDelay is the longest wait of an expired timer for a CPU.
 	TimerDelay               time.Duration
 	CPUCores, CPUUtilization float64
-	// RequestCount counts the requests that routers sent to this store, and RedirectCount
-	// those that its followers refused by naming it as the leader.
+	// RequestCount counts the requests that reached this store or were still unanswered there,
+	// and RedirectCount those that its followers refused by naming it as the leader.
 	RequestCount, RedirectCount uint64
 }
 
@@ -105,7 +105,8 @@ func (d *Detector) Observe(o Observation) {
 	if recordSymptom(&d.logWriteHistory, minBadPeriods, !isHot && isDiskSlow) {
 		d.markSlow(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
 	}
-	// A router with a stale route follows each redirect with a request to the leader.
+	// A router with a stale route follows each redirect with a request to the leader. One that
+	// waits for the leader's answer causes a redirect in each period.
 	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, o.RedirectCount > 2*o.RequestCount) {
 		d.markSlow(o.Now, "routers cannot reach it")
 		d.awaitsRequest = true

@@ -172,6 +172,10 @@ func (s *Store) newWorkloadReader() func() multiraft.Workload {
 		return nil
 	}
 	return func() multiraft.Workload {
-		return multiraft.Workload{RequestCount: s.requestCount.Load(), CPUTime: s.config.GetCPUTime()}
+		runningCount, waitingCount := s.gates.countRequests()
+		return multiraft.Workload{
+			RequestCount: s.requestCount.Load(), UnansweredCount: runningCount + waitingCount,
+			CPUTime: s.config.GetCPUTime(),
+		}
 	}
 }
