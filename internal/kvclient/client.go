@@ -94,14 +94,13 @@ type Config struct {
 
 // Client is the autocommit Executor. It is safe for concurrent use.
 type Client struct {
-	config       Config
-	session      uint64
-	routes       partitionmap.Map
-	version      clusterversion.Tracker
-	probedStores sync.Map      // The *partitionmap.Store keys of probeStore.
-	commitCount  atomic.Uint64 // Numbers the attempts at two-phase commits.
-	writeCount   atomic.Uint64 // Gives each write its sequence number.
-	slotIDPools  [256]slotIDPool
+	config      Config
+	session     uint64
+	routes      partitionmap.Map
+	version     clusterversion.Tracker
+	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
+	writeCount  atomic.Uint64 // Gives each write its sequence number.
+	slotIDPools [256]slotIDPool
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}

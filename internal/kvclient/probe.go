@@ -19,11 +19,11 @@ const (
 // routers could not reach has given up its leaderships, so nothing else would tell it that
 // they can again.
 func (c *Client) probeStore(store *partitionmap.Store) {
-	if _, isProbed := c.probedStores.LoadOrStore(store, nil); isProbed {
+	if !store.TryBeginProbe() {
 		return
 	}
 	go func() {
-		defer c.probedStores.Delete(store)
+		defer store.EndProbe()
 		ctx, cancel := context.WithTimeout(c.background, probeTimeout)
 		defer cancel()
 		for wait.Sleep(ctx, probeInterval) == nil && store.IsSilent() {

@@ -23,9 +23,16 @@ type Store struct {
 	Address string
 
 	isSilent  atomic.Bool
+	isProbed  atomic.Bool
 	isNear    atomic.Bool
 	roundTrip atomic.Int64
 }
+
+// TryBeginProbe returns false if a probe of the store is running. Otherwise the caller must call EndProbe.
+func (s *Store) TryBeginProbe() bool { return s.isProbed.CompareAndSwap(false, true) }
+
+// EndProbe allows the next probe.
+func (s *Store) EndProbe() { s.isProbed.Store(false) }
 
 // IsSilent reports whether the latest request to the store, for any partition, got no answer.
 func (s *Store) IsSilent() bool { return s.isSilent.Load() }
