@@ -31,6 +31,11 @@ var patches = []patch{
 	{"runtime/proc.go", "if !haveSysmon && next {", "if next && (gp.bubble == nil || nextSimulationRandom()%2 == 0) {"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
 
+	// A select starts the timers of its channels, which decides their ties, in creation order instead of address order.
+	{"runtime/chan.go", "\tlock mutex\n}", "\tlock mutex\n\tserial uintptr\n}\n\nvar channelCount uintptr"},
+	{"runtime/chan.go", "\tc.dataqsiz = uint(size)", "\tchannelCount++\n\tc.dataqsiz, c.serial = uint(size), channelCount"},
+	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.serial"},
+
 	// Time advances while a goroutine waits for a mutex whose holder sleeps.
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n" +
 		"\twaitReasonSyncMutexLock: true,\n\twaitReasonSyncRWMutexLock: true,\n\twaitReasonSyncRWMutexRLock: true,"},
