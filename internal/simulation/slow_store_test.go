@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/simulation/simnet"
 )
@@ -113,19 +115,24 @@ func TestStoreWithStarvedCPUHandsOver(t *testing.T)  { runSlowStore(t, "cpu") }
 func TestStoreCutFromRoutersHandsOver(t *testing.T)  { runSlowStore(t, "routers") }
 func TestStoreWithLostRepliesHandsOver(t *testing.T) { runSlowStore(t, "replies") }
 
+// countSlowStores adds each later change of a store's slowness to c.counts["slow-stores"].
+func (c *cluster) countSlowStores() {
+	for _, n := range c.stores {
+		n.onLog = func(message string) {
+			if strings.HasPrefix(message, "store performance") {
+				c.counts["slow-stores"]++
+			}
+		}
+	}
+}
+
 func TestEquallySlowStoresKeepTheirLeaderships(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
 		options := newDefaultOptions()
 		options.storeCount, options.partitionCount = chooseOne(3, 4, 6), 24
 		c, _ := startLoadedCluster(options)
-		for _, n := range c.stores {
-			n.onLog = func(message string) {
-				if strings.HasPrefix(message, "store performance") {
-					c.counts["slow-stores"]++
-				}
-			}
-		}
+		c.countSlowStores()
 		for _, faultName := range []string{"network", "disk", "cpu"} {
 			restore := slowFaults[faultName](c, c.stores)
 			time.Sleep(4 * time.Second)
@@ -135,5 +142,25 @@ func TestEquallySlowStoresKeepTheirLeaderships(t *testing.T) {
 			}
 		}
 		c.verifyAndReport()
+	})
+}
+
+// Each write takes longer than a router waits before it also asks the followers. The clients
+// get their answers together, so the leader has periods with redirects but no new request.
+func TestLeaderWithSlowAnswersCountsAsReachable(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.countSlowStores()
+		s.delayFrames(400*time.Millisecond, func(frame simnet.Frame) bool { return frame.Method == protocol.MethodRaft })
+		for range 20 {
+			var writes sync.WaitGroup
+			for range 16 {
+				writes.Go(func() { s.router.overwriteRows(1) })
+			}
+			writes.Wait()
+		}
+		if count := s.counts["slow-stores"]; count > 0 {
+			failf("the stores' slowness changed %d times although all are reachable and equally slow", count)
+		}
 	})
 }
