@@ -185,6 +185,8 @@ func TestSlowLearnerThrottlesWritesUntilItCatchesUp(t *testing.T) {
 	configure := func(o *clusterOptions) {
 		o.syncDelay, o.storeConfig.CatchUpRetentionBytes = 100*time.Millisecond, 1<<30
 		o.storeConfig.LogFlushBytes, o.storeConfig.LogSegmentBytes = 4<<20, 4<<20
+		// The default memtables fill faster than these disks flush them, and each stall would count as throttling.
+		o.storeConfig.MemoryBytes = 64 << 20
 	}
 	runScenario(t, 1, configure, func(s *scenario) {
 		s.workloads.stop()
