@@ -124,6 +124,18 @@ Three kinds of run were invalid, and are no longer drawn. A clone of a sole cont
 needs the operator (8), so runs with no spare store and a short dead-store timeout lose no store's disk. The controller can
 still demote a voter when the spare stores are unusable, which is probably how 14 arose.
 
+## Seeds that did not replay
+
+Heap addresses differ between runs, and reached the schedule in two ways.
+
+| Cause | Before | Fix |
+|---|---|---|
+| A `sync.Map` with pointer keys locks more often when their hashes collide, and each lock draws a random number | 3 of 16 runs of seed 1 differed | A flag in the key's struct: 0 of 16 |
+| `select` starts the timers of its channels in address order, and each draws its tie-breaker | With the first fix, 2 of 32 pairs of runs differed | Channels sort by creation: 0 of 120 pairs |
+
+The logs diverged only long after the cause. To find the second one, both runs recorded the random state and the callers at every lock.
+The first difference was the branch of the Raft ticker's `select`, at an equal random state.
+
 ## Planted bugs
 
 One at a time, against seed 1 of the scenarios and 12 random seeds.

@@ -27,6 +27,12 @@ p99 of the whole cluster. One that only the routers could not reach kept its key
 - Each later leader change between healthy stores still cost 150 ms, because a new leader fetches row locks from all replicas. It now skips
   a store that has handed over.
 - A move test modelled a saturated leader by delaying its messages only. That is now a slow store, so the test also reports its CPU use.
+- The unreachability rule first compared redirects with new requests only. A router also asks a follower every 200 ms while it waits, so
+  with syncs of 100 to 200 ms on all disks a reachable leader handed over, and sometimes its successor too. The slow learner scenario failed
+  10 of 40 seeds. Unanswered requests now count in each period, which alone left 3 of 48.
+- Those three came from the scenario's 200 KiB memtables, not from the routers' windows or the throttle, as first suspected. A flush that
+  separates the store's records from rows takes one more sync, and the stalls cut the unthrottled rate by a fifth. With 4 MiB memtables
+  48 of 48 seeds pass.
 
 ## Measurements
 
