@@ -43,12 +43,27 @@ holds its requests. 12 one-CPU stores, three alternate runs each, worst read p99
 | `fast-changing 30000` | 95, 119, 82; 9, 14, 9 holds | 21, 28, 25; 0, 0, 1 holds |
 | `step-60mib 60000` | 385, 201, 274; 9 holds each | 283, 18, 31; 5, 0, 0 holds |
 
+## Against f897b38
+
+12 one-CPU stores on one 32-core machine with other tenants, `scripts/measure.sh SCENARIO RATE`, alternate runs. Each cell is
+the worst 10 s read p99 in ms; the gate is 10.
+
+| Scenario | f897b38 | New |
+|---|---|---|
+| `eight-warm 30000` | 9.9, 7.7, 7.0, with 29 to 45 operators | 7.0, 4.9, 4.9, with 3 |
+| `fast-changing 30000` | 25, 32, 25 | 148, 87, 38 without interim leaders; 21, 28, 25 with them, in a later series |
+| `step-1gib 60000`, after a restart on preloaded data | 1,131 and 606, not recovered 8 s after the step | 22 and 25; no piece was cut |
+
+The third pair of the last row timed out, and the host was short of CPU time in both runs of f897b38. Each run on restarted data
+took over two minutes longer than its load, with either version; the cause was not found. One run of `step-1gib 100000` on an
+earlier build gave 27 ms and a longest request of 130 ms. The uniform runs for comparison were lost to a busy host, so the
+ratio to the uniform rate is not known. `fivefold 80000` gave 133 ms in one run without interim leaders. `step-rebalance` was not run.
+
 ## Distance from the limit
 
-At 80,000 requests/s a store has about half as much again in reserve. A 1 s step adds 28,000 requests/s to one leader, so the reserve
+Assume that at 80,000 requests/s a store has half as much again in reserve. A 1 s step adds 28,000 requests/s to one leader, so the reserve
 is gone after about 120 ms, or 350 ms with three leaders. Detection takes 240 to 320 ms, and the fastest move 150 ms. An instant change
-of seller leaves no time at all. So an unspread seller misses the 10 ms read gate in the step's second, and only spreading
-beforehand avoids that.
+of seller leaves no time at all. So an unspread seller misses the 10 ms read gate in the step's second.
 
 When the total rate rises fivefold, the partition of the largest Zipf seller reports first, and that seller, at three quarters of the
 threshold, can be cut without need.
