@@ -16,8 +16,9 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Verify the partition ranges, the replicas' checksums and each store's keys",
 		Long: `Verify that the partitions cover each table group exactly once, that the voters
-of each partition have equal checksums, and that no store holds keys that it does
-not own. The check runs online and reads all data on every replica. It exits with
+of each partition have equal checksums, that no store holds keys that it does
+not own, and that each global index has exactly the entries of its table's rows.
+The check runs online and reads all data on every replica. It exits with
 status 1 if it finds a problem or cannot reach a store.`,
 		Example: "  hotsplit check --dir data",
 	}

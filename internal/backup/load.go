@@ -119,5 +119,10 @@ func (s *session) verifyRowCount(ctx context.Context, schema *rowcodec.Schema, e
 			return fmt.Errorf("index %s of %s has %d rows and the backup has %d", index.Name, schema.Table.FormatName(), rowCount, expected)
 		}
 	}
+	for _, index := range schema.GlobalIndexes {
+		if err := retryWhileUnavailable(ctx, func() error { return s.rows.VerifyGlobalIndex(ctx, schema, index) }); err != nil {
+			return err
+		}
+	}
 	return nil
 }

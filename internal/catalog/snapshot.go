@@ -57,6 +57,9 @@ func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, erro
 		snapshot.tablesByName[name] = schema
 		snapshot.tablesByID[table.Id] = schema
 		snapshot.tablesByGroup[table.GroupId] = append(snapshot.tablesByGroup[table.GroupId], schema)
+		for _, index := range schema.GlobalIndexes {
+			snapshot.tablesByGroup[index.Global.Entries.Table.GroupId] = []*rowcodec.Schema{index.Global.Entries}
+		}
 		snapshot.tablesByDatabase[name.database] = append(snapshot.tablesByDatabase[name.database], schema)
 	}
 	return snapshot, nil
@@ -104,7 +107,7 @@ func (s *Snapshot) ListTables(database string) []*rowcodec.Schema {
 	return s.tablesByDatabase[strings.ToLower(database)]
 }
 
-// ListGroupTables returns the tables of a table group, in catalog order.
+// ListGroupTables returns the tables of a table group, in catalog order, or the entries of its global index.
 func (s *Snapshot) ListGroupTables(groupID uint32) []*rowcodec.Schema {
 	return s.tablesByGroup[groupID]
 }

@@ -57,7 +57,7 @@ func ValidateTable(table *protocol.Table) error {
 			return err
 		}
 	}
-	indexes := append([]*rowcodec.Index{schema.Primary}, schema.Indexes...)
+	indexes := append([]*rowcodec.Index{schema.Primary}, schema.AllIndexes...)
 	for position, index := range indexes {
 		if slices.ContainsFunc(indexes[:position], func(other *rowcodec.Index) bool { return strings.EqualFold(other.Name, index.Name) }) {
 			return sqlerror.New(sqlerror.DuplicateIndexName, "Duplicate key name '%s'", index.Name)
@@ -124,7 +124,7 @@ func validateAutoIncrement(schema *rowcodec.Schema, columnIndex int) error {
 	}
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, columnIndex) }
 	firstIndex := slices.IndexFunc(schema.Columns, func(column *rowcodec.Column) bool { return column.Definition.AutoIncrement })
-	if firstIndex != columnIndex || !hasColumn(schema.Primary) && !slices.ContainsFunc(schema.Indexes, hasColumn) {
+	if firstIndex != columnIndex || !hasColumn(schema.Primary) && !slices.ContainsFunc(schema.AllIndexes, hasColumn) {
 		return sqlerror.New(sqlerror.WrongAutoIncrementKey, "Incorrect table definition; there can be only one auto column and it must be defined as a key")
 	}
 	return nil
@@ -170,9 +170,9 @@ func validateIndex(schema *rowcodec.Schema, index *rowcodec.Index) error {
 	if byteCount > rowcodec.MaxDeclaredKeyBytes {
 		return sqlerror.New(sqlerror.KeyTooLong, "Specified key '%s' was too long; max key length is %d bytes", index.Name, rowcodec.MaxDeclaredKeyBytes)
 	}
-	// Uniqueness is checked within one partition.
+	// The uniqueness of a local index is checked within one partition.
 	for _, columnIndex := range schema.PartitionColumns {
-		if index.Unique && !slices.Contains(index.Columns, columnIndex) {
+		if index.Unique && index.Global == nil && !slices.Contains(index.Columns, columnIndex) {
 			return sqlerror.New(sqlerror.KeyLacksPartitionColumn,
 				"Unique key '%s' must include all partition columns, but lacks '%s'; add the column, or choose others with PARTITION BY KEY",
 				index.Name, schema.Columns[columnIndex].Name)

@@ -1,6 +1,6 @@
 // Package check verifies a running cluster: the partitions cover each table
-// group exactly once, the replicas of each partition have equal checksums, and
-// no store holds keys that it does not own.
+// group exactly once, the replicas of each partition have equal checksums, no
+// store holds keys that it does not own, and each global index equals its table.
 //
 // It runs beside live traffic, splits and moves. A discrepancy that one of those
 // could explain is reported only if it outlasts Config.SettleTimeout.
@@ -43,12 +43,13 @@ type Config struct {
 
 // Report is the result of a check. The cluster is sound if Problems is empty.
 type Report struct {
-	GroupCount     int      `json:"table_groups"`
-	PartitionCount int      `json:"partitions"`
-	ReplicaCount   int      `json:"replicas"`
-	StoreCount     int      `json:"stores"`
-	KeyCount       uint64   `json:"keys"`
-	Problems       []string `json:"problems"`
+	GroupCount       int      `json:"table_groups"`
+	PartitionCount   int      `json:"partitions"`
+	ReplicaCount     int      `json:"replicas"`
+	StoreCount       int      `json:"stores"`
+	GlobalIndexCount int      `json:"global_indexes"`
+	KeyCount         uint64   `json:"keys"`
+	Problems         []string `json:"problems"`
 }
 
 type checker struct {
@@ -102,7 +103,7 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 			})
 		}
 	}
-	err = errors.Join(tasks.Wait(), ctx.Err())
+	err = errors.Join(tasks.Wait(), c.checkGlobalIndexes(ctx, catalog))
 	slices.Sort(c.report.Problems)
 	return &c.report, err
 }

@@ -81,6 +81,9 @@ func (u *update) createIndex(record *protocol.JobRecord, request *protocol.Creat
 		}
 		request.Index.Id, request.Index.Public = u.allocateTableID(), false
 		table.Indexes = append(table.Indexes, request.Index)
+		if err := u.placeGlobalIndexes(table, request.Index); err != nil {
+			return err
+		}
 		record.BackfillIndexId = request.Index.Id
 		record.Description = fmt.Sprintf("create index %s on %s", request.Index.Name, table.FormatName())
 		return nil
@@ -93,16 +96,25 @@ func (u *update) dropIndex(record *protocol.JobRecord, request *protocol.DropInd
 		if position < 0 {
 			return sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP '%s'; check that column/key exists", request.Name)
 		}
-		removeIndex(record, table, table.Indexes[position].Id)
+		if index := table.Indexes[position]; index.Global != nil {
+			index.Public, record.RetiredIndexId = false, index.Id
+		} else {
+			u.removeIndex(record, table, index.Id)
+		}
 		record.Description = fmt.Sprintf("drop index %s on %s", request.Name, table.FormatName())
 		return nil
 	})
 }
 
 // removeIndex removes an index from table and has the job purge its entries.
-func removeIndex(record *protocol.JobRecord, table *protocol.Table, indexID uint32) {
-	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *protocol.Index) bool { return index.Id == indexID })
-	record.Purges = append(record.Purges, &protocol.PurgeRecord{Table: table, IndexId: indexID})
+func (u *update) removeIndex(record *protocol.JobRecord, table *protocol.Table, indexID uint32) {
+	position := slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool { return index.Id == indexID })
+	if index := table.Indexes[position]; index.Global != nil {
+		u.removeGlobalEntries(record, table, index)
+	} else {
+		record.Purges = append(record.Purges, &protocol.PurgeRecord{Table: table, IndexId: indexID})
+	}
+	table.Indexes = slices.Delete(table.Indexes, position, position+1)
 }
 
 // updateTable accepts only changes that leave stored rows and keys valid.

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kvclient"
 	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/wait"
 )
@@ -36,8 +37,10 @@ var errObsolete = sqlerror.New(sqlerror.UnknownTable, "The table was dropped whi
 func (s *service) runSchemaJob(current *job) error {
 	record := s.getJobRecord(current)
 	if record.TableId != 0 {
-		if err := s.createReplicas(record.GroupId); err != nil {
-			return err
+		for _, groupID := range append([]uint32{record.GroupId}, s.listIndexGroupIDs(record.TableId)...) {
+			if err := s.createReplicas(groupID); err != nil {
+				return err
+			}
 		}
 	}
 	// A router with an old catalog must be refused before DROP or TRUNCATE
@@ -50,6 +53,11 @@ func (s *service) runSchemaJob(current *job) error {
 	}
 	if record.BackfillIndexId != 0 {
 		if err := s.buildIndex(current); err != nil {
+			return err
+		}
+	}
+	if s.getJobRecord(current).RetiredIndexId != 0 {
+		if err := s.retireGlobalIndex(current); err != nil {
 			return err
 		}
 	}
@@ -163,7 +171,15 @@ func (s *service) announceDrop(table *protocol.Table, isGroupDropped bool) {
 }
 
 func (s *service) pushSchema(tableID uint32) error {
-	return s.runTableStep(tableID, s.rows.PushSchema)
+	return s.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
+		err := s.rows.PushSchema(ctx, table)
+		for _, index := range table.Indexes {
+			if index.Global != nil && err == nil {
+				err = s.rows.PushSchema(ctx, rowcodec.NewEntryTable(table, index))
+			}
+		}
+		return err
+	})
 }
 
 // buildIndex fills an index that every partition maintains and makes it public.
@@ -175,7 +191,7 @@ func (s *service) buildIndex(current *job) error {
 	}
 	var violation *sqlerror.Error
 	err := s.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
-		err := s.rows.BackfillIndex(ctx, table, record.BackfillIndexId, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+		err := s.backfillIndex(ctx, current, table)
 		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
 			violation = refusal
 			return nil
@@ -194,7 +210,11 @@ func (s *service) buildIndex(current *job) error {
 		table := u.editTable(record.TableId)
 		if violation != nil {
 			record.ErrorCode, record.ErrorMessage = uint32(violation.Code), violation.Message
-			removeIndex(record, table, indexID)
+			if s.catalog.GetTableByID(table.Id).FindIndex(indexID).Global != nil {
+				record.RetiredIndexId = indexID
+				return
+			}
+			u.removeIndex(record, table, indexID)
 		}
 		for _, index := range table.Indexes {
 			index.Public = index.Public || index.Id == indexID

@@ -63,7 +63,9 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 		}
 	}
 	table.GroupId, table.Layout = group.Id, group.Layout
-	u.addTable(record, table)
+	if err := u.addTable(record, table); err != nil {
+		return err
+	}
 	if request.AutoIncrementStart > 1 {
 		u.putAutoIncrement(&protocol.AutoIncrementRecord{TableId: table.Id, NextValue: request.AutoIncrementStart, BlocksStart: request.AutoIncrementStart})
 	}
@@ -75,7 +77,7 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol.TableGroup, error) {
 	s := u.service
 	if groupName == "" {
-		name := fmt.Sprintf("tg%d", s.cluster.NextGroupId)
+		name := fmt.Sprintf("tg%d", u.editCluster().NextGroupId)
 		for s.catalog.GetGroup(name) != nil {
 			name += "_"
 		}
@@ -87,6 +89,9 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 	if group == nil {
 		return nil, sqlerror.New(sqlerror.TableGroupMismatch, "Unknown table group '%s'; create it with CREATE TABLEGROUP", groupName)
 	}
+	if tables := s.catalog.ListGroupTables(group.Id); len(tables) > 0 && tables[0].Table.HoldsIndexEntries {
+		return nil, sqlerror.New(sqlerror.TableGroupMismatch, "Table group '%s' belongs to a global index", groupName)
+	}
 	if s.groups[group.Id].Creating {
 		return nil, errBusy
 	}
@@ -95,7 +100,7 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 }
 
 // addTable gives table and its indexes new ids and adds it to the catalog.
-func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) {
+func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) error {
 	table.Id, table.Version, table.AutoIncrementFloor = u.allocateTableID(), 1, 0
 	for _, index := range table.Indexes {
 		index.Id, index.Public = u.allocateTableID(), true
@@ -103,6 +108,7 @@ func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) {
 	definition := u.editCatalog()
 	definition.Tables = append(definition.Tables, table)
 	record.GroupId, record.TableId = table.GroupId, table.Id
+	return u.placeGlobalIndexes(table, table.Indexes...)
 }
 
 // placeGroup adds the initial partitions of a group to the directory.
@@ -177,6 +183,7 @@ func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, 
 	u.deleteRecord(newIDKey(autoIncrementTag, uint64(table.Id)))
 	u.afterCommit(func() { delete(s.autoIncrements, table.Id) })
 	record.DroppedTables = append(record.DroppedTables, table)
+	u.removeGlobalEntries(record, table, table.Indexes...)
 
 	isLastTable := !slices.ContainsFunc(definition.Tables, func(other *protocol.Table) bool { return other.GroupId == table.GroupId })
 	if !keepGroup && isLastTable && s.catalog.GetGroupByID(table.GroupId).Implicit {
@@ -185,6 +192,7 @@ func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, 
 	}
 	// The table's purge takes over those of its dropped indexes.
 	purged := table.CloneVT()
+	purged.Indexes = slices.DeleteFunc(purged.Indexes, func(index *protocol.Index) bool { return index.Global != nil })
 	for _, other := range s.runningJobs {
 		for _, purge := range other.record.Purges {
 			if purge.Table.Id == table.Id && purge.IndexId != 0 {
@@ -201,7 +209,6 @@ func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error
 		return err
 	}
 	u.removeTable(record, table, true)
-	u.addTable(record, table.CloneVT())
 	record.Description = "truncate table " + table.FormatName()
-	return nil
+	return u.addTable(record, table.CloneVT())
 }

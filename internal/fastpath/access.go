@@ -130,6 +130,12 @@ func chooseAccessPath(schema *rowcodec.Schema, conjuncts []*term, orderColumns [
 			best = path
 		}
 	}
+	for _, index := range schema.GlobalIndexes {
+		equalityCount := len(newAccessPath(index, conjuncts).equalValueIndexes)
+		if maxEqualityCount = max(maxEqualityCount, equalityCount); index.Unique && equalityCount >= len(index.Columns) {
+			return nil
+		}
+	}
 	if best == nil || len(best.equalValueIndexes) < maxEqualityCount {
 		return nil
 	}

@@ -38,6 +38,8 @@ type Scan struct {
 	Filter []byte         // From expression.CompileFilter; may be empty.
 	Order  protocol.ScanOrder
 	Limit  int // Zero means no limit.
+	// UnusedColumns may be NULL in the result. If a global index stores all others, the scan returns its entries.
+	UnusedColumns rowcodec.ColumnSet
 	// Memory, if not nil, is charged with the scan's pages until Scanner.Close.
 	Memory *memorybudget.Account
 }
@@ -116,6 +118,11 @@ func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, s
 }
 
 func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan Scan) *Scanner {
+	if len(scan.Schema.GlobalIndexes) > 0 {
+		if index := scan.Schema.FindIndex(binary.BigEndian.Uint32(scan.Range.Lower)); index != nil && index.Global != nil {
+			return c.newGlobalIndexScanner(ctx, transaction, scan, index)
+		}
+	}
 	s := &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory}
 	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)
 	if !isNonEmpty {

@@ -55,7 +55,7 @@ type Savepoint int
 // Begin starts a transaction without contacting any store.
 func (c *Client) Begin() *Transaction {
 	buffers := c.commitBuffers.acquire()
-	buffers.evaluator.UniqueIndexesOnly = true
+	buffers.evaluator.UniqueIndexesOnly, buffers.evaluator.MaintainsGlobalIndexes = true, true
 	return &Transaction{commitBuffers: buffers, client: c}
 }
 

@@ -37,9 +37,9 @@ func (h *readBackHints) recordOutcome(write *mutation.Write[writeAnnotation], is
 	}
 }
 
-// changesUniqueIndex reports whether later statements could depend on the values of assigned.
-func changesUniqueIndex(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) bool {
-	return slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool {
+// changesIndexEntries reports whether later statements or a global index could depend on the values of assigned.
+func changesIndexEntries(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) bool {
+	return changesGlobalIndex(schema, assigned) || slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool {
 		return index.Unique &&
 			slices.ContainsFunc(index.Columns, func(column int) bool { return assigned.With(column) == assigned })
 	})
@@ -51,7 +51,7 @@ func (t *Transaction) markForReplay(m *Mutation) {
 		return
 	}
 	assigned, _ := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
-	if changesUniqueIndex(m.Schema, assigned) {
+	if changesIndexEntries(m.Schema, assigned) {
 		return
 	}
 	last := len(t.rowChecks) - 1
@@ -96,7 +96,7 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked 
 		return false, nil
 	}
 	assigned, increments := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
-	if increments == nil || changesUniqueIndex(m.Schema, assigned) ||
+	if increments == nil || changesIndexEntries(m.Schema, assigned) ||
 		t.client.readBackHints.findHint(m.Schema, assigned).Load() {
 		return false, nil
 	}

@@ -60,6 +60,9 @@ func (s *lockSet) hasEmptyPrefix(key []byte) bool {
 // newInsertLockRequest plans the locks of an insert whose first row is at key.
 func (t *Transaction) newInsertLockRequest(schema *rowcodec.Schema, key []byte, isOnlyKey bool) *protocol.LockRequest {
 	request := newLockRequest(schema, rowlock.Exclusive, forInsert)
+	if schema.Table.HoldsIndexEntries {
+		return request
+	}
 	if t.parent.isParentOf(schema.Table, key) {
 		t.client.childTables.setChild(t.parent.tableID, schema.Table.Id)
 	} else if isOnlyKey {
@@ -105,7 +108,8 @@ func (t *Transaction) lockInsertedKeys(ctx context.Context, schema *rowcodec.Sch
 	for index := 0; index < len(rows) && err == nil; index++ {
 		row := rows[index]
 		// The commit of an unread insert checks that its key is absent.
-		if _, wasRead := t.reads[string(row.Key)]; wasRead || row.Value != nil || mutation.HasUniqueIndex(schema) {
+		_, wasRead := t.reads[string(row.Key)]
+		if wasRead || row.Value != nil || mutation.HasAnyUniqueIndex(schema) || schema.Table.HoldsIndexEntries {
 			err = t.recordLockedRead(schema, row, row.Value != nil)
 		}
 	}

@@ -239,5 +239,5 @@ func (t *Transaction) lockMutations(ctx context.Context, mutations []Mutation) e
 			return err
 		}
 	}
-	return nil
+	return t.lockInsertedEntries(ctx, mutations)
 }

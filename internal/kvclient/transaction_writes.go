@@ -3,6 +3,7 @@ package kvclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,7 @@ type writeAnnotation struct {
 // canInsertUnchecked reports whether m needs no read. With a unique index, later
 // statements of the transaction would depend on which entries exist.
 func canInsertUnchecked(m *Mutation) bool {
-	return m.Kind == Insert && !mutation.HasUniqueIndex(m.Schema)
+	return m.Kind == Insert && !mutation.HasAnyUniqueIndex(m.Schema)
 }
 
 // Mutate implements Executor. It retains the Key and the Row of each mutation.
@@ -47,6 +48,8 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total 
 		result, err := t.evaluator.Apply((*transactionStorage)(t), m)
 		if err == nil {
 			err = t.size.check()
+		} else if errors.Is(err, mutation.ErrStaleEntry) {
+			err = errConflict
 		}
 		if err != nil {
 			t.RollbackTo(savepoint)
@@ -82,7 +85,10 @@ func (t *Transaction) prefetchRows(ctx context.Context, mutations []Mutation) er
 			return err
 		}
 	}
-	return nil
+	return visitUniqueEntryKeys(mutations, func(entries *rowcodec.Schema, keys [][]byte) error {
+		_, err := t.GetMany(ctx, entries, keys)
+		return err
+	})
 }
 
 // transactionStorage is the mutation.Storage of a Transaction.
@@ -109,11 +115,15 @@ func (s *transactionStorage) Get(schema *rowcodec.Schema, key []byte) ([]byte, e
 
 func (s *transactionStorage) Set(schema *rowcodec.Schema, key, _, value []byte) error {
 	s.size.addKey(len(key) + len(value))
-	isKnownAbsent := s.isBlindInsert && (s.locks.hasEmptyPrefix(key) || s.locks.findLock(key).wasAbsent)
+	isUnchecked := s.isBlindInsert
+	if schema.Table.HoldsIndexEntries {
+		isUnchecked, s.schemas = false, s.schemas.add(schema)
+	}
+	isKnownAbsent := isUnchecked && (s.locks.hasEmptyPrefix(key) || s.locks.findLock(key).wasAbsent)
 	s.writes.Add(
 		key,
 		value,
-		writeAnnotation{schema: schema, isUnchecked: s.isBlindInsert, isKnownAbsent: isKnownAbsent},
+		writeAnnotation{schema: schema, isUnchecked: isUnchecked, isKnownAbsent: isKnownAbsent},
 	)
 	return nil
 }
@@ -169,7 +179,7 @@ func (t *Transaction) checkWriteVersions() error {
 }
 
 // buildWorkload turns the last write of each row into mutations. The stores
-// derive the index entries. Rows of a table with a unique index are all deleted
+// derive the local index entries. Rows of a table with a unique index are all deleted
 // before any is inserted, because the transaction may have swapped their values.
 func (t *Transaction) buildWorkload() workload {
 	mutationCount := len(t.writes.Writes)

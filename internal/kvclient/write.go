@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hotsplit/hotsplit/internal/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/protocol"
@@ -97,10 +98,13 @@ func (c *Client) writeIdempotent(op *operation, request *protocol.WriteRequest, 
 }
 
 // Mutate implements Executor. The stores evaluate the mutations, so they never
-// conflict with a concurrent write. Mutate retains nothing.
+// conflict with a concurrent write, unless a global index needs the old rows. Mutate retains nothing.
 func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, error) {
 	buffers, err := c.planMutations(mutations)
 	if buffers == nil {
+		if errors.Is(err, errNeedsOldRows) {
+			return c.mutateInTransaction(ctx, mutations)
+		}
 		return Result{}, err
 	}
 	return c.commit(c.newOperation(ctx), buffers)
@@ -110,6 +114,12 @@ func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, err
 func (c *Client) planMutations(mutations []Mutation) (*commitBuffers, error) {
 	if len(mutations) == 0 {
 		return nil, nil
+	}
+	if hasGlobalIndex(mutations) {
+		var err error
+		if mutations, err = addEntryMutations(mutations); err != nil {
+			return nil, err
+		}
 	}
 	buffers := c.commitBuffers.acquire()
 	buffers.work = buffers.newWorkload(len(mutations))

@@ -10,7 +10,7 @@ import (
 // WriteRow replaces oldRow by newRow at key, where nil means absent, and
 // updates the secondary indexes.
 func (e *Evaluator) WriteRow(storage Storage, schema *rowcodec.Schema, key, oldRow, newRow []byte) (err error) {
-	if err := storage.Set(schema, key, oldRow, newRow); err != nil || len(schema.Indexes) == 0 {
+	if err := storage.Set(schema, key, oldRow, newRow); err != nil || len(schema.AllIndexes) == 0 {
 		return err
 	}
 	if oldRow != nil {
@@ -24,7 +24,13 @@ func (e *Evaluator) WriteRow(storage Storage, schema *rowcodec.Schema, key, oldR
 		}
 	}
 	indexValue := schema.GetIndexValue(key)
-	for _, index := range schema.Indexes {
+	for _, index := range schema.AllIndexes {
+		if index.Global != nil {
+			if err := e.updateGlobalEntry(storage, schema, index, key, oldRow != nil, newRow != nil); err != nil {
+				return err
+			}
+			continue
+		}
 		if e.UniqueIndexesOnly && !index.Unique {
 			continue
 		}

@@ -52,6 +52,8 @@ type Storage interface {
 type Evaluator struct {
 	// UniqueIndexesOnly leaves out the entries that cannot cause a duplicate.
 	UniqueIndexesOnly bool
+	// MaintainsGlobalIndexes is set if the Storage spans table groups, as a router's does.
+	MaintainsGlobalIndexes bool
 
 	expressions          expression.Evaluator
 	oldValues, newValues []rowcodec.Value
@@ -72,6 +74,9 @@ func (e *Evaluator) Apply(storage Storage, m *Mutation) (Result, error) {
 		}
 		if m.Kind == protocol.MutationKind_MUTATION_ASSERT_ABSENT {
 			return Result{}, nil
+		}
+		if m.Schema.Table.HoldsIndexEntries {
+			return Result{}, storage.Set(m.Schema, m.Key, nil, m.Row)
 		}
 		return Result{1, 1}, e.WriteRow(storage, m.Schema, m.Key, nil, m.Row)
 	case protocol.MutationKind_MUTATION_PUT:
@@ -127,7 +132,7 @@ func (e *Evaluator) replaceRow(storage Storage, m *Mutation, current []byte) (Re
 	count := uint64(1)
 	// MySQL overwrites a duplicate in place if it is in the last unique key,
 	// and does not count it if that changes nothing.
-	if current != nil && (!bytes.Equal(current, m.Row) || HasUniqueIndex(m.Schema)) {
+	if current != nil && (!bytes.Equal(current, m.Row) || HasAnyUniqueIndex(m.Schema)) {
 		count++
 	}
 	for {
@@ -157,6 +162,9 @@ func (e *Evaluator) assignRow(storage Storage, m *Mutation, key, current []byte)
 // findUniqueDuplicate returns the first row, other than the one at m.Key, that
 // collides with m.Row in a unique index.
 func (e *Evaluator) findUniqueDuplicate(storage Storage, m *Mutation) (key, row []byte, err error) {
+	if e.MaintainsGlobalIndexes && len(m.Schema.GlobalIndexes) > 0 {
+		return findDuplicateInAnyIndex(storage, m)
+	}
 	for _, indexKey := range e.AppendUniqueKeys(nil, m) {
 		indexValue, err := storage.Get(m.Schema, indexKey)
 		if err != nil {
@@ -191,7 +199,7 @@ func (e *Evaluator) AppendUniqueKeys(keys [][]byte, m *Mutation) [][]byte {
 	return keys
 }
 
-// HasUniqueIndex reports whether the table has a unique secondary index.
+// HasUniqueIndex reports whether the table has a unique local index.
 func HasUniqueIndex(schema *rowcodec.Schema) bool {
 	return slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool { return index.Unique })
 }

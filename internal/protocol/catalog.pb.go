@@ -342,16 +342,18 @@ func (x *Column) GetKeepsNullMarker() bool {
 	return false
 }
 
-// Index is a local secondary index. Stores maintain it as soon as it is in
-// their copy of the schema; routers read it only once it is public.
+// Index is a secondary index. Writes maintain it as soon as it is in their
+// version of the schema; routers read it only once it is public.
 type Index struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the same sequence as table ids.
-	Id            uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	ColumnIds     []uint32 `protobuf:"varint,3,rep,packed,name=column_ids,json=columnIds,proto3" json:"column_ids,omitempty"`
-	Unique        bool     `protobuf:"varint,4,opt,name=unique,proto3" json:"unique,omitempty"`
-	Public        bool     `protobuf:"varint,5,opt,name=public,proto3" json:"public,omitempty"`
+	Id        uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ColumnIds []uint32 `protobuf:"varint,3,rep,packed,name=column_ids,json=columnIds,proto3" json:"column_ids,omitempty"`
+	Unique    bool     `protobuf:"varint,4,opt,name=unique,proto3" json:"unique,omitempty"`
+	Public    bool     `protobuf:"varint,5,opt,name=public,proto3" json:"public,omitempty"`
+	// Absent for a local index, whose entries are in the partition of their row.
+	Global        *GlobalIndex `protobuf:"bytes,6,opt,name=global,proto3" json:"global,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,68 @@ func (x *Index) GetPublic() bool {
 	return false
 }
 
+func (x *Index) GetGlobal() *GlobalIndex {
+	if x != nil {
+		return x.Global
+	}
+	return nil
+}
+
+// GlobalIndex places the entries of an index in a table group of their own.
+// It requires cluster version 2.
+type GlobalIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Assigned by the controller.
+	GroupId           uint32   `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	CoveringColumnIds []uint32 `protobuf:"varint,2,rep,packed,name=covering_column_ids,json=coveringColumnIds,proto3" json:"covering_column_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GlobalIndex) Reset() {
+	*x = GlobalIndex{}
+	mi := &file_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalIndex) ProtoMessage() {}
+
+func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalIndex.ProtoReflect.Descriptor instead.
+func (*GlobalIndex) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GlobalIndex) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GlobalIndex) GetCoveringColumnIds() []uint32 {
+	if x != nil {
+		return x.CoveringColumnIds
+	}
+	return nil
+}
+
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -440,13 +504,15 @@ type Table struct {
 	// A write with this version must not generate AUTO_INCREMENT values below
 	// this one: the blocks that hold them are revoked.
 	AutoIncrementFloor uint64 `protobuf:"varint,14,opt,name=auto_increment_floor,json=autoIncrementFloor,proto3" json:"auto_increment_floor,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Marks the derived table that holds the entries of a global index.
+	HoldsIndexEntries bool `protobuf:"varint,15,opt,name=holds_index_entries,json=holdsIndexEntries,proto3" json:"holds_index_entries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +524,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +537,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Table) GetId() uint32 {
@@ -572,6 +638,13 @@ func (x *Table) GetAutoIncrementFloor() uint64 {
 	return 0
 }
 
+func (x *Table) GetHoldsIndexEntries() bool {
+	if x != nil {
+		return x.HoldsIndexEntries
+	}
+	return false
+}
+
 type TableGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -587,7 +660,7 @@ type TableGroup struct {
 
 func (x *TableGroup) Reset() {
 	*x = TableGroup{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +672,7 @@ func (x *TableGroup) String() string {
 func (*TableGroup) ProtoMessage() {}
 
 func (x *TableGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +685,7 @@ func (x *TableGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableGroup.ProtoReflect.Descriptor instead.
 func (*TableGroup) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableGroup) GetId() uint32 {
@@ -660,7 +733,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +745,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +758,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Database) GetName() string {
@@ -719,7 +792,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +804,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +817,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -823,14 +896,18 @@ const file_catalog_proto_rawDesc = "" +
 	"\acomment\x18\t \x01(\tR\acomment\x12*\n" +
 	"\x11rejects_new_nulls\x18\n" +
 	" \x01(\bR\x0frejectsNewNulls\x12*\n" +
-	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\"z\n" +
+	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\"\xa9\x01\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"column_ids\x18\x03 \x03(\rR\tcolumnIds\x12\x16\n" +
 	"\x06unique\x18\x04 \x01(\bR\x06unique\x12\x16\n" +
-	"\x06public\x18\x05 \x01(\bR\x06public\"\xf7\x03\n" +
+	"\x06public\x18\x05 \x01(\bR\x06public\x12-\n" +
+	"\x06global\x18\x06 \x01(\v2\x15.hotsplit.GlobalIndexR\x06global\"X\n" +
+	"\vGlobalIndex\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa7\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -846,7 +923,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0enext_column_id\x18\v \x01(\rR\fnextColumnId\x12\x1c\n" +
 	"\tcollation\x18\f \x01(\tR\tcollation\x12\x18\n" +
 	"\acomment\x18\r \x01(\tR\acomment\x120\n" +
-	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\"\xc5\x01\n" +
+	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\x12.\n" +
+	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\"\xc5\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -905,34 +983,36 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_catalog_proto_goTypes = []any{
-	(TypeKind)(0),      // 0: hotsplit.TypeKind
-	(*ColumnType)(nil), // 1: hotsplit.ColumnType
-	(*Column)(nil),     // 2: hotsplit.Column
-	(*Index)(nil),      // 3: hotsplit.Index
-	(*Table)(nil),      // 4: hotsplit.Table
-	(*TableGroup)(nil), // 5: hotsplit.TableGroup
-	(*Database)(nil),   // 6: hotsplit.Database
-	(*Catalog)(nil),    // 7: hotsplit.Catalog
-	(*KeyLayout)(nil),  // 8: hotsplit.KeyLayout
+	(TypeKind)(0),       // 0: hotsplit.TypeKind
+	(*ColumnType)(nil),  // 1: hotsplit.ColumnType
+	(*Column)(nil),      // 2: hotsplit.Column
+	(*Index)(nil),       // 3: hotsplit.Index
+	(*GlobalIndex)(nil), // 4: hotsplit.GlobalIndex
+	(*Table)(nil),       // 5: hotsplit.Table
+	(*TableGroup)(nil),  // 6: hotsplit.TableGroup
+	(*Database)(nil),    // 7: hotsplit.Database
+	(*Catalog)(nil),     // 8: hotsplit.Catalog
+	(*KeyLayout)(nil),   // 9: hotsplit.KeyLayout
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.ColumnType.kind:type_name -> hotsplit.TypeKind
 	1,  // 1: hotsplit.Column.type:type_name -> hotsplit.ColumnType
-	8,  // 2: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
-	2,  // 3: hotsplit.Table.columns:type_name -> hotsplit.Column
-	3,  // 4: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	8,  // 5: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
-	1,  // 6: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
-	6,  // 7: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	5,  // 8: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	4,  // 9: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 2: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
+	9,  // 3: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	2,  // 4: hotsplit.Table.columns:type_name -> hotsplit.Column
+	3,  // 5: hotsplit.Table.indexes:type_name -> hotsplit.Index
+	9,  // 6: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	1,  // 7: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
+	7,  // 8: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	6,  // 9: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	5,  // 10: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -947,7 +1027,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -566,9 +566,11 @@ type JobRecord struct {
 	MovedPartitions []*Descriptor `protobuf:"bytes,16,rep,name=moved_partitions,json=movedPartitions,proto3" json:"moved_partitions,omitempty"`
 	TargetStoreId   uint64        `protobuf:"varint,17,opt,name=target_store_id,json=targetStoreId,proto3" json:"target_store_id,omitempty"`
 	// Where the backfill or the first purge continues.
-	ResumeKey     []byte `protobuf:"bytes,18,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeKey []byte `protobuf:"bytes,18,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// A global index of table_id to remove once no router can read it.
+	RetiredIndexId uint32 `protobuf:"varint,30,opt,name=retired_index_id,json=retiredIndexId,proto3" json:"retired_index_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -727,6 +729,13 @@ func (x *JobRecord) GetResumeKey() []byte {
 	return nil
 }
 
+func (x *JobRecord) GetRetiredIndexId() uint32 {
+	if x != nil {
+		return x.RetiredIndexId
+	}
+	return 0
+}
+
 // PurgeRecord names rows or index entries to delete from a surviving group.
 type PurgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -838,7 +847,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x05right\x18\r \x01(\v2\x14.hotsplit.DescriptorR\x05right\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x0e \x01(\x03R\x14startUnixNanoseconds\x12$\n" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x125\n" +
-	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xbf\x05\n" +
+	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xe9\x05\n" +
 	"\tJobRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +
@@ -863,7 +872,8 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x10moved_partitions\x18\x10 \x03(\v2\x14.hotsplit.DescriptorR\x0fmovedPartitions\x12&\n" +
 	"\x0ftarget_store_id\x18\x11 \x01(\x04R\rtargetStoreId\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x12 \x01(\fR\tresumeKey\"O\n" +
+	"resume_key\x18\x12 \x01(\fR\tresumeKey\x12(\n" +
+	"\x10retired_index_id\x18\x1e \x01(\rR\x0eretiredIndexId\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
 	"\bindex_id\x18\x02 \x01(\rR\aindexIdB0Z.github.com/hotsplit/hotsplit/internal/protocolb\x06proto3"

@@ -186,6 +186,7 @@ func (m *JobRecord) CloneVT() *JobRecord {
 	r.BackfillIndexId = m.BackfillIndexId
 	r.MergeSpan = m.MergeSpan.CloneVT()
 	r.TargetStoreId = m.TargetStoreId
+	r.RetiredIndexId = m.RetiredIndexId
 	if rhs := m.DroppedTables; rhs != nil {
 		tmpContainer := make([]*Table, len(rhs))
 		for k, v := range rhs {
@@ -597,6 +598,9 @@ func (this *JobRecord) EqualVT(that *JobRecord) bool {
 		return false
 	}
 	if string(this.ResumeKey) != string(that.ResumeKey) {
+		return false
+	}
+	if this.RetiredIndexId != that.RetiredIndexId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1143,6 +1147,13 @@ func (m *JobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetiredIndexId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredIndexId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
 		copy(dAtA[i:], m.ResumeKey)
@@ -1623,6 +1634,9 @@ func (m *JobRecord) SizeVT() (n int) {
 	l = len(m.ResumeKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetiredIndexId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredIndexId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3551,6 +3565,25 @@ func (m *JobRecord) UnmarshalVT(dAtA []byte) error {
 				m.ResumeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredIndexId", wireType)
+			}
+			m.RetiredIndexId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredIndexId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5601,6 +5634,25 @@ func (m *JobRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResumeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredIndexId", wireType)
+			}
+			m.RetiredIndexId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredIndexId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -122,6 +122,9 @@ func (s *Schema) NewRange(index *Index, equalValues []Value, lower, upper Bound)
 		}
 		prefix = s.appendHash(prefix, position, equalValues[valueIndex])
 	}
+	if index.Global != nil {
+		prefix = index.buildEntryPrefix(equalValues)
+	}
 	common := binary.BigEndian.AppendUint32(make([]byte, 0, 32), index.ID)
 	for position, value := range equalValues {
 		common = s.Columns[columns[position]].appendKeyColumn(common, value)

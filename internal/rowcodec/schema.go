@@ -33,6 +33,8 @@ type Index struct {
 	// KeyColumns is the scan order: Columns, then the other primary key columns.
 	KeyColumns     []int
 	Unique, Public bool
+	// Global is nil for the primary key and a local index.
+	Global *GlobalIndex
 }
 
 // GetRangeColumns returns the leading KeyColumns that a Range may constrain.
@@ -49,9 +51,11 @@ type Schema struct {
 	Table   *protocol.Table
 	Columns []*Column
 	Primary *Index
-	// Indexes holds the secondary indexes.
-	Indexes          []*Index
-	PartitionColumns []int
+	// Indexes holds the local secondary indexes, which the stores maintain.
+	Indexes []*Index
+	// GlobalIndexes holds the others, and AllIndexes both kinds in declared order.
+	GlobalIndexes, AllIndexes []*Index
+	PartitionColumns          []int
 
 	// Indexes into Columns by ascending column id: the order in an encoded row.
 	storageOrder []int
@@ -83,7 +87,7 @@ func NewSchema(table *protocol.Table) (*Schema, error) {
 		return nil, fmt.Errorf("key layout {%v} is invalid for %d partition columns", layout, len(s.PartitionColumns))
 	}
 	s.vectorLength = hashvector.GetVectorLength(layout)
-	return s, nil
+	return s, s.compileGlobalIndexes()
 }
 
 func newColumn(definition *protocol.Column) (*Column, error) {
@@ -121,7 +125,10 @@ func (s *Schema) compileKeys() error {
 				keyColumns = append(keyColumns, columnIndex)
 			}
 		}
-		s.Indexes = append(s.Indexes, &Index{definition.Id, definition.Name, columns, keyColumns, definition.Unique, definition.Public})
+		index := &Index{definition.Id, definition.Name, columns, keyColumns, definition.Unique, definition.Public, nil}
+		if s.AllIndexes = append(s.AllIndexes, index); definition.Global == nil {
+			s.Indexes = append(s.Indexes, index)
+		}
 	}
 	return nil
 }
@@ -148,7 +155,7 @@ func (s *Schema) FindIndex(id uint32) *Index {
 	if id == s.Primary.ID {
 		return s.Primary
 	}
-	for _, index := range s.Indexes {
+	for _, index := range s.AllIndexes {
 		if index.ID == id {
 			return index
 		}
@@ -162,5 +169,9 @@ func (s *Schema) NewDuplicateError(index *Index, row []Value) error {
 	for position, columnIndex := range index.Columns {
 		texts[position] = formatForMessage(row[columnIndex])
 	}
-	return sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry '%s' for key '%s.%s'", strings.Join(texts, "-"), s.Table.Name, index.Name)
+	name := s.Table.Name + "." + index.Name
+	if s.Table.HoldsIndexEntries {
+		name, texts = s.Table.Name, texts[:len(texts)-1]
+	}
+	return sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry '%s' for key '%s'", strings.Join(texts, "-"), name)
 }

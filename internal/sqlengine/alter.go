@@ -30,7 +30,7 @@ func (x *execution) alterTable(node *ast.AlterTable) error {
 	}
 	trial, clauses := schema.Table.CloneVT(), ddl.ExpandClauses(schema.Table, node.Statements)
 	for _, clause := range clauses {
-		if _, err := ddl.ApplyClause(trial, clause, x.evaluateForColumn); err != nil {
+		if _, err := ddl.ApplyClause(trial, clause, x.evaluateForColumn, x.allowsGlobalIndexes()); err != nil {
 			return err
 		}
 	}
@@ -63,7 +63,7 @@ func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
 		return x.engine.setMinAutoIncrement(x.ctx, table, next.Uint())
 	}
 	original := table.CloneVT()
-	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn)
+	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn, x.allowsGlobalIndexes())
 	if err != nil || request == nil {
 		return err
 	}

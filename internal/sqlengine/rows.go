@@ -245,6 +245,7 @@ func (x *execution) explain(node *ast.Explain) (err error) {
 	statement := x.newStatement()
 	switch explained := node.Statement.(type) {
 	case ast.SelectStatement:
+		statement.QueryText = ast.String(explained)
 		_, err = statement.CompileSelect(explained)
 	default:
 		_, err = statement.CompileWrite(explained)

@@ -7,6 +7,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/catalog"
+	"github.com/hotsplit/hotsplit/internal/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/protocol"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sqlengine/ddl"
@@ -177,6 +178,10 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.Definition.IfNotExists, sqlerror.TableExists)
 }
 
+func (x *execution) allowsGlobalIndexes() bool {
+	return x.engine.kv.GetClusterVersion() >= clusterversion.V2
+}
+
 func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable, error) {
 	databaseName, name := x.qualifyName(node.Definition.Table)
 	database, err := x.resolveDatabase(x.snapshot, databaseName)
@@ -184,7 +189,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Definition.OptLike == nil {
-		return ddl.NewTable(node, database, x.evaluateForColumn)
+		return ddl.NewTable(node, database, x.evaluateForColumn, x.allowsGlobalIndexes())
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

@@ -17,7 +17,9 @@ import (
 // own, and returns the request that makes the same change in the cluster. The
 // request is nil if the clause changes nothing. Renames of the table and
 // AUTO_INCREMENT are left to the caller.
-func ApplyClause(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) (request *protocol.ChangeSchemaRequest, err error) {
+func ApplyClause(
+	table *protocol.Table, clause *ast.DDL, evaluate Evaluator, allowsGlobal bool,
+) (request *protocol.ChangeSchemaRequest, err error) {
 	request = &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: table}}
 	switch {
 	case clause.ColumnAction == ast.AddStr:
@@ -31,7 +33,7 @@ func ApplyClause(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) (re
 		}
 		err = setDefault(column, clause.DefaultSpec.Value, evaluate)
 	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.CreateStr:
-		request, err = createIndex(table, clause)
+		request, err = createIndex(table, clause, allowsGlobal)
 	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.DropStr:
 		request, err = dropIndex(table, clause.IndexSpec.ToName.String(), clause.IndexSpec.Type == ast.PrimaryStr, clause.IfExists)
 	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.RenameStr:
@@ -118,7 +120,7 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 	return nil
 }
 
-func createIndex(table *protocol.Table, clause *ast.DDL) (*protocol.ChangeSchemaRequest, error) {
+func createIndex(table *protocol.Table, clause *ast.DDL, allowsGlobal bool) (*protocol.ChangeSchemaRequest, error) {
 	specification := clause.IndexSpec
 	if clause.IfNotExists && findIndex(table, specification.ToName.String()) >= 0 {
 		return nil, nil
@@ -135,7 +137,8 @@ func createIndex(table *protocol.Table, clause *ast.DDL) (*protocol.ChangeSchema
 		return nil, err
 	}
 	operation := &protocol.CreateIndex{TableId: table.Id, Index: table.Indexes[len(table.Indexes)-1]}
-	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateIndex{CreateIndex: operation}}, nil
+	err = setIndexScope(table, operation.Index, specification.Options, allowsGlobal)
+	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateIndex{CreateIndex: operation}}, err
 }
 
 func dropIndex(table *protocol.Table, name string, isPrimary, ifExists bool) (*protocol.ChangeSchemaRequest, error) {

@@ -73,9 +73,9 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 		lines = append(lines, formatColumn(column, collation, location))
 	}
 	lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
-	for _, index := range schema.Indexes {
-		if keyword := map[bool]string{false: "KEY ", true: "UNIQUE KEY "}[index.Unique]; index.Public {
-			lines = append(lines, keyword+syntax.QuoteName(index.Name)+" "+formatColumnList(schema, index.Columns))
+	for position, index := range schema.AllIndexes {
+		if index.Public {
+			lines = append(lines, formatIndex(schema, position))
 		}
 	}
 	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", syntax.QuoteName(table.Name), strings.Join(lines, ",\n  "))

@@ -94,7 +94,7 @@ func dropColumn(table *protocol.Table, name string) error {
 		return syntax.NewUnsupportedError("dropping the primary key or AUTO_INCREMENT column '%s'", name)
 	}
 	for _, index := range table.Indexes {
-		if slices.Contains(index.ColumnIds, column.Id) {
+		if slices.Contains(index.ColumnIds, column.Id) || slices.Contains(index.Global.GetCoveringColumnIds(), column.Id) {
 			return syntax.NewUnsupportedError("dropping a column of index '%s'; drop the index first", index.Name)
 		}
 	}

@@ -31,8 +31,10 @@ const (
 	columnKeyFulltext
 )
 
-// NewTable translates CREATE TABLE with a column list.
-func NewTable(statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator) (*protocol.CreateTable, error) {
+// NewTable translates CREATE TABLE with a column list. Without allowsGlobal, indexes are local by default.
+func NewTable(
+	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, allowsGlobal bool,
+) (*protocol.CreateTable, error) {
 	specification := statement.Definition.TableSpec
 	if specification == nil || statement.Definition.OptSelect != nil {
 		return nil, syntax.NewUnsupportedError("CREATE TABLE ... SELECT; use CREATE TABLE, then INSERT ... SELECT")
@@ -56,14 +58,22 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 	if err := applyConstraints(table, specification.Constraints); err != nil {
 		return nil, err
 	}
+	options := map[*protocol.Index][]*ast.IndexOption{}
 	for _, node := range append(indexes, specification.Indexes...) {
 		if err := addIndexDefinition(table, node); err != nil {
 			return nil, err
+		} else if !node.Info.Primary {
+			options[table.Indexes[len(table.Indexes)-1]] = node.Options
 		}
 	}
 	promoteUniqueIndex(table)
 	if err := setPartitioning(table, statement); err != nil {
 		return nil, err
+	}
+	for _, index := range table.Indexes {
+		if err := setIndexScope(table, index, options[index], allowsGlobal); err != nil {
+			return nil, err
+		}
 	}
 	return request, catalog.ValidateTable(table)
 }

@@ -119,7 +119,7 @@ func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
 		return "PRI"
 	}
 	key := ""
-	for _, index := range schema.Indexes {
+	for _, index := range schema.AllIndexes {
 		if index.Public && index.Columns[0] == columnIndex {
 			key = max(key, chooseText(index.Unique && len(index.Columns) == 1, "UNI", "MUL"))
 		}
@@ -129,7 +129,7 @@ func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
 
 func describeIndexColumns(schema *rowcodec.Schema) []Row {
 	var rows []Row
-	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.Indexes...) {
+	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.AllIndexes...) {
 		if !index.Public {
 			continue
 		}

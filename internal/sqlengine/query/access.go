@@ -59,6 +59,12 @@ func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*ac
 	var paths []*accessPath
 	matchingRowCount := math.Inf(1)
 	for _, index := range t.listIndexes() {
+		// Hashing scatters a range of a global index's first column, so the table is as fast to scan.
+		if index.Global != nil && slices.ContainsFunc(alternatives, func(current alternative) bool {
+			return len(current.listFixedValues(t.schema, index.Columns[:1])) == 0
+		}) {
+			continue
+		}
 		path := t.buildPath(index, alternatives)
 		path.conditions = conditions
 		if usesHints {
@@ -135,6 +141,11 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *ac
 			}
 		}
 		added := keyRange{Range: t.schema.NewRange(index, equalValues, span.lower, span.upper)}
+		if index.Global != nil {
+			path.ranges = append(path.ranges, added)
+			path.estimatedRowCount += t.estimateRowCount(index, len(equalValues), 0, span)
+			continue
+		}
 		added.Prefix = t.schema.AppendHashPrefix(nil, partitionValues)
 		if path.isLookup = path.isLookup && len(equalValues) == len(index.KeyColumns); path.isLookup {
 			row := make([]rowcodec.Value, len(t.fields))
@@ -183,7 +194,9 @@ func (t *table) mergeRanges(path *accessPath) {
 				if bytes.Compare(next.Upper, last.Upper) > 0 {
 					last.Upper = next.Upper
 				}
-				if !hasSamePrefix {
+				if global := path.index.Global; !hasSamePrefix && global != nil { // Overlapping ranges share the first column.
+					last.Prefix = last.Prefix[:hashvector.GetPrefixLength(global.Entries.Table.Layout, 1)]
+				} else if !hasSamePrefix {
 					columnCount := t.countCommonHashes(last.Prefix, next.Prefix)
 					last.Prefix = last.Prefix[:hashvector.GetPrefixLength(t.schema.Table.Layout, columnCount)]
 					path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(columnCount)

@@ -129,7 +129,7 @@ func (t *table) isKeyColumn(operand *scalar.Expression) bool {
 
 func (t *table) listIndexes() []*rowcodec.Index {
 	indexes := []*rowcodec.Index{t.schema.Primary}
-	for _, index := range t.schema.Indexes {
+	for _, index := range t.schema.AllIndexes {
 		if index.Public {
 			indexes = append(indexes, index)
 		}
@@ -240,10 +240,10 @@ func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
 	}
 	const wholeKeyScore = 100
 	partitionScore, indexScore := countFixed(t.schema.PartitionColumns), 0
-	if partitionScore == 0 {
-		return 0
-	}
 	for _, index := range t.listIndexes() {
+		if partitionScore == 0 && index.Global == nil {
+			continue
+		}
 		count := countFixed(index.Columns)
 		if count == len(index.Columns) && (index.Unique || index == t.schema.Primary) {
 			return wholeKeyScore

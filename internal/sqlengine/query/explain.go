@@ -42,9 +42,12 @@ func (t *table) explainAccess() ([]any, error) {
 		if accessType = "range"; path.estimatedRowCount >= assumedRowCount {
 			accessType = "ALL"
 		}
+		isGlobal, isCovered := path.index.Global != nil, scan.IsCoveredBy(path.index)
+		filtersAtStores := len(scan.Filter) > 0 && isGlobal == isCovered
 		for note, applies := range map[string]bool{
-			"Filter at stores": len(scan.Filter) > 0, "Filter at router": len(residual) > 0,
-			"Ordered by key": path.isOrdered, "Limit at stores": scan.Limit > 0,
+			"Global index": isGlobal, "Covering": isCovered, "Filter at stores": filtersAtStores,
+			"Filter at router": len(residual) > 0 || len(scan.Filter) > 0 && !filtersAtStores,
+			"Ordered by key":   path.isOrdered, "Limit at stores": scan.Limit > 0,
 		} {
 			if applies {
 				notes = append(notes, note)

@@ -11,7 +11,7 @@ import (
 
 func listUniqueIndexes(schema *rowcodec.Schema) []*rowcodec.Index {
 	indexes := []*rowcodec.Index{schema.Primary}
-	for _, index := range schema.Indexes {
+	for _, index := range schema.AllIndexes {
 		if index.Unique {
 			indexes = append(indexes, index)
 		}

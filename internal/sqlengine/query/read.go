@@ -90,6 +90,9 @@ func consumeRows(rows [][]byte, consume func([]byte) error) error {
 func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, error) {
 	filter, residual, err := t.compileFilter(path.conditions)
 	scan := kvclient.Scan{Schema: t.schema, Filter: filter, Order: kvclient.Unordered}
+	if path.index.Global != nil && t.QueryText != "" && t.readOptions.Lock == kvclient.NoLock {
+		scan.UnusedColumns = findUnusedColumns(t.schema, t.QueryText)
+	}
 	if len(residual) == 0 {
 		scan.Limit = path.limit
 	} else if !path.hasFewBuckets {

@@ -83,7 +83,7 @@ func comparesExactly(number, text *Expression) bool {
 	}
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, number.SchemaColumnIndex) }
 	return number.isColumn() &&
-		(hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.Indexes, hasColumn))
+		(hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.AllIndexes, hasColumn))
 }
 
 // isBlankLiteral reports whether operand is a string that, as a double, is 0 without a warning.

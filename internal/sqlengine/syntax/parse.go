@@ -39,6 +39,10 @@ func Parse(query string, mode Mode) (*Statement, error) {
 
 // ParseIfAdmitted is Parse, but lets admit refuse the statement before its syntax tree is built.
 func ParseIfAdmitted(query string, mode Mode, admit func(tokenCount int) error) (*Statement, error) {
+	return parseText(query, mode, admit, true)
+}
+
+func parseText(query string, mode Mode, admit func(tokenCount int) error, isOriginal bool) (*Statement, error) {
 	scanner := lexer{input: query, mode: mode}
 	if err := scanner.normalize(); err != nil {
 		return nil, err
@@ -58,6 +62,11 @@ func ParseIfAdmitted(query string, mode Mode, admit func(tokenCount int) error) 
 		p.tokens = p.tokens[:len(p.tokens)-1]
 	}
 	if scanner.keepsTokens {
+		if text, err := rewriteIndexScopes(*p); err != nil {
+			return nil, err
+		} else if text != "" && isOriginal {
+			return parseText(text, mode, admit, false)
+		}
 		if statement.Node = parseAccountStatement(p); statement.Node == nil {
 			statement.Node = statementParsers[strings.ToUpper(p.readText())](p)
 		}
