@@ -79,7 +79,7 @@ func TestSlowScanOfViewSeesOneState(t *testing.T) {
 	}
 }
 
-// The key filter is filled from the live database. A skipped key would let an insert overwrite its row.
+// A slow scan reopens its iterator on the live database, which must neither skip nor repeat a key.
 func TestSlowScanOfDatabaseVisitsEachKeyOnce(t *testing.T) {
 	c := startTestCluster(t, 1, 1, nil)
 	s, oldPairs := c.stores[0], c.putScannedKeys("old")
