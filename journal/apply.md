@@ -20,6 +20,8 @@ The key filter is one Bloom filter over all keys of the partitions that lead man
 absent keys have cost about as much as the scan. The row cache takes 8% of the memory budget and the key filter 4%, both from the block cache.
 Nothing changed on disk or on the wire.
 
+[Parallel apply](parallel-apply.md) has since replaced the one applier, and [block summaries](table-layout.md) the key filter.
+
 ## Each change alone
 
 The order mix at 30,000 requests/s, with three stores and a router on eight CPUs of a busy machine. One binary with switches ran
