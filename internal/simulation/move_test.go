@@ -384,8 +384,11 @@ func TestMoveEndsAlthoughTheLeaderReceivesReportsLate(t *testing.T) {
 			stops = append(stops, runInBackground(func() { s.router.overwriteRows(1) }))
 			time.Sleep(10 * time.Millisecond)
 		}
-		s.move(s.parentID, 1, 2, 4)
-		s.move(s.parentID, 4, 1, 2)
+		// A leader that takes late reports for lag also ends a move, by chance, after about a minute.
+		requireWithin("both moves", 15*time.Second, func() {
+			s.move(s.parentID, 1, 2, 4)
+			s.move(s.parentID, 4, 1, 2)
+		})
 		combineFunctions(stops...)()
 	})
 }
