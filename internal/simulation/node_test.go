@@ -47,8 +47,8 @@ type node struct {
 	clockOffset    time.Duration
 	onLog          func(message string) // Runs on the goroutine that logs.
 
-	current    *instance // Nil while the process is not running.
-	startCount int
+	current   *instance // Nil while the process is not running.
+	bootCount int
 	// mayFail is set from an injected disk error until the next clean start.
 	mayFail          bool
 	isDamaged        bool
@@ -103,6 +103,7 @@ func (n *node) replaceDisk(disk *simdisk.Disk) {
 func (n *node) getMarkerLocation() restartmarker.Location {
 	if n.memory == nil {
 		n.memory = simdisk.New()
+		n.bootCount++
 	}
 	return restartmarker.Location{FS: n.memory, Directory: "/"}
 }
@@ -113,7 +114,6 @@ func (n *node) start() {
 		return
 	}
 	logf("start %s", n.name)
-	n.startCount++
 	n.mayFail = false
 	n.setDiskFaults(n.diskFaults)
 	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: n.newLogger()}

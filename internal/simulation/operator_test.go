@@ -13,11 +13,12 @@ import (
 const operatorDelay = 30 * time.Second
 
 // forgetLostDisksIfBlocked does the operator's part of a recovery. A partition waits
-// for "forget" only if a disk was lost together with a second failure: a restart of
+// for "forget" only if a disk was lost together with a second failure: a reboot of
 // another voter, or the demotion of a dead one. Without one, the operator does nothing.
 func (j *injector) forgetLostDisksIfBlocked() {
 	hasSecondFailure := func(lost *node, peers []*node) bool {
-		return lost != nil && (j.hasShortDeadTimeout() || slices.ContainsFunc(peers, func(peer *node) bool { return peer != lost && peer.startCount > 1 }))
+		hasRebooted := func(peer *node) bool { return peer != lost && peer.bootCount > 1 }
+		return lost != nil && (j.hasShortDeadTimeout() || slices.ContainsFunc(peers, hasRebooted))
 	}
 	lostController := j.dataLosses["controller"]
 	mayForgetController, mayForgetStore := hasSecondFailure(lostController, j.controllers), hasSecondFailure(j.dataLosses["store"], j.stores)

@@ -80,7 +80,7 @@ func (j *injector) growUnderFaults(settings *protocol.ClusterSettings, faults []
 	waitUntil("add the replicas", recoveryTimeout, j.checkReplication)
 	j.hasSoleVoters = false
 	for _, n := range j.listServers() {
-		n.startCount = 1 // These restarts justify no action of the operator.
+		n.bootCount = 1 // These reboots justify no action of the operator.
 	}
 }
 
