@@ -1,6 +1,6 @@
 # gms_pure_go selects go-mysql-server's regular expressions that do not need libicu.
 TAGS := gms_pure_go
-PROTOS ?= $(notdir $(wildcard internal/protocol/*.proto))
+PROTOS ?= $(notdir $(wildcard internal/base/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
@@ -34,8 +34,8 @@ test:
 	go test -tags $(TAGS) -timeout 30m ./...
 
 # The core packages whose tests run them inside the test process.
-RACE_PACKAGES := admission controlclient controller kvclient multiraft mysqlserver partitionmap raftlog statemachine \
-	store transport workerpool
+RACE_PACKAGES := base/transport base/workerpool control/controlclient control/controller kv/admission kv/kvclient \
+	kv/multiraft kv/partitionmap kv/raftlog kv/statemachine kv/store sql/mysqlserver
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
 test-race:
@@ -50,15 +50,15 @@ lint:
 
 # Requires protoc (Debian package protobuf-compiler).
 generate:
-	cd internal/protocol && protoc \
+	cd internal/base/protocol && protoc \
 		--plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
 		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
 		--go_out=paths=source_relative:. \
-		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/hotsplit/hotsplit/internal/protocol.WriteRequest:. \
+		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/hotsplit/hotsplit/internal/base/protocol.WriteRequest:. \
 		$(PROTOS)
 
 # Runs SEEDS random fault simulations from seed SEED, one on each core at a time.
 SEED ?= 1
 SEEDS ?= 1000
 simulate:
-	go test ./internal/simulation -count=1 -timeout=0 -v -run '^TestRandomFaults$$' -seed $(SEED) -seeds $(SEEDS)
+	go test ./internal/tool/simulation -count=1 -timeout=0 -v -run '^TestRandomFaults$$' -seed $(SEED) -seeds $(SEEDS)

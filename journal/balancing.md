@@ -3,7 +3,7 @@
 ## Problem
 
 Load and size must end within 10% of the mean on 1,000 stores, and then nothing may move: not under 30% noise, and not
-under a sale that toggles every 20 s. All figures are from the model cluster in `internal/placement`.
+under a sale that toggles every 20 s. All figures are from the model cluster in `internal/control/placement`.
 
 ## Choice
 

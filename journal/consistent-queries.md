@@ -118,7 +118,7 @@ every later read. Only the list's own pieces have one. A first version exempted 
 
 ### Planted bugs
 
-Seeds 1 to 12 of the two list simulations, 24 runs, and the list tests of `internal/kvclient`:
+Seeds 1 to 12 of the two list simulations, 24 runs, and the list tests of `internal/kv/kvclient`:
 
 | Bug | Failed runs | Unit test fails |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Known kinds of fault and their tests
 
-Each row is a fault that was reported against a similar system. Tests without a package are in `internal/simulation`, where
+Each row is a fault that was reported against a similar system. Tests without a package are in `internal/tool/simulation`, where
 every test ends with the same checks: linearizable rows, each acknowledged row once, no trace of a refused write, whole
 orders, ranges without gaps or overlaps, equal replica checksums, and no crash. `TestRandomFaults` mixes most of these faults too.
 
@@ -13,7 +13,7 @@ orders, ranges without gaps or overlaps, equal replica checksums, and no crash. 
 | 5 | A slow split meets the removal of its child | `TestSlowSplitMeetsRemovalOfItsChild` |
 | 6 | A merge overlaps a snapshot or a membership change | `TestReshapingWithOneReplicaAlwaysBehind` |
 | 7 | A background deletion removes live rows | `TestDeletionSparesReturningReplica` holds the deletion at a failpoint; `TestReplicaReturnsDuringSlowDeletion` |
-| 8 | The coordinator dies between steps | `TestMergeEndsWhenItsCoordinatorDiesAtEachStep`; `Test{Split,Move,Merge}SurvivesFailoverAtEachStep` in `internal/controller` |
+| 8 | The coordinator dies between steps | `TestMergeEndsWhenItsCoordinatorDiesAtEachStep`; `Test{Split,Move,Merge}SurvivesFailoverAtEachStep` in `internal/control/controller` |
 | 9 | A split waits for a slow disk | `TestSplitOnSaturatedDisksFailsNoWrite`, `TestSplitOnSlowDisksFailsNoWrite`; on processes, see below |
 | 10 | Moves lose inserts | `TestConstantMovesFailNoWrite`; with crashes and cuts, `TestRandomFaults` |
 | 11 | The copy overwrites a newer change | `TestChangesDuringCopyReachTheNewReplica` |
@@ -21,10 +21,10 @@ orders, ranges without gaps or overlaps, equal replica checksums, and no crash. 
 | 13 | Snapshots repeat under writes | `TestLongCopyNeedsOneSnapshot` |
 | 14 | A crawling snapshot pins the log | `TestCrawlingMoveIsDroppedWithinBoundedResources`: disk, heap and a real controller; `TestCrawlingCopyPinsBoundedLog` |
 | 15 | An old snapshot discards newer entries | `TestOldSnapshotRequestDiscardsNoEntries` |
-| 16 | A hot split waits behind rebalancing | `TestSaleDuringRebalanceIsNotDelayed`, with real controllers and stores; the same against a model in `internal/placement` |
+| 16 | A hot split waits behind rebalancing | `TestSaleDuringRebalanceIsNotDelayed`, with real controllers and stores; the same against a model in `internal/control/placement` |
 | 17 | A retry is applied again after a split, merge or move | `TestRetryAcrossReshapingReturnsFirstResult` |
-| 18 | A write of unknown outcome is resent or called retryable | `TestAmbiguousWriteIsNeverReportedAsRetryable` in `internal/kvclient`; chaos `drop-replies` and `kill-routers`, with a real driver |
-| 19 | A late lookup replaces a newer route | `TestGenerationOfKeyNeverFalls` in `internal/partitionmap` |
+| 18 | A write of unknown outcome is resent or called retryable | `TestAmbiguousWriteIsNeverReportedAsRetryable` in `internal/kv/kvclient`; chaos `drop-replies` and `kill-routers`, with a real driver |
+| 19 | A late lookup replaces a newer route | `TestGenerationOfKeyNeverFalls` in `internal/kv/partitionmap` |
 | 20 | A router misses the end of a cutover | `TestConstantMovesFailNoWrite`, whose router gets no updates and has no controller |
 | 21 | All nodes ask for metadata at once | `TestRoutersRestartDuringControllerOutage`: 1,200 routers, 256 partitions; at full size, see below |
 | 22 | A deposed leader answers reads | `TestDeposedLeaderServesNoReads` |
@@ -32,9 +32,9 @@ orders, ranges without gaps or overlaps, equal replica checksums, and no crash. 
 | 24 | Acknowledgement before sync; damaged files | `TestPowerLossOnAllReplicasKeepsAcknowledgedWrites`, `TestLogKeepsUnflushedWrites`, `TestDamagedReplicaIsPushedToLead` |
 | 25 | A disk forgets what it acknowledged | `Test{RolledBack,Empty,Cloned}DiskServesNothing`, `TestEmptyNodeAtAPeersAddressEndsNoWait` |
 | 26 | Idle groups sleep through a failure | `TestIdleGroupsFailOver`: 2,048 groups; `TestStoreWithIdleGroupsFailsAtThePeak` in `test/sale`: 8,000, on processes |
-| 27 | Noise causes endless moves | `TestNoiseAndTogglingSaleDieDown` in `internal/placement` |
-| 28 | Moving data away frees no space | `TestMoveFreesDiskSpace`; `TestFullStoreIsRelievedAndReceivesNothing` in `internal/placement` |
-| 29-32 | A value is routed by its spelling | `TestSpellingsOfOneKey` in `internal/rowcodec`; `internal/sqlengine/testdata/routing.txt` |
+| 27 | Noise causes endless moves | `TestNoiseAndTogglingSaleDieDown` in `internal/control/placement` |
+| 28 | Moving data away frees no space | `TestMoveFreesDiskSpace`; `TestFullStoreIsRelievedAndReceivesNothing` in `internal/control/placement` |
+| 29-32 | A value is routed by its spelling | `TestSpellingsOfOneKey` in `internal/data/rowcodec`; `internal/sql/sqlengine/testdata/routing.txt` |
 
 ## Figures
 

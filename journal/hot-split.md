@@ -10,7 +10,7 @@ times the mean 3 s later. The largest Zipf seller has up to 10% of the traffic a
 ## One N-way split against repeated halving
 
 Model cluster, 1,000 writes/s a store, three seeds, copies that take one round
-(`go test ./internal/placement -run '^$' -bench SplitStrategy -benchtime 3x`). Times count from the start of the step.
+(`go test ./internal/control/placement -run '^$' -bench SplitStrategy -benchtime 3x`). Times count from the start of the step.
 Copies are the bytes copied over the size of the seller's partition.
 
 | Stores | Strategy | Time to 1.25: mean, worst | Pieces | Copies |

@@ -11,7 +11,7 @@ cores. Variants ran alternately, and every run is listed.
 
 ## Stock listener against our loop
 
-`taskset -c 16 go test -tags gms_pure_go -run '^$' -bench Listener -benchtime 80000x ./internal/mysqlserver` answers sysbench, on 32
+`taskset -c 16 go test -tags gms_pure_go -run '^$' -bench Listener -benchtime 80000x ./internal/sql/mysqlserver` answers sysbench, on 32
 connections, with one fixed row of eight columns. No SQL runs, so this is what the listener gains alone. Client and server share
 one core.
 

@@ -25,7 +25,7 @@ followed the one later product change, `41ad481`.
 
 Three programs were written for this check and not kept:
 
-- A second checker of each saved chaos history, which shares no code with `internal/history`. It agreed on every run, and found four defects
+- A second checker of each saved chaos history, which shares no code with `internal/tool/history`. It agreed on every run, and found four defects
   planted in a trial history.
 - Extra clients with their own checks, for duplicate inserts, queries, lists, explicit `AUTO_INCREMENT` values and backups. They back up every
   6 s, and afterwards restore the five backups that took longest.
@@ -240,7 +240,7 @@ Three earlier runs of each, on 20 CPUs, had longest writes of 0.59 to 1.03 s, an
 | A missed merge and split at one key kept a store from ever receiving the child | Reading | `TestMissedMergeAndSplitAtTheSameKey` |
 | A snapshot made a store that had not restarted wait for a dead peer | Reading | `TestSnapshotRestoresQuorumWhileAPeerIsDown` |
 | DDL committed the open transaction and then answered 1213 | Reading | `TestErrorAfterImplicitCommitIsNotRetryable` |
-| Malformed descriptors, snapshot headers and Raft messages crashed a store | Reading | The fuzz tests of `internal/store` |
+| Malformed descriptors, snapshot headers and Raft messages crashed a store | Reading | The fuzz tests of `internal/kv/store` |
 
 That check missed the 2 s limit in one round and met it in the next with nothing fixed. A seed does not fix the timing, so a later pass does not
 clear a delay. Most of those delays were the generator's backlog after an outage, on CPUs that were 80 to 95% busy.

@@ -20,7 +20,7 @@ A C loop of 500 writes and syncs on ext4 over a virtio disk without FUA. CPU µs
 Prewriting halves the cost. I expected `O_DSYNC` to help by saving a system call; it does not, because the cost is the two
 device requests and their wake-ups. It would also bypass the file system interface through which tests inject errors.
 
-The log itself, with truncation and recycling (`go test ./internal/raftlog -run '^$' -bench .`), in CPU µs for each
+The log itself, with truncation and recycling (`go test ./internal/kv/raftlog -run '^$' -bench .`), in CPU µs for each
 300-byte entry, three alternating runs:
 
 | Entries in a sync | Page cache | `O_DIRECT` |

@@ -15,7 +15,7 @@ A file on tmpfs holds the number of the last synced log record. It is updated af
 | A second restart during recovery | The marker lists the replicas that reached their floor; children inherit an entry once | `TestRolledBackDiskIsNotTrustedAfterASecondRestart` |
 | The disk runs elsewhere, is rolled back, and returns | A quorum confirms the lineage | `TestDiskThatRanElsewhereIsNotTrustedByItsOldMarker` |
 | Only the tables are rolled back | A replica loses its entry before its log is reset or dropped | `TestCurrentLogWithOldTablesIsNotTrusted` |
-| Clones and containers | The name binds cluster, store, address and kernel boot id; the file is locked; the directory must be private tmpfs | Tests of `internal/restartmarker` (by reading) |
+| Clones and containers | The name binds cluster, store, address and kernel boot id; the file is locked; the directory must be private tmpfs | Tests of `internal/kv/restartmarker` (by reading) |
 | A sole voter | Its entry is ignored; see sole-voters.md | `recovery/claim.txt` (by reading) |
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review planted four bugs in `internal/multiraft` at once, and the default tests passed. The package had no tests, and each
+A review planted four bugs in `internal/kv/multiraft` at once, and the default tests passed. The package had no tests, and each
 bug needs an interleaving that 12 random runs do not reach.
 
 ## Decision
@@ -15,7 +15,7 @@ Duplicate keys moved to the store. The replication layer carries one opaque numb
 
 | Planted bug, alone | Now in | Caught by |
 |---|---|---|
-| The duplicate index starts at 0 | `duplicateTracker.start` in `internal/store` | `TestLaggingFollowerRefusesADuplicateAfterItsPeersRestart`, 3 of 3 seeds |
+| The duplicate index starts at 0 | `duplicateTracker.start` in `internal/kv/store` | `TestLaggingFollowerRefusesADuplicateAfterItsPeersRestart`, 3 of 3 seeds |
 | A lease outlives the start of a transfer | `leaseState.hasLease` | `TestLease`, `TestNode/lease_transfer` |
 | Either half of a joint configuration is a quorum | `hasQuorum` | `TestConfirmation`, `TestQuorumAgreesWithRaft` |
 | A vote is admitted at the floor term | `recovery.admitsVote` | `TestRecovery/three_voters`, `TestRecovery/claim` |

@@ -158,7 +158,7 @@ One at a time, against seed 1 of the scenarios and 12 random seeds.
 | No log is kept for a learner that falls silent | `TestCopyResumesAfterItsTargetWasCutOff`: two snapshots |
 | No catch-up throttle | `TestSlowLearnerThrottlesWritesUntilItCatchesUp` |
 | The log for a learner is unbounded | `TestCrawlingMoveIsDroppedWithinBoundedResources`: the move was never dropped |
-| The end of a move is not saved with the next one | `TestEndedMoveIsNotResumedAfterFailover` in `internal/controller` |
+| The end of a move is not saved with the next one | `TestEndedMoveIsNotResumedAfterFailover` in `internal/control/controller` |
 
 The flush before an ingest is redundant for safety, which is why 92 random seeds missed its removal. An ingest holds the partition's
 own state and applied index. Every unflushed split or merge that it depends on wrote those keys, so the ingest overlaps the memtable,

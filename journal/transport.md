@@ -8,7 +8,7 @@ be cheap in both cases, and a dead peer must never block a caller.
 
 ## Measurements
 
-`go test ./internal/transport -run '^$' -bench . -cpu 1,4`: a 200-byte echo on loopback, both ends in one process, on a
+`go test ./internal/base/transport -run '^$' -bench . -cpu 1,4`: a 200-byte echo on loopback, both ends in one process, on a
 shared 32-core AMD EPYC virtual machine. CPU µs for each call, lowest to highest of three alternating runs. Each column
 changes one thing from the first.
 

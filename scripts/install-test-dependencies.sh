@@ -37,7 +37,7 @@ if ((${#missing_packages[@]} > 0)); then
 	"${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
 fi
 
-# Debian has no MySQL. internal/testmysql looks for it in this directory.
+# Debian has no MySQL. internal/tool/testmysql looks for it in this directory.
 mysql_directory=${XDG_CACHE_HOME:-$HOME/.cache}/hotsplit/mysql-8.4
 if [[ ! -x $mysql_directory/bin/mysqld ]]; then
 	if command -v micromamba >/dev/null; then

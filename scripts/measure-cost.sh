@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Prints the store CPU time of each kind of request, on the leader and on a follower of one
-# partition. The weights in internal/hotspot/load.go come from it. Linux only; needs jq.
+# partition. The weights in internal/kv/hotspot/load.go come from it. Linux only; needs jq.
 #
 #   scripts/measure-cost.sh RATE [flags of "bench flash-sale", such as --workload insert]
 set -euo pipefail

@@ -11,7 +11,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
 )
 
 // The layout, in pixels.

@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/catalog"
-	"github.com/hotsplit/hotsplit/internal/controlclient"
-	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 )
 
 const defaultAdminTimeout = 15 * time.Second

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/certificates"
+	"github.com/hotsplit/hotsplit/internal/base/certificates"
 )
 
 const year = 365 * 24 * time.Hour

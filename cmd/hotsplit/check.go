@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/check"
+	"github.com/hotsplit/hotsplit/internal/tool/check"
 )
 
 func newCheckCommand() *cobra.Command {

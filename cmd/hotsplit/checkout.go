@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/bench/checkout"
-	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/checkout"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
 )
 
 // checkoutFlags holds the flags of "bench checkout".

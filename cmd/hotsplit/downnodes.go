@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 type downNodeView struct {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
-	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
-	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 // flashSaleFlags holds the flags of "bench flash-sale".

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/loadhistory"
-	"github.com/hotsplit/hotsplit/internal/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
 )
 
 func TestHistoryFlags(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 type hotValueView struct {

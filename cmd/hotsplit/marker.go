@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/hotsplit/hotsplit/internal/restartmarker"
+	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 )
 
 // prepareMarkerLocation fails only for an explicit --runtime-dir.

@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/hotsplit/hotsplit/internal/adminhttp"
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/base/adminhttp"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/osutil"
-	"github.com/hotsplit/hotsplit/internal/wait"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/backup"
+	"github.com/hotsplit/hotsplit/internal/tool/backup"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/adminhttp"
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/controlclient"
-	"github.com/hotsplit/hotsplit/internal/dashboard"
-	"github.com/hotsplit/hotsplit/internal/router"
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/base/adminhttp"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/control/dashboard"
+	"github.com/hotsplit/hotsplit/internal/sql/router"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 type routerFlags struct {

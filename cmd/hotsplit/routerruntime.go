@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 const (

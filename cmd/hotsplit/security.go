@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/adminhttp"
-	"github.com/hotsplit/hotsplit/internal/certificates"
+	"github.com/hotsplit/hotsplit/internal/base/adminhttp"
+	"github.com/hotsplit/hotsplit/internal/base/certificates"
 )
 
 // securityFlags select mutual TLS, or explicitly go without it.

@@ -12,13 +12,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/hotsplit/hotsplit/internal/controlclient"
-	"github.com/hotsplit/hotsplit/internal/controller"
-	"github.com/hotsplit/hotsplit/internal/osutil"
-	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/store"
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/control/controller"
+	"github.com/hotsplit/hotsplit/internal/kv/store"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"go.uber.org/automaxprocs/maxprocs"
 	"golang.org/x/time/rate"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 // quotaRefreshInterval applies because a container can be resized while it runs.

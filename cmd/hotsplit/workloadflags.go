@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
 )
 
 // workloadFlags describe the load of the bench, demo and chaos commands.

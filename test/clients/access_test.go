@@ -16,12 +16,12 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/router"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/testmysql"
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/sql/router"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 const propagationTimeout = 30 * time.Second

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/testmysql"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 func TestGoSQLDriver(t *testing.T) {

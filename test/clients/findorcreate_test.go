@@ -3,7 +3,7 @@ package clients
 import (
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 // Each program lets 8 callers race for each of 20 keys, and prints how many were told that they created the row.

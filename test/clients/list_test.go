@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 func insertOrders(f *fixture, sellerID, orderCount int) {

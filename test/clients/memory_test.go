@@ -4,10 +4,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/router"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/testmysql"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/router"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 func TestRouterMemoryBudget(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 func TestMariaDBCommandLineClient(t *testing.T) {

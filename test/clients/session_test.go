@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/testmysql"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 // openConnection returns a pool of one connection, so that its statements share a session.

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
-	"github.com/hotsplit/hotsplit/internal/chaos"
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/clusterversion"
-	"github.com/hotsplit/hotsplit/internal/wait"
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/chaos"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 const (

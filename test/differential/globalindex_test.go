@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/testmysql"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 // Each $name is replaced by one of the alternatives of indexTerms.

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/hotsplit/hotsplit/internal/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 var orderCount = flag.Int64("orders", 1_000_000, "orders of the hot seller before the measurements")

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/testmysql"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 // startProcess returns a channel that delivers the result of the process.

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 // pipelineConnection is a MySQL client that, unlike the drivers, sends commands

@@ -16,11 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/restartmarker"
-	"github.com/hotsplit/hotsplit/internal/store"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
+	"github.com/hotsplit/hotsplit/internal/kv/store"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 func requireMarkers(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/certificates"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/base/certificates"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 // issueCertificate creates an authority and returns the directory of a certificate for 127.0.0.1.

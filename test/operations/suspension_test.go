@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 // counter is a row that only one connection increments.

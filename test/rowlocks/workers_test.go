@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 // runJob returns sql.ErrNoRows if every remaining job is locked.

@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
-	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
-	"github.com/hotsplit/hotsplit/internal/catalog"
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 const gateWindow = 10 * time.Second

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
-	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
-	"github.com/hotsplit/hotsplit/internal/cluster"
-	"github.com/hotsplit/hotsplit/internal/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/bench"
-	"github.com/hotsplit/hotsplit/internal/bench/mysqlclient"
-	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/bench"
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 // maxLoadCount is the number of shards: each load has order ids of its own.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/clusterversion"
-	"github.com/hotsplit/hotsplit/internal/controlclient"
-	"github.com/hotsplit/hotsplit/internal/hashvector"
-	"github.com/hotsplit/hotsplit/internal/protocol"
-	"github.com/hotsplit/hotsplit/internal/transport"
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 // storeModel stands in for all stores. Each has its own listener, connection and

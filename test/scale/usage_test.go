@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/hotsplit/hotsplit/internal/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
 // lowerPriority sets the nice value of nodes, for later starts too. Otherwise a role with

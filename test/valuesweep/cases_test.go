@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/temporal"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 )
 
 // operandForm is how a sample appears in a statement.

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const (
+	maxRequestQueueBytes = 32 << 20
+	maxPendingCalls      = 1 << 16
+
+	// A connection that awaits bytes from its peer is pinged at every probe, and
+	// closed after maxSilentProbes. Probes are counted instead of timed, so that
+	// a pause of this process does not close healthy connections.
+	probeInterval   = 500 * time.Millisecond
+	maxSilentProbes = 6
+	maxIdleProbes   = 240
+)
+
+var (
+	errTooManyCalls = fmt.Errorf("%d calls are pending", maxPendingCalls)
+	errPeerSilent   = fmt.Errorf("peer sent nothing for %v", maxSilentProbes*probeInterval)
+	errIdle         = errors.New("idle connection closed")
+)
+
+// clientConnection is the dialing end of a connection. It is never redialed;
+// the Pool replaces it after it closes.
+type clientConnection struct {
+	connection
+	address string
+	// readCount counts the reads that returned bytes.
+	readCount atomic.Uint64
+	// backoff is how long a failure to connect delays the next attempt.
+	backoff time.Duration
+
+	// Guarded by mu.
+	calls           map[uint64]pendingCall
+	lastCallID      uint64
+	isConnected     bool
+	hasSent         bool   // A message was queued since the last probe.
+	probedReadCount uint64 // readCount at the last probe.
+	silentProbes    int
+	idleProbes      int
+	redialTime      time.Time // Set after a failure to connect.
+}
+
+type pendingCall struct {
+	done        func(payload []byte, err error)
+	writeCount  uint64 // Of the connection when the request was queued.
+	queueOffset int
+}
+
+func (c *clientConnection) dialAndRun(network Network) {
+	timer := c.startConnectTimer()
+	defer timer.Stop()
+	socket, err := network.Dial(c.ctx, c.address)
+	if err != nil {
+		c.cancel(err)
+	} else {
+		onConnect := func() {
+			timer.Stop()
+			c.mu.Lock()
+			c.isConnected = true
+			c.mu.Unlock()
+		}
+		c.run(socket, &frameReader{handle: c.handleFrame}, onConnect, func() { c.readCount.Add(1) })
+	}
+	c.failCalls()
+}
+
+func (c *clientConnection) failCalls() {
+	c.mu.Lock()
+	calls, writeCount := c.calls, c.writeCount
+	c.calls, c.queue = nil, nil
+	if !c.isConnected {
+		c.redialTime = time.Now().Add(c.backoff)
+	}
+	c.mu.Unlock()
+	for _, call := range calls {
+		call.done(nil, newCallError(c.address, context.Cause(c.ctx), call.writeCount != writeCount))
+	}
+}
+
+// getRedialBackoff reports whether this closed connection may be replaced now,
+// and the backoff of its replacement.
+func (c *clientConnection) getRedialBackoff() (backoff time.Duration, mayRedial bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isConnected {
+		return minRedialBackoff, true
+	}
+	return min(2*c.backoff, maxRedialBackoff), !c.redialTime.IsZero() && !time.Now().Before(c.redialTime)
+}
+
+// startRequest queues a request, or a one-way message if done is nil. Unless it
+// returns an error, done runs exactly once or cancelCall reports the call.
+func (c *clientConnection) startRequest(method protocol.Method, request Message, done func([]byte, error)) (callID uint64, err error) {
+	c.mu.Lock()
+	defer c.unlockAndFlush()
+	c.hasSent = true
+	if done == nil {
+		return 0, c.enqueueLocked(Header{Kind: KindOneWay, Method: method}, request)
+	}
+	if len(c.calls) >= maxPendingCalls {
+		return 0, errTooManyCalls
+	}
+	call := pendingCall{done: done, writeCount: c.writeCount, queueOffset: len(c.queue)}
+	c.lastCallID++
+	if err := c.enqueueLocked(Header{Kind: KindRequest, Method: method, CallID: c.lastCallID}, request); err != nil {
+		return 0, err
+	}
+	c.calls[c.lastCallID] = call
+	return c.lastCallID, nil
+}
+
+// cancelCall removes a call, and withdraws its request if it is still queued.
+// If wasPending is false, the call's done function has run or is about to.
+func (c *clientConnection) cancelCall(callID uint64) (wasPending, wasSent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call, wasPending := c.calls[callID]
+	delete(c.calls, callID)
+	if wasPending && call.writeCount == c.writeCount {
+		cancelFrame(c.queue[call.queueOffset:])
+		return true, false
+	}
+	return wasPending, true
+}
+
+func (c *clientConnection) handleFrame(header Header, payload []byte) {
+	var err error
+	switch header.Kind {
+	case KindResponse:
+	case KindError:
+		payload, err = nil, &RemoteError{Address: c.address, Message: string(payload)}
+	case KindRefusal:
+		payload, err = nil, newCallError(c.address, errors.New(string(payload)), false)
+	default:
+		return
+	}
+	c.mu.Lock()
+	call, isPending := c.calls[header.CallID]
+	delete(c.calls, header.CallID)
+	c.mu.Unlock()
+	if isPending {
+		call.done(payload, err)
+	}
+}
+
+// probe closes the connection if it is idle or its peer is silent.
+func (c *clientConnection) probe() {
+	c.mu.Lock()
+	isActive := c.hasSent || len(c.calls) > 0
+	c.hasSent = false
+	if c.idleProbes++; isActive {
+		c.idleProbes = 0
+	}
+	if readCount := c.readCount.Load(); readCount != c.probedReadCount || !c.isConnected {
+		c.probedReadCount, c.silentProbes = readCount, 0
+	} else if isActive || c.silentProbes > 0 {
+		c.silentProbes++
+	}
+	silentProbes, idleProbes := c.silentProbes, c.idleProbes
+	c.mu.Unlock()
+
+	switch {
+	case idleProbes > maxIdleProbes:
+		c.cancel(errIdle)
+	case silentProbes > maxSilentProbes:
+		c.cancel(errPeerSilent)
+	case silentProbes > 0:
+		_ = c.send(Header{Kind: KindPing}, Bytes(nil)) // A full queue probes the peer as well as a ping does.
+	}
+}

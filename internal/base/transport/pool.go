@@ -1,0 +1,201 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// After a failure to connect, requests to that address fail at once for a
+// backoff that doubles between these bounds.
+const (
+	minRedialBackoff = 10 * time.Millisecond
+	maxRedialBackoff = 200 * time.Millisecond
+)
+
+// Pool keeps one lazily dialed connection for each address. Separate Pools use
+// separate connections. It is safe for concurrent use.
+type Pool struct {
+	network Network
+	ctx     context.Context
+	cancel  context.CancelCauseFunc // Called with mu held, so that no goroutine starts afterwards.
+	group   sync.WaitGroup
+
+	mu          sync.RWMutex
+	connections map[string]*clientConnection // Guarded by mu.
+}
+
+// NewPool returns an empty Pool. The caller must close it.
+func NewPool(network Network) *Pool {
+	p := &Pool{network: network, connections: map[string]*clientConnection{}}
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	p.group.Go(p.probeConnections)
+	return p
+}
+
+// Call sends request and decodes the reply into response, which may alias the
+// received bytes. If the error wraps ErrNotSent, no handler saw the request;
+// after any other error the outcome is unknown.
+func (p *Pool) Call(ctx context.Context, address string, method protocol.Method, request Message, response Decoder) error {
+	if err := ctx.Err(); err != nil {
+		return newCallError(address, err, false)
+	}
+	var payload []byte
+	finished := make(chan error, 1)
+	connection, callID, err := p.startRequest(address, method, request, func(received []byte, err error) {
+		payload = received
+		finished <- err
+	})
+	if err != nil {
+		return newCallError(address, err, false)
+	}
+	select {
+	case err = <-finished:
+	case <-ctx.Done():
+		if wasPending, wasSent := connection.cancelCall(callID); wasPending {
+			return newCallError(address, ctx.Err(), wasSent)
+		}
+		err = <-finished
+	}
+	if err != nil {
+		return err
+	}
+	if err := response.UnmarshalVTUnsafe(payload); err != nil {
+		return newCallError(address, fmt.Errorf("decode response of method %d: %w", method, err), true)
+	}
+	return nil
+}
+
+// CallAsync encodes and sends request without blocking. Unless the call is canceled,
+// done runs exactly once on a transport goroutine, never on the caller's, and must
+// not block; it may keep payload. There is no timeout: the call ends when the handler
+// replies or the connection closes. Errors are those of Call.
+func (p *Pool) CallAsync(address string, method protocol.Method, request Message, done func(payload []byte, err error)) AsyncCall {
+	connection, callID, err := p.startRequest(address, method, request, done)
+	if err != nil {
+		go done(nil, newCallError(address, err, false))
+		return AsyncCall{}
+	}
+	return AsyncCall{connection: connection, id: callID, readCount: connection.readCount.Load()}
+}
+
+// AsyncCall is a call that CallAsync started. The caller may discard it.
+type AsyncCall struct {
+	connection *clientConnection // Nil if the request was not queued.
+	id         uint64
+	readCount  uint64
+}
+
+// CheckPeerActivity reports whether the peer has sent anything, for any call,
+// since this call started or since the previous check.
+func (c *AsyncCall) CheckPeerActivity() bool {
+	if c.connection == nil {
+		return false
+	}
+	previousCount := c.readCount
+	c.readCount = c.connection.readCount.Load()
+	return c.readCount != previousCount
+}
+
+// Cancel withdraws the request if it is still queued, and reports whether a handler
+// may have seen it or may still see it. The call's done function may run or not.
+func (c *AsyncCall) Cancel() (wasSent bool) {
+	if c.connection != nil {
+		_, wasSent = c.connection.cancelCall(c.id)
+	}
+	return wasSent
+}
+
+// Send encodes and queues a one-way message without blocking. It returns false
+// if the message was dropped. A queued message can still be lost.
+func (p *Pool) Send(address string, method protocol.Method, message Message) bool {
+	_, _, err := p.startRequest(address, method, message, nil)
+	return err == nil
+}
+
+// Reset closes the connection to address and fails its calls. The next request
+// dials at once.
+func (p *Pool) Reset(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if connection := p.connections[address]; connection != nil {
+		connection.cancel(errReset)
+		delete(p.connections, address)
+	}
+}
+
+// Close closes all connections, fails their calls and waits for their goroutines.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.cancel(ErrClosed)
+	p.mu.Unlock()
+	p.group.Wait()
+}
+
+func (p *Pool) startRequest(address string, method protocol.Method, request Message, done func([]byte, error)) (*clientConnection, uint64, error) {
+	p.mu.RLock()
+	connection := p.connections[address]
+	p.mu.RUnlock()
+	if connection == nil || connection.ctx.Err() != nil {
+		var err error
+		if connection, err = p.dial(address); err != nil {
+			return nil, 0, err
+		}
+	}
+	callID, err := connection.startRequest(method, request, done)
+	return connection, callID, err
+}
+
+// dial returns an open connection to address, which may still be connecting.
+func (p *Pool) dial(address string) (*clientConnection, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	backoff := minRedialBackoff
+	if previous := p.connections[address]; previous != nil {
+		if previous.ctx.Err() == nil {
+			return previous, nil
+		}
+		var mayRedial bool
+		if backoff, mayRedial = previous.getRedialBackoff(); !mayRedial {
+			return nil, context.Cause(previous.ctx)
+		}
+	}
+	connection := &clientConnection{address: address, backoff: backoff, calls: map[uint64]pendingCall{}}
+	connection.initialize(p.ctx, maxRequestQueueBytes)
+	p.connections[address] = connection
+	p.group.Go(func() { connection.dialAndRun(p.network) })
+	return connection, nil
+}
+
+func (p *Pool) probeConnections() {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	var open []*clientConnection
+	for {
+		select {
+		case <-ticker.C:
+		case <-p.ctx.Done():
+			return
+		}
+		p.mu.Lock()
+		for address, connection := range p.connections {
+			if connection.ctx.Err() == nil {
+				open = append(open, connection)
+			} else if _, mayRedial := connection.getRedialBackoff(); mayRedial {
+				delete(p.connections, address)
+			}
+		}
+		p.mu.Unlock()
+		for _, connection := range open {
+			connection.probe()
+		}
+		clear(open)
+		open = open[:0]
+	}
+}

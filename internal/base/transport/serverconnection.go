@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// maxReplyQueueBytes is the backlog at which a client that does not read its
+// replies is disconnected.
+const maxReplyQueueBytes = 128 << 20
+
+// Call is a received request or one-way message. Its methods may be called from
+// any goroutine at any time and never block. Answer a request once; answers to
+// a one-way message are ignored.
+type Call struct {
+	// Payload is never reused: the handler may keep and alias it.
+	Payload []byte
+
+	connection *serverConnection
+	id         uint64 // 0 for a one-way message.
+}
+
+// Reply encodes response and queues it for the caller.
+func (c Call) Reply(response Message) {
+	if err := c.answer(KindResponse, response); err != nil {
+		c.Fail(err)
+	}
+}
+
+// Fail makes the call return a RemoteError with the text of err.
+func (c Call) Fail(err error) { c.answerText(KindError, err.Error()) }
+
+func (c Call) refuse(reason string) { c.answerText(KindRefusal, reason) }
+
+func (c Call) answerText(kind Kind, text string) {
+	if err := c.answer(kind, Bytes(text)); err != nil {
+		c.connection.cancel(err) // The caller must not wait for an answer that was dropped.
+	}
+}
+
+func (c Call) answer(kind Kind, message Message) error {
+	if c.id == 0 {
+		return nil
+	}
+	return c.connection.send(Header{Kind: kind, CallID: c.id}, message)
+}
+
+// serverConnection is the accepting end of a connection.
+type serverConnection struct {
+	connection
+	server *Server
+
+	// Used only by the reader goroutine.
+	hasRequest   bool // The current read contained a request.
+	hasTurn      bool // The current read has passed server.clientReads.
+	lastPongTime time.Time
+}
+
+func (c *serverConnection) serve(socket net.Conn) {
+	timer := c.startConnectTimer()
+	defer timer.Stop()
+	isConnected := false
+	onConnect := func() {
+		timer.Stop()
+		isConnected = true
+	}
+	c.run(socket, &frameReader{handle: c.handleFrame}, onConnect, c.acknowledgeRead)
+
+	err := context.Cause(c.ctx)
+	isRejected := !isConnected && !errors.Is(err, io.EOF) && !errors.Is(err, ErrClosed)
+	if isRejected || errors.Is(err, errInvalidFrame) || errors.Is(err, errQueueFull) {
+		c.server.logger.Warn("closed connection", "peer", socket.RemoteAddr().String(), "error", err)
+	}
+}
+
+func (c *serverConnection) handleFrame(header Header, payload []byte) {
+	if header.Kind != KindRequest && header.Kind != KindOneWay {
+		return
+	}
+	c.hasRequest = c.hasRequest || header.Kind == KindRequest
+	if !c.hasTurn && (header.Method == protocol.MethodRead || header.Method == protocol.MethodWrite) {
+		c.server.clientReads.waitForTurn()
+		c.hasTurn = true
+	}
+	call := Call{Payload: payload, connection: c, id: header.CallID}
+	if handler := c.server.handlers[header.Method].Load(); handler != nil {
+		(*handler)(call)
+	} else {
+		call.refuse(fmt.Sprintf("method %d has no handler", header.Method))
+	}
+}
+
+// acknowledgeRead shows the client that its bytes arrive. It answers any read
+// that no reply will answer, not only pings, because on a slow link a ping
+// waits behind large frames.
+func (c *serverConnection) acknowledgeRead() {
+	if !c.hasRequest && time.Since(c.lastPongTime) >= probeInterval/2 {
+		c.lastPongTime = time.Now()
+		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
+	}
+	c.hasRequest, c.hasTurn = false, false
+}

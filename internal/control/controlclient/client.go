@@ -1,0 +1,185 @@
+// Package controlclient calls the controller on behalf of stores, routers and
+// the command line.
+//
+// Every call finds the leader and retries until its context ends; all requests
+// are safe to repeat. A refusal is returned as a sqlerror value. A call whose
+// context ends first returns an error that wraps ErrUnavailable and the
+// context's error, and a change that it requested may still take effect.
+package controlclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+// ErrUnavailable means that no controller answered before the context ended.
+var ErrUnavailable = errors.New("controller is unavailable")
+
+const (
+	// Attempt timeouts bound the time lost on a controller that is paused or
+	// cut off. They exceed the time for which a healthy one holds the request.
+	heartbeatTimeout = 750 * time.Millisecond
+	requestTimeout   = 3 * time.Second
+	longPollTimeout  = 7 * time.Second
+
+	binaryVersion = uint32(clusterversion.Latest)
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 800 * time.Millisecond
+)
+
+// Client is safe for concurrent use. It owns no goroutine or connection.
+type Client struct {
+	pool  *transport.Pool
+	seeds []string
+
+	mu        sync.Mutex
+	addresses []string // Guarded by mu. The group's members, then the other seeds.
+	leader    string   // Guarded by mu. The address to try next.
+	// rotation advances independently of hints, so that a stale hint cannot
+	// keep the client from trying every address. Guarded by mu.
+	rotation int
+}
+
+// New returns a client for the controller group that has a member at one or
+// more of addresses. It learns the other members from their replies.
+func New(pool *transport.Pool, addresses []string) *Client {
+	client := &Client{pool: pool, seeds: slices.Clone(addresses), addresses: slices.Clone(addresses)}
+	if len(addresses) > 0 {
+		client.leader = addresses[rand.IntN(len(addresses))]
+	}
+	return client
+}
+
+// GetAddresses returns the known members of the controller group and the seeds.
+func (c *Client) GetAddresses() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.addresses)
+}
+
+func (c *Client) updateAddresses(members []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(members) <= len(c.addresses) && slices.Equal(members, c.addresses[:len(members)]) {
+		return
+	}
+	c.addresses = c.addresses[:0]
+	for _, address := range slices.Concat(members, c.seeds) {
+		if !slices.Contains(c.addresses, address) {
+			c.addresses = append(c.addresses, strings.Clone(address))
+		}
+	}
+}
+
+func (c *Client) getLeader() (address string, addressCount int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader, len(c.addresses)
+}
+
+// advanceLeader moves on from failed to hint, or to the next address if hint
+// is empty, unless a concurrent call has already moved on.
+func (c *Client) advanceLeader(failed, hint string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.leader != failed:
+	case hint != "":
+		c.leader = strings.Clone(hint)
+	default:
+		c.rotation++
+		if c.addresses[c.rotation%len(c.addresses)] == failed {
+			c.rotation++
+		}
+		c.leader = c.addresses[c.rotation%len(c.addresses)]
+	}
+}
+
+// responsePointer is satisfied by a pointer to a generated message.
+type responsePointer[Response any] interface {
+	*Response
+	UnmarshalVT([]byte) error
+}
+
+// callLeader sends request until a controller answers or refuses it.
+func callLeader[Response any, P responsePointer[Response]](ctx context.Context, c *Client, method protocol.Method, attemptTimeout time.Duration, request transport.Message) (*Response, error) {
+	backoff := minBackoff
+	lastReason := "no controller address"
+	for attempt := 1; ; attempt++ {
+		address, addressCount := c.getLeader()
+		if addressCount == 0 {
+			return nil, fmt.Errorf("%w: %s", ErrUnavailable, lastReason)
+		}
+		reply, err := c.callAddress(ctx, address, method, attemptTimeout, request)
+		switch {
+		case err != nil:
+			if ctx.Err() == nil || attempt == 1 {
+				lastReason = address + ": " + err.Error()
+			}
+			if !errors.Is(ctx.Err(), context.Canceled) {
+				c.advanceLeader(address, "")
+			}
+		case reply.RetryReason != "":
+			lastReason = address + ": " + reply.RetryReason
+			c.updateAddresses(reply.ControllerAddresses)
+			c.advanceLeader(address, reply.LeaderAddress)
+		case reply.ErrorCode != 0:
+			return nil, sqlerror.New(sqlerror.Code(reply.ErrorCode), "%s", reply.ErrorMessage)
+		default:
+			response := new(Response)
+			return response, P(response).UnmarshalVT(reply.Payload)
+		}
+		// A controller that names itself is starting or busy, and no other can help.
+		if attempt%addressCount == 0 || err == nil && reply.LeaderAddress == address {
+			sleepWithJitter(ctx, backoff)
+			backoff = min(2*backoff, maxBackoff)
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w (%s): %w", ErrUnavailable, lastReason, ctx.Err())
+		}
+	}
+}
+
+func (c *Client) callAddress(ctx context.Context, address string, method protocol.Method, timeout time.Duration, request transport.Message) (*protocol.ControllerReply, error) {
+	attemptContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply := &protocol.ControllerReply{}
+	if err := c.pool.Call(attemptContext, address, method, request, reply); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// sleepWithJitter waits for 0.5 to 1.5 times duration, or until ctx ends, so
+// that clients which failed together do not return together.
+func sleepWithJitter(ctx context.Context, duration time.Duration) {
+	_ = wait.Sleep(ctx, duration/2+rand.N(duration))
+}
+
+// waitForJob repeats request until the controller reports that it is done. The
+// controller holds each attempt for a while, so the loop does not spin.
+func (c *Client) waitForJob(ctx context.Context, method protocol.Method, request transport.Message) error {
+	for {
+		response, err := callLeader[protocol.JobResponse](ctx, c, method, longPollTimeout, request)
+		if err != nil || response.Done {
+			return err
+		}
+	}
+}
+
+func newRequestID() uint64 {
+	return rand.Uint64() | 1
+}

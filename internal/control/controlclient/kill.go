@@ -1,0 +1,23 @@
+package controlclient
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// Kill passes request to the router that has the connection, and returns that router's refusal, if any.
+func (c *Client) Kill(ctx context.Context, request *protocol.KillRequest) error {
+	request.RequestId = newRequestID()
+	result, err := callLeader[protocol.KillResult](ctx, c, protocol.MethodKill, requestTimeout, request)
+	if err == nil && result.ErrorCode != 0 {
+		return sqlerror.New(sqlerror.Code(result.ErrorCode), "%s", result.ErrorMessage)
+	}
+	return err
+}
+
+// PollKills waits a few seconds for a KillRequest. It returns at once if it claims a new prefix.
+func (c *Client) PollKills(ctx context.Context, poll *protocol.PollKillsRequest) (*protocol.PollKillsResponse, error) {
+	return callLeader[protocol.PollKillsResponse](ctx, c, protocol.MethodPollKills, longPollTimeout, poll)
+}

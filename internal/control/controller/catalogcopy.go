@@ -1,0 +1,184 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+// catalogCopyInterval is how often the copies follow changes that no statement waits for.
+const catalogCopyInterval = time.Second
+
+var errCatalogNotCopied = errors.New(
+	"the change is committed, but has reached neither all controllers nor half of the stores")
+
+// catalogCopier writes the catalog copies from which a standby answers.
+//
+// Invariant: a change of the schema or the accounts is acknowledged only once hasWriteQuorum
+// holds. Every set for which hasReadQuorum holds then has it on two nodes, so one old disk
+// cannot bring back a revoked grant. See journal/catalog-copies.md.
+type catalogCopier struct {
+	lock        semaphore // Guards the next three fields.
+	last        *protocol.CatalogCopy
+	isCopied    bool // last has reached a write quorum.
+	cancelCalls context.CancelFunc
+
+	// sharedStoreID is the highest store id in a copy that every controller has saved. A reader's
+	// list of stores may end there, or at any later store. It is guarded by the service's mu.
+	sharedStoreID uint64
+}
+
+func countNodes(nodes []*protocol.NodeAddress, isCounted map[uint64]bool) (count int) {
+	for _, node := range nodes {
+		if isCounted[node.StoreId] {
+			count++
+		}
+	}
+	return count
+}
+
+func countVoters(stored *protocol.CatalogCopy, isCounted map[uint64]bool) (count int) {
+	for _, storeID := range stored.GetVoterIds() {
+		if isCounted[storeID] {
+			count++
+		}
+	}
+	return count
+}
+
+func isOnAllControllers(written *protocol.CatalogCopy, hasSaved map[uint64]bool) bool {
+	return countNodes(written.Controllers, hasSaved) == len(written.Controllers)
+}
+
+// hasWriteQuorum requires all controllers, or a majority of their voters and half of every list of
+// stores that a reader may have.
+func hasWriteQuorum(written *protocol.CatalogCopy, sharedStoreID uint64, hasSaved map[uint64]bool) bool {
+	if isOnAllControllers(written, hasSaved) {
+		return true
+	}
+	savedCount := 0
+	for index, node := range written.Stores {
+		if hasSaved[node.StoreId] {
+			savedCount++
+		}
+		canEndList := index+1 == len(written.Stores) || written.Stores[index+1].StoreId > sharedStoreID
+		if canEndList && 2*savedCount < index+1 {
+			return false
+		}
+	}
+	return 2*countVoters(written, hasSaved) > len(written.VoterIds)
+}
+
+// hasReadQuorum requires two controllers, half of the voters and a majority of the stores in the newest copy.
+func hasReadQuorum(newest *protocol.CatalogCopy, hasAnswered map[uint64]bool) bool {
+	return countNodes(newest.GetControllers(), hasAnswered) >= 2 &&
+		2*countVoters(newest, hasAnswered) >= len(newest.GetVoterIds()) &&
+		2*countNodes(newest.GetStores(), hasAnswered) > len(newest.GetStores())
+}
+
+// withCatalogCopy makes handler succeed only once its change has been copied. The client repeats
+// a request that fails here, and the job that it started is not run again.
+func withCatalogCopy[Request, Response any](
+	handler func(*service, context.Context, Request) (Response, error),
+) func(*service, context.Context, Request) (Response, error) {
+	return func(s *service, ctx context.Context, request Request) (Response, error) {
+		response, err := handler(s, ctx, request)
+		if err == nil {
+			err = s.copyCatalog(ctx)
+		}
+		return response, err
+	}
+}
+
+func (s *service) runCatalogCopies() {
+	for wait.Sleep(s.ctx, catalogCopyInterval) == nil {
+		_ = s.copyCatalog(s.ctx) // The next round repeats it.
+	}
+}
+
+// copyCatalog returns once the current catalog is on a write quorum.
+func (s *service) copyCatalog(ctx context.Context) error {
+	c := &s.copier
+	if !c.lock.acquire(ctx) {
+		return ctx.Err()
+	}
+	defer c.lock.release()
+	next := s.buildCatalogCopy(c.last.GetVersion().GetSequence())
+	// A sole controller has no standby, and an older one would acknowledge changes without a copy.
+	isUnused := len(next.Controllers) == 1 || clusterversion.Decode(next.Catalog.ClusterVersion) < clusterversion.V2
+	if isUnused || (c.isCopied && next.EqualVT(c.last)) {
+		return nil
+	}
+	next.Version.Sequence++
+	if c.last, c.isCopied = next, false; c.cancelCalls != nil {
+		c.cancelCalls()
+	}
+	callContext, cancel := context.WithCancel(s.ctx)
+	outcomes := make(chan bool, 1)
+	c.cancelCalls = cancel
+	s.mu.Lock()
+	sharedStoreID := c.sharedStoreID
+	s.startGoroutine(func() { s.sendCatalogCopy(callContext, next, sharedStoreID, outcomes) })
+	s.mu.Unlock()
+	select {
+	case c.isCopied = <-outcomes:
+	case <-ctx.Done():
+	}
+	if !c.isCopied {
+		return errCatalogNotCopied
+	}
+	return nil
+}
+
+// sendCatalogCopy tells outcomes whether written has reached a write quorum as soon as that is
+// known, and goes on to the slower nodes.
+func (s *service) sendCatalogCopy(
+	ctx context.Context, written *protocol.CatalogCopy, sharedStoreID uint64, outcomes chan<- bool,
+) {
+	defer close(outcomes)
+	reportQuorum := sync.OnceFunc(func() { outcomes <- true })
+	hasSaved, request := map[uint64]bool{}, &protocol.SurveyRequest{ClusterId: s.clusterID, NewCopy: written}
+	nodes := slices.Concat(written.Controllers, written.Stores)
+	for storeID := range s.controller.client.SurveyNodes(ctx, nodes, request) {
+		if hasSaved[storeID] = true; hasWriteQuorum(written, sharedStoreID, hasSaved) {
+			reportQuorum()
+		}
+	}
+	if len(written.Stores) > 0 && isOnAllControllers(written, hasSaved) {
+		s.raiseSharedStore(written.Stores[len(written.Stores)-1])
+	}
+}
+
+func (s *service) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy {
+	route, _ := s.controller.getLeadership()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := &protocol.CatalogCopy{
+		Version: &protocol.CatalogCopyVersion{CatalogVersion: s.catalog.GetVersion(), Term: s.term, Sequence: sequence},
+		Catalog: s.catalog.Catalog, Controllers: route.GetPartition().ListNodes(),
+		VoterIds: route.GetPartition().ListVoterStoreIDs(),
+	}
+	for _, state := range s.listStores() {
+		if record := state.record; !record.Forgotten {
+			next.Stores = append(next.Stores, &protocol.NodeAddress{StoreId: record.StoreId, Address: record.Address})
+		}
+	}
+	return next
+}
+
+func (s *service) raiseSharedStore(node *protocol.NodeAddress) {
+	// A failed commit ends the service, and the next one copies the catalog again.
+	_ = s.commitUpdate(s.ctx, func(u *update) error {
+		if node.StoreId > s.copier.sharedStoreID {
+			u.putRecord(newKey(sharedStoreTag), node)
+			u.afterCommit(func() { s.copier.sharedStoreID = node.StoreId })
+		}
+		return nil
+	})
+}

@@ -1,0 +1,237 @@
+package controller
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
+)
+
+const (
+	adminTimeout = 3 * time.Second
+	mergeTimeout = 5 * time.Second
+	// scanTimeout allows ComputeSplitKeys to read a very large partition.
+	scanTimeout = 10 * time.Minute
+	// leaderSearchTimeout is how long a partition may have no reachable leader.
+	leaderSearchTimeout = 10 * time.Second
+	minAdminBackoff     = 5 * time.Millisecond
+	maxAdminBackoff     = 200 * time.Millisecond
+)
+
+var (
+	errPartitionChanged = errors.New("the partition was split, merged or dropped meanwhile")
+	errStaleGeneration  = errors.New("the partition's generation changed meanwhile")
+)
+
+// executeOperator drives an operator and returns the number of pieces of a
+// split. Every step checks first whether an earlier leader completed it.
+func (s *service) executeOperator(running *operator) (pieceCount int, err error) {
+	switch placement.Kind(running.record.Kind) {
+	case placement.Split:
+		pieceCount, err = s.executeSplit(running.ctx, running.record)
+	case placement.Merge:
+		err = s.executeMerge(running.ctx, running.record)
+	default:
+		err = s.executeMove(running)
+	}
+	if err != nil && running.ctx.Err() != nil {
+		err = context.Cause(running.ctx)
+	}
+	return pieceCount, err
+}
+
+func (s *service) executeSplit(ctx context.Context, record *protocol.OperatorRecord) (pieceCount int, err error) {
+	partition, keys, firstChildID := record.Partition, record.SplitKeys, record.FirstChildId
+	if len(keys) == 0 {
+		keys, firstChildID, err = s.computeSplitKeys(ctx, record)
+	}
+	if err == nil {
+		split := &protocol.Split{Keys: keys}
+		for index := range keys {
+			split.ChildIds = append(split.ChildIds, firstChildID+uint64(index))
+		}
+		_, err = s.callPartitionLeader(ctx, partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Split{Split: split}})
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if entry := s.directory.byID[partition.PartitionId]; err != nil && (entry == nil || bytes.Compare(entry.route.Partition.End, partition.End) >= 0) {
+		return 0, err
+	}
+	pieces := s.directory.listSpan(partition.Start, partition.End)
+	divideSizes(pieces)
+	return max(len(pieces), len(keys)+1), nil
+}
+
+// divideSizes spreads the parent's size evenly over pieces that have not
+// reported yet, so that the planner does not split the first piece again.
+func divideSizes(pieces []*directoryEntry) {
+	if len(pieces) == 0 || !pieces[0].isSizeEstimated {
+		return
+	}
+	pieceBytes := pieces[0].sizeBytes / uint64(len(pieces))
+	for _, piece := range pieces {
+		if piece.isSizeEstimated {
+			piece.sizeBytes = pieceBytes
+		}
+	}
+}
+
+func (s *service) computeSplitKeys(ctx context.Context, record *protocol.OperatorRecord) (keys [][]byte, firstChildID uint64, err error) {
+	response, err := s.callPartitionLeader(ctx, record.Partition, scanTimeout, &protocol.AdminRequest{
+		Operation: &protocol.AdminRequest_ComputeSplitKeys{ComputeSplitKeys: &protocol.ComputeSplitKeys{PieceBytes: record.PieceBytes}},
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(response.SplitKeys) == 0 {
+		return nil, 0, errors.New("no split key: all rows have the same hash vector")
+	}
+	err = s.commitUpdate(ctx, func(u *update) error {
+		firstChildID = u.allocatePartitionIDs(len(response.SplitKeys))
+		return nil
+	})
+	return response.SplitKeys, firstChildID, err
+}
+
+func (s *service) executeMerge(ctx context.Context, record *protocol.OperatorRecord) error {
+	_, err := s.callPartitionLeader(ctx, record.Partition, mergeTimeout, &protocol.AdminRequest{
+		Operation: &protocol.AdminRequest_Merge{Merge: &protocol.Merge{Right: record.Right}},
+	})
+	if route := s.findRoute(record.Partition.PartitionId); route != nil && bytes.Compare(route.Partition.End, record.Partition.End) > 0 {
+		return nil
+	}
+	return cmp.Or(err, errors.New("the merge was aborted"))
+}
+
+func (s *service) executeMove(running *operator) error {
+	record := running.record
+	reconfigure, err := s.newReconfigure(record)
+	if err != nil {
+		return err
+	}
+	s.transferToInterimLeader(running.ctx, record)
+	var stall stallDetector
+	for {
+		// The move itself advances the generation, so only the span must match.
+		route := s.findRoute(record.Partition.PartitionId)
+		if route == nil || !bytes.Equal(route.Partition.End, record.Partition.End) {
+			return errPartitionChanged
+		}
+		if err := s.saveSoleVoterRoute(running.ctx, route.Partition); err != nil {
+			return err
+		}
+		response, err := s.callPartitionLeader(running.ctx, route.Partition, adminTimeout, &protocol.AdminRequest{
+			Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: reconfigure},
+		})
+		switch {
+		case errors.Is(err, errStaleGeneration):
+			_ = wait.Sleep(running.ctx, minAdminBackoff)
+			response = &protocol.AdminResponse{Progress: running.progress}
+		case err != nil || response.Done:
+			return err
+		}
+		if err := s.recordProgress(running, &stall, route.Partition.Generation, response.GetProgress()); err != nil {
+			return err
+		}
+	}
+}
+
+// transferToInterimLeader makes one attempt, since the move does not depend on it.
+func (s *service) transferToInterimLeader(ctx context.Context, record *protocol.OperatorRecord) {
+	if record.InterimLeaderStoreId != 0 {
+		transfer := &protocol.Reconfigure{Replicas: record.Partition.Replicas, LeaderStoreId: record.InterimLeaderStoreId, Urgent: record.Urgent}
+		_, _ = s.callPartitionLeader(ctx, record.Partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: transfer}})
+	}
+}
+
+func (s *service) newReconfigure(record *protocol.OperatorRecord) (*protocol.Reconfigure, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reconfigure := &protocol.Reconfigure{LeaderStoreId: record.LeaderStoreId, Urgent: record.Urgent}
+	for role, storeIDs := range [][]uint64{protocol.ReplicaRole_ROLE_VOTER: record.Voters, protocol.ReplicaRole_ROLE_LEARNER: record.Learners} {
+		for _, storeID := range storeIDs {
+			address := record.Partition.FindReplicaOnStore(storeID).GetAddress()
+			if state := s.stores[storeID]; state != nil {
+				address = state.record.Address
+			} else if address == "" {
+				return nil, fmt.Errorf("store %d was removed", storeID)
+			}
+			reconfigure.Replicas = append(reconfigure.Replicas, &protocol.Replica{StoreId: storeID, Address: address, Role: protocol.ReplicaRole(role)})
+		}
+	}
+	return reconfigure, nil
+}
+
+func (s *service) findRoute(partitionID uint64) *protocol.Route {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if entry := s.directory.byID[partitionID]; entry != nil {
+		return entry.route
+	}
+	return nil
+}
+
+// callPartitionLeader sends request for the given generation of a partition
+// until its leader answers.
+func (s *service) callPartitionLeader(ctx context.Context, partition *protocol.Descriptor, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	request.PartitionId, request.ExpectedGeneration = partition.PartitionId, partition.Generation
+	startTime, backoff := time.Now(), minAdminBackoff
+	var failedStoreID uint64
+	for attempt := 0; ; attempt++ {
+		route := s.findRoute(partition.PartitionId)
+		if route == nil {
+			return nil, errPartitionChanged
+		}
+		if route.Partition.Generation != partition.Generation {
+			return nil, errStaleGeneration
+		}
+		replica := partition.FindReplicaOnStore(route.LeaderStoreId)
+		if replica == nil || replica.StoreId == failedStoreID {
+			replica = partition.Replicas[attempt%len(partition.Replicas)]
+		}
+		response, err := s.callStore(ctx, replica, timeout, request)
+		switch code := response.GetFailure().GetCode(); {
+		case err == nil || code == protocol.FailureCode_INVALID_REQUEST:
+			return response, err
+		case code == protocol.FailureCode_UNAVAILABLE && request.GetMerge() != nil:
+			// Each attempt can freeze the right partition, so the caller backs off.
+			return nil, err
+		case ctx.Err() != nil || time.Since(startTime) > leaderSearchTimeout:
+			return nil, err
+		case code == protocol.FailureCode_STALE_GENERATION:
+			return nil, fmt.Errorf("%w: %w", errStaleGeneration, err)
+		}
+		failedStoreID = replica.StoreId
+		_ = wait.Sleep(ctx, backoff)
+		backoff = min(2*backoff, maxAdminBackoff)
+	}
+}
+
+// callStore sends request once and merges the routes of the response into the
+// directory. A failure is returned both in the response and as an error.
+func (s *service) callStore(ctx context.Context, replica *protocol.Replica, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response := &protocol.AdminResponse{}
+	if err := s.controller.pool.Call(ctx, replica.Address, protocol.MethodAdmin, request, response); err != nil {
+		return nil, fmt.Errorf("store %d: %w", replica.StoreId, err)
+	}
+	s.mu.Lock()
+	for _, route := range append(response.Routes, response.Failure.GetRoutes()...) {
+		if s.acceptDescriptor(route.Partition, nil) {
+			s.directory.mergeRoute(route)
+		}
+	}
+	s.mu.Unlock()
+	if failure := response.Failure; failure != nil {
+		return response, fmt.Errorf("store %d: %s: %s", replica.StoreId, failure.Code, failure.Message)
+	}
+	return response, nil
+}

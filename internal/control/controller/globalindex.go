@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// placeGlobalIndexes gives each global one of indexes, which belong to table, a new table group.
+func (u *update) placeGlobalIndexes(table *protocol.Table, indexes ...*protocol.Index) error {
+	for _, index := range indexes {
+		if index.Global == nil {
+			continue
+		}
+		if u.service.getClusterVersion() < clusterversion.V2 {
+			return sqlerror.New(sqlerror.NotSupported, "Can't create global index '%s' until every node is upgraded", index.Name)
+		}
+		if err := catalog.ValidateTable(table); err != nil {
+			return err
+		}
+		group, err := u.editGroupOf(table, "")
+		if err != nil {
+			return err
+		}
+		index.Global.GroupId = group.Id
+		entries := rowcodec.NewEntryTable(table, index)
+		group.Layout, group.PartitionColumnTypes = entries.Layout, catalog.GetPartitionColumnTypes(entries)
+		if err := u.placeGroup(group, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeGlobalEntries drops the table group of each global one of indexes.
+func (u *update) removeGlobalEntries(record *protocol.JobRecord, table *protocol.Table, indexes ...*protocol.Index) {
+	for _, index := range indexes {
+		if index.Global != nil {
+			record.DroppedTables = append(record.DroppedTables, rowcodec.NewEntryTable(table, index))
+			u.removeGroup(record, index.Global.GroupId)
+		}
+	}
+}
+
+func (s *service) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	table, _ := s.findTable(tableID)
+	for _, index := range table.GetIndexes() {
+		if index.Global != nil {
+			groupIDs = append(groupIDs, index.Global.GroupId)
+		}
+	}
+	return groupIDs
+}
+
+// backfillIndex fills the job's local or global index.
+func (s *service) backfillIndex(ctx context.Context, current *job, table *protocol.Table) error {
+	schema, err := rowcodec.NewSchema(table)
+	if err != nil {
+		return err
+	}
+	record, progress := s.getJobRecord(current), s.newProgressSaver(current)
+	if index := schema.FindIndex(record.BackfillIndexId); index.Global != nil {
+		return s.rows.BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
+	}
+	return s.rows.BackfillIndex(ctx, table, record.BackfillIndexId, record.ResumeKey, progress)
+}
+
+// retireGlobalIndex removes an index that is no longer public.
+//
+// Invariant: writes maintain the index until all its partitions refuse the versions in which it was
+// public. Otherwise a router with an old catalog would read entries that lack the newest rows.
+func (s *service) retireGlobalIndex(current *job) error {
+	record := s.getJobRecord(current)
+	err := s.pushSchema(record.TableId)
+	if err == nil {
+		err = s.updateJob(current, func(u *update, record *protocol.JobRecord) {
+			if s.catalog.GetTableByID(record.TableId) != nil {
+				u.removeIndex(record, u.editTable(record.TableId), record.RetiredIndexId)
+			}
+			record.RetiredIndexId = 0
+		})
+	}
+	for _, entries := range s.getJobRecord(current).DroppedTables {
+		s.announceDrop(entries, true)
+	}
+	return err
+}

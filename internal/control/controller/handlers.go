@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+)
+
+// A handler's sqlerror is a final refusal. Any other error, such as these,
+// makes the client repeat the request.
+var (
+	errNotLeader  = errors.New("not the leader")
+	errForming    = errors.New("waiting for the initial controllers to join")
+	errOverloaded = errors.New("too many large requests are in progress")
+)
+
+// Each method handles at most maxLargeRequests above largeRequestBytes at a time.
+const (
+	largeRequestBytes = 32 << 10
+	maxLargeRequests  = 16
+)
+
+func (c *Controller) registerHandlers() {
+	handleOnLeader(c, protocol.MethodRegisterStore, (*service).registerStore)
+	handleOnLeader(c, protocol.MethodStoreHeartbeat, (*service).handleHeartbeat)
+	handleOnLeader(c, protocol.MethodGetWitnesses, (*service).getWitnesses)
+	handleOnLeader(c, protocol.MethodListRoutes, (*service).listRoutes)
+	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
+	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy((*service).setPrivileges))
+	handleOnLeader(c, protocol.MethodChangeNamedLock, (*service).changeNamedLock)
+	handleOnLeader(c, protocol.MethodKill, (*service).relayKill)
+	handleOnLeader(c, protocol.MethodPollKills, (*service).pollKills)
+	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
+	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy((*service).changeSchema))
+	handleOnLeader(c, protocol.MethodChangePartitions, (*service).changePartitions)
+	handleOnLeader(c, protocol.MethodChangeStore, (*service).changeStore)
+	handleOnLeader(c, protocol.MethodGetStatus, (*service).getStatus)
+	handleOnLeader(c, protocol.MethodListPartitions, (*service).listPartitions)
+	handleOnLeader(c, protocol.MethodListHotValues, (*service).listHotValues)
+	handleOnLeader(c, protocol.MethodListEvents, (*service).listEvents)
+	handleOnLeader(c, protocol.MethodReportRouter, (*service).reportRouter)
+	handleOnLeader(c, protocol.MethodGetOverview, (*service).getOverview)
+	handleOnLeader(c, protocol.MethodListLoadSamples, (*service).listLoadSamples)
+	handleOnLeader(c, protocol.MethodSetSettings, (*service).setSettings)
+	handleOnLeader(c, protocol.MethodJoinController, (*service).joinController)
+	handleOnLeader(c, protocol.MethodRemoveController, (*service).removeController)
+	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
+	transport.HandleUnary(c.config.Server, protocol.MethodProbeController,
+		func(_ context.Context, request *protocol.ProbeControllerRequest) (*protocol.ControllerReply, error) {
+			c.learnClusterVersion(request)
+			return c.newReply(c.answerProbe(request), nil), nil
+		})
+}
+
+type marshaler interface {
+	MarshalVT() ([]byte, error)
+}
+
+// handleOnLeader serves method with the service of the current term. The
+// handler's context also ends with that term.
+func handleOnLeader[Request any, P interface {
+	*Request
+	transport.Decoder
+}, Response marshaler](c *Controller, method protocol.Method, handler func(*service, context.Context, P) (Response, error)) {
+	var largeCount atomic.Int64
+	transport.HandleUnary(c.config.Server, method, func(ctx context.Context, encoded *encodedMessage) (*protocol.ControllerReply, error) {
+		// Refusals precede decoding: after a failover every store repeats a full report,
+		// and decoding those kept the new leader from loading its state.
+		s, err := c.getService(method)
+		if errors.Is(err, errNotLeader) {
+			return c.newReply(c.standby.answer(ctx, method, *encoded)), nil
+		} else if err != nil {
+			return c.newReply(nil, err), nil
+		}
+		if len(*encoded) > largeRequestBytes {
+			defer largeCount.Add(-1)
+			if largeCount.Add(1) > maxLargeRequests {
+				return c.newReply(nil, errOverloaded), nil
+			}
+		}
+		request := P(new(Request))
+		if err := request.UnmarshalVTUnsafe(*encoded); err != nil {
+			return nil, fmt.Errorf("decode request of method %d: %w", method, err)
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.ctx, cancel)()
+		return c.newReply(handler(s, ctx, request)), nil
+	})
+}
+
+// handleWatch parks the call without a goroutine: every router has one open.
+func (c *Controller) handleWatch(call transport.Call) {
+	request := &protocol.WatchRequest{}
+	if err := request.UnmarshalVT(call.Payload); err != nil {
+		call.Fail(err)
+		return
+	}
+	s, err := c.getService(protocol.MethodWatch)
+	if err == nil {
+		err = s.checkRouterVersion(request.BinaryVersion)
+	}
+	if err == nil {
+		err = s.watchers.addWatch(call, request)
+	}
+	if err != nil {
+		call.Reply(c.newReply(nil, err))
+	}
+}
+
+func (c *Controller) getService(method protocol.Method) (*service, error) {
+	s := c.service.Load()
+	if s == nil {
+		return nil, errNotLeader
+	}
+	if !s.isServing.Load() && method != protocol.MethodJoinController {
+		return nil, errForming
+	}
+	return s, nil
+}
+
+func (c *Controller) newReply(response marshaler, err error) *protocol.ControllerReply {
+	reply := &protocol.ControllerReply{}
+	if err == nil {
+		reply.Payload, err = response.MarshalVT()
+	}
+	if refusal, ok := errors.AsType[*sqlerror.Error](err); ok {
+		reply.ErrorCode, reply.ErrorMessage = uint32(refusal.Code), refusal.Message
+	} else if err != nil {
+		reply.RetryReason = err.Error()
+		if route, isLeader := c.getLeadership(); route != nil && (!isLeader || errors.Is(err, errNotLeader) || errors.Is(err, errOverloaded)) {
+			reply.ControllerAddresses = listAddresses(route.Partition)
+			reply.LeaderAddress = route.Partition.FindReplicaOnStore(route.LeaderStoreId).GetAddress()
+		}
+	}
+	return reply
+}

@@ -1,0 +1,194 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+const (
+	// jobWaitTimeout is how long a request is held before the client repeats it.
+	jobWaitTimeout = 4 * time.Second
+	// Finished jobs are kept to answer repeated requests.
+	retainedJobCount   = 4096
+	maxRunningJobCount = 1024
+	busyRetryInterval  = 20 * time.Millisecond
+)
+
+// errBusy makes a request wait until it can start.
+var errBusy = errors.New("a conflicting job is running")
+
+// job is a change that a client requested. Its first effects and its record are
+// committed together, which makes a repeated request harmless.
+type job struct {
+	record *protocol.JobRecord // Guarded by the service's mu.
+	done   chan struct{}       // Closed once record.Done is durable.
+}
+
+func isRunning(record *protocol.JobRecord) bool {
+	return !record.Done || len(record.Purges) > 0
+}
+
+func isManual(record *protocol.JobRecord) bool {
+	return len(record.SplitKeys) > 0 || record.MergeSpan != nil || len(record.MovedPartitions) > 0
+}
+
+// submitJob starts the job that begin fills in, unless requestID has one, and
+// waits for a while for its end.
+func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*update, *protocol.JobRecord) error) (*protocol.JobResponse, error) {
+	if requestID == 0 {
+		return nil, sqlerror.New(sqlerror.WrongArguments, "expected a nonzero request_id")
+	}
+	err := s.commitUpdate(ctx, func(u *update) error {
+		if s.jobs[requestID] != nil {
+			return nil
+		}
+		if len(s.runningJobs) >= maxRunningJobCount {
+			return errBusy
+		}
+		record := &protocol.JobRecord{RequestId: requestID, JobId: u.allocateTaskID(), StartUnixNanoseconds: s.getUnixNanoseconds()}
+		if err := begin(u, record); err != nil {
+			return err
+		}
+		if record.Done {
+			u.addJobEvent(record)
+		}
+		u.putJob(record)
+		u.trimJobs()
+		u.afterCommit(func() { s.launchJob(s.jobs[requestID]) })
+		return nil
+	})
+	if errors.Is(err, errBusy) {
+		_ = wait.Sleep(ctx, busyRetryInterval)
+		return &protocol.JobResponse{}, nil
+	}
+	if err != nil {
+		// A deposed leader's refusal could rest on an old catalog.
+		return nil, cmp.Or(s.confirmLeadership(ctx), err)
+	}
+	return s.waitForJob(ctx, requestID)
+}
+
+func (s *service) waitForJob(ctx context.Context, requestID uint64) (*protocol.JobResponse, error) {
+	s.mu.Lock()
+	submitted := s.jobs[requestID]
+	s.mu.Unlock()
+	if submitted == nil {
+		return nil, errNotLeader
+	}
+	select {
+	case <-submitted.done:
+	case <-time.After(jobWaitTimeout):
+		return &protocol.JobResponse{}, nil
+	case <-ctx.Done():
+		return nil, errNotLeader
+	}
+	if record := s.getJobRecord(submitted); record.ErrorCode != 0 {
+		return nil, sqlerror.New(sqlerror.Code(record.ErrorCode), "%s", record.ErrorMessage)
+	}
+	return &protocol.JobResponse{Done: true}, nil
+}
+
+func (s *service) getJobRecord(current *job) *protocol.JobRecord {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return current.record
+}
+
+func (u *update) putJob(record *protocol.JobRecord) {
+	u.putRecord(newIDKey(jobTag, record.JobId), record)
+	u.afterCommit(func() { u.service.installJob(record) })
+}
+
+func (s *service) installJob(record *protocol.JobRecord) {
+	installed := s.jobs[record.RequestId]
+	if installed == nil {
+		installed = &job{done: make(chan struct{})}
+		s.jobs[record.RequestId] = installed
+	}
+	if record.Done && !installed.record.GetDone() {
+		close(installed.done)
+	}
+	installed.record = record
+	if isRunning(record) {
+		s.runningJobs[record.JobId] = installed
+	} else {
+		delete(s.runningJobs, record.JobId)
+	}
+}
+
+// trimJobs deletes the oldest finished jobs, many at a time.
+func (u *update) trimJobs() {
+	s := u.service
+	if len(s.jobs) < 2*retainedJobCount {
+		return
+	}
+	jobs := slices.SortedFunc(maps.Values(s.jobs), func(left, right *job) int { return cmp.Compare(left.record.JobId, right.record.JobId) })
+	for _, old := range jobs[:len(jobs)-retainedJobCount] {
+		if record := old.record; !isRunning(record) {
+			u.deleteRecord(newIDKey(jobTag, record.JobId))
+			u.afterCommit(func() { delete(s.jobs, record.RequestId) })
+		}
+	}
+}
+
+// updateJob commits what edit does to a copy of the job's record.
+func (s *service) updateJob(current *job, edit func(*update, *protocol.JobRecord)) error {
+	return s.commitUpdate(s.ctx, func(u *update) error {
+		record := current.record.CloneVT()
+		edit(u, record)
+		u.putJob(record)
+		return nil
+	})
+}
+
+// launchJob runs the rest of a job. The caller holds mu.
+func (s *service) launchJob(current *job) {
+	record := current.record
+	if !isRunning(record) {
+		return
+	}
+	s.startGoroutine(func() {
+		if !record.Done {
+			run := s.runSchemaJob
+			if isManual(record) {
+				run = s.runManualJob
+			}
+			if err := run(current); s.ctx.Err() != nil || s.finishJob(current, err) != nil {
+				return
+			}
+		}
+		s.runPurges(current)
+	})
+}
+
+func (s *service) finishJob(current *job, jobErr error) error {
+	return s.updateJob(current, func(u *update, record *protocol.JobRecord) {
+		if refusal := sqlerror.From(jobErr); refusal != nil {
+			record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
+		}
+		u.addJobEvent(record)
+		for _, groupID := range record.DroppedGroupIds {
+			u.deleteGroupRecords(groupID)
+		}
+		record.Done, record.ResumeKey = true, nil
+		record.DroppedTables, record.SplitKeys, record.MergeSpan, record.MovedPartitions = nil, nil, nil, nil
+	})
+}
+
+// addJobEvent logs a schema change. A manual change is logged by its operators.
+func (u *update) addJobEvent(record *protocol.JobRecord) {
+	if !isManual(record) {
+		u.addEvent(&protocol.ClusterEvent{
+			Kind: "schema", GroupId: record.GroupId, Description: record.Description, Error: record.ErrorMessage,
+			DurationNanoseconds: max(0, u.service.getUnixNanoseconds()-record.StartUnixNanoseconds),
+		})
+	}
+}

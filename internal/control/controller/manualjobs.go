@@ -1,0 +1,228 @@
+package controller
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// maxManualFailureCount is the number of operators in a row that may fail
+// before a manual job reports the error. The pause between them doubles, for 13 s in all.
+const maxManualFailureCount = 8
+
+// listManualSpans returns the key ranges that manual jobs are changing, as
+// descriptors with only a span. The planner keeps out. The caller holds mu.
+func (s *service) listManualSpans() []*protocol.Descriptor {
+	var spans []*protocol.Descriptor
+	for _, running := range s.runningJobs {
+		record := running.record
+		spans = append(spans, record.MovedPartitions...)
+		if span := record.MergeSpan; span != nil {
+			spans = append(spans, &protocol.Descriptor{Start: span.Start, End: span.End})
+		}
+		if keys := record.SplitKeys; len(keys) > 0 {
+			spans = append(spans, &protocol.Descriptor{Start: keys[0], End: keys[len(keys)-1]})
+		}
+	}
+	return spans
+}
+
+// runManualJob runs one operator after another until the job's goal holds.
+func (s *service) runManualJob(current *job) error {
+	record := s.getJobRecord(current)
+	for failureCount := 0; ; {
+		var awaited *operator
+		var isReached, isOwn bool
+		err := s.commitUpdate(s.ctx, func(u *update) error {
+			if s.catalog.GetGroupByID(record.GroupId) == nil {
+				return errObsolete
+			}
+			var next *protocol.OperatorRecord
+			if next, isReached = s.planManualStep(record); next == nil {
+				return nil
+			}
+			if err := cmp.Or(s.checkRequiredStores(next, storeDownTimeout), s.checkNoRepairDue(next.Voters)); err != nil {
+				return newManualJobError(record, err)
+			}
+			busyPartitions := s.mapBusyPartitions()
+			if awaited = busyPartitions[next.Partition.PartitionId]; awaited == nil {
+				awaited = busyPartitions[next.Right.GetPartitionId()]
+			}
+			if awaited == nil {
+				next.Reason, next.Urgent, isOwn = "requested: "+record.Description, true, true
+				u.addOperator(next, func(started *operator) { awaited = started })
+			} else if len(awaited.record.Voters) > 0 && !s.isRepair(awaited.record) {
+				awaited.cancel(errCancelledByUser)
+			}
+			return nil
+		})
+		if err != nil || isReached {
+			return err
+		}
+		if awaited == nil {
+			_ = wait.Sleep(s.ctx, retryInterval)
+			continue
+		}
+		select {
+		case <-awaited.done:
+		case <-s.ctx.Done():
+			return errNotLeader
+		}
+		if !isOwn || awaited.err == nil {
+			failureCount = 0
+		} else if failureCount++; failureCount == maxManualFailureCount {
+			return newManualJobError(record, awaited.err)
+		} else {
+			_ = wait.Sleep(s.ctx, retryInterval<<(failureCount-1))
+		}
+	}
+}
+
+// isRepair reports whether a move adds a voter, or starts with a dead or lost one. The caller holds mu.
+func (s *service) isRepair(move *protocol.OperatorRecord) bool {
+	voters := move.Partition.ListVoterStoreIDs()
+	return len(move.Voters) > len(voters) || s.checkNoRepairDue(voters) != nil
+}
+
+// checkNoRepairDue fails if a voter is dead or lost. A manual change neither keeps
+// such a voter nor interrupts its replacement. The caller holds mu.
+func (s *service) checkNoRepairDue(voters []uint64) error {
+	for _, storeID := range voters {
+		if liveness := s.getLiveness(s.stores[storeID]); liveness == protocol.StoreState_STORE_DEAD || liveness == protocol.StoreState_STORE_LOST {
+			return fmt.Errorf("store %d is %s; retry once its replicas are replaced", storeID, FormatStoreState(liveness))
+		}
+	}
+	return nil
+}
+
+func newManualJobError(record *protocol.JobRecord, cause error) error {
+	return sqlerror.New(sqlerror.Retryable, "%s: %v; completed steps remain in effect", record.Description, cause)
+}
+
+// planManualStep returns the next operator of a manual job. It returns nil and
+// false while the directory has a gap in the job's range. The caller holds mu.
+func (s *service) planManualStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
+	switch {
+	case record.MergeSpan != nil:
+		return s.planMergeStep(record.MergeSpan)
+	case len(record.SplitKeys) > 0:
+		return s.planSplitStep(record)
+	default:
+		return s.planMoveStep(record)
+	}
+}
+
+func (s *service) planSplitStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
+	for index, key := range record.SplitKeys {
+		if len(key) == hashvector.GroupPrefixLength {
+			continue // An end of the group.
+		}
+		owner := s.directory.findOwner(key)
+		if owner == nil {
+			return nil, false
+		}
+		if partition := owner.route.Partition; !bytes.Equal(partition.Start, key) {
+			keys := slices.DeleteFunc(slices.Clone(record.SplitKeys[index:]), func(key []byte) bool { return !partition.ContainsKey(key) })
+			return newStepFor(partition, &protocol.OperatorRecord{Kind: uint32(placement.Split), Partition: partition, SplitKeys: keys}), false
+		}
+	}
+	return nil, true
+}
+
+// newStepFor returns step, or first the move that ends a membership change
+// which a cancelled operator left unfinished in partition.
+func newStepFor(partition *protocol.Descriptor, step *protocol.OperatorRecord) *protocol.OperatorRecord {
+	if partition.IsJoint() {
+		return newMove(partition, partition.ListVoterStoreIDs(), 0)
+	}
+	return step
+}
+
+func newMove(partition *protocol.Descriptor, voters []uint64, leaderStoreID uint64) *protocol.OperatorRecord {
+	kind := placement.Move
+	if hasExactVoters(partition, voters) {
+		kind = placement.TransferLeader
+	}
+	return &protocol.OperatorRecord{Kind: uint32(kind), Partition: partition, Voters: voters, LeaderStoreId: leaderStoreID}
+}
+
+// hasExactVoters reports whether partition has these voters and no other member.
+func hasExactVoters(partition *protocol.Descriptor, voters []uint64) bool {
+	return !partition.IsJoint() && len(partition.Replicas) == len(voters) && len(subtractIDs(voters, partition.ListVoterStoreIDs())) == 0
+}
+
+// planMergeStep moves the second partition to the first one's stores, then merges them.
+func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.OperatorRecord, isReached bool) {
+	owner := s.directory.findOwner(span.Start)
+	if owner == nil {
+		return nil, false
+	}
+	left := owner.route.Partition
+	if bytes.Compare(left.End, span.End) >= 0 {
+		return nil, true
+	}
+	neighbour := s.directory.findOwner(left.End)
+	if neighbour == nil {
+		return nil, false
+	}
+	right, voters := neighbour.route.Partition, left.ListVoterStoreIDs()
+	// A partition that awaits repair must not take a voter from its neighbour.
+	if rightVoters := right.ListVoterStoreIDs(); len(rightVoters) > len(voters) {
+		voters = rightVoters
+	}
+	for _, partition := range []*protocol.Descriptor{left, right} {
+		if !hasExactVoters(partition, voters) {
+			return newMove(partition, voters, 0), false
+		}
+	}
+	return &protocol.OperatorRecord{Kind: uint32(placement.Merge), Partition: left, Right: right}, false
+}
+
+func (s *service) planMoveStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
+	targetID := record.TargetStoreId
+	for _, moved := range record.MovedPartitions {
+		for _, entry := range s.directory.listSpan(moved.Start, moved.End) {
+			partition := entry.route.Partition
+			if entry.route.LeaderStoreId == targetID && !partition.IsJoint() {
+				s.manualMoves = append(s.manualMoves, partition.PartitionId)
+				continue
+			}
+			voters := partition.ListVoterStoreIDs()
+			if !slices.Contains(voters, targetID) {
+				voters[s.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
+			}
+			return newMove(partition, voters, targetID), false
+		}
+	}
+	return nil, true
+}
+
+// selectReplacedVoter returns the index of the voter that gives way to the
+// target: one on its machine or in its zone, so that the replicas stay as
+// diverse as they were, or else the leader.
+func (s *service) selectReplacedVoter(voters []uint64, leaderStoreID, targetID uint64) int {
+	target := s.stores[targetID].getRecord()
+	bestIndex, bestScore := 0, -1
+	for index, storeID := range voters {
+		record, score := s.stores[storeID].getRecord(), 0
+		for _, isPreferred := range []bool{
+			record.GetZone() == target.GetZone(), record.GetMachine() == target.GetMachine(),
+			s.getLiveness(s.stores[storeID]) != protocol.StoreState_STORE_UP, storeID == leaderStoreID,
+		} {
+			if score *= 2; isPreferred {
+				score++
+			}
+		}
+		if score > bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
+}

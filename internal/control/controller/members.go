@@ -1,0 +1,171 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+const maxControllerCount = 7
+
+// joinController makes a controller a voter, in place of any member that has
+// the same address.
+func (s *service) joinController(ctx context.Context, request *protocol.JoinControllerRequest) (*protocol.JobResponse, error) {
+	identity := request.Identity
+	if identity.GetStoreId() == 0 || identity.Address == "" {
+		return nil, sqlerror.New(sqlerror.WrongArguments, "join controller: expected an identity with an id and an address")
+	}
+	if err := s.checkClusterID(identity); err != nil {
+		return nil, err
+	}
+	if err := s.checkNodeVersion("controller "+identity.Address, identity.FormatVersion); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	isRemoved := slices.Contains(s.cluster.GetRemovedControllerIds(), identity.StoreId)
+	s.mu.Unlock()
+	if isRemoved {
+		return nil, sqlerror.New(sqlerror.WrongArguments, "controller %s was removed from the cluster; to add it again, start it with an empty data directory", identity.Address)
+	}
+	// A predecessor at the address stays a learner until the last step of the change.
+	isPredecessor := func(member *protocol.Replica) bool {
+		return member.Address == identity.Address && member.StoreId != identity.StoreId
+	}
+	if route, _ := s.controller.getLeadership(); isVoterOn(route.GetPartition(), identity.StoreId) && !slices.ContainsFunc(route.Partition.Replicas, isPredecessor) {
+		return &protocol.JobResponse{Done: true}, nil
+	}
+	if err := s.controller.checkHasWitness(identity.Address); err != nil {
+		return nil, err
+	}
+	joining := &protocol.Replica{StoreId: identity.StoreId, Address: identity.Address}
+	return s.replaceMember(ctx, identity.Address, joining, "joined")
+}
+
+// removeController removes a member. A leader that removes itself hands over
+// its leadership first, and the client's retry finishes the change.
+func (s *service) removeController(ctx context.Context, request *protocol.RemoveControllerRequest) (*protocol.JobResponse, error) {
+	route, _ := s.controller.getLeadership()
+	members := route.GetPartition().GetReplicas()
+	index := slices.IndexFunc(members, func(member *protocol.Replica) bool { return member.Address == request.Address })
+	if index < 0 {
+		return &protocol.JobResponse{Done: true}, s.confirmLeadership(ctx)
+	}
+	if err := s.checkRemainingQuorum(ctx, route.Partition, request.Address); err != nil {
+		return nil, err
+	}
+	err := s.commitUpdate(ctx, func(u *update) error {
+		if !slices.Contains(s.cluster.RemovedControllerIds, members[index].StoreId) {
+			cluster := u.editCluster()
+			cluster.RemovedControllerIds = append(cluster.RemovedControllerIds, members[index].StoreId)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.replaceMember(ctx, request.Address, nil, "was removed")
+}
+
+// checkRemainingQuorum refuses a removal that would leave no running majority.
+func (s *service) checkRemainingQuorum(ctx context.Context, group *protocol.Descriptor, removedAddress string) error {
+	voterCount, runningCount := 0, 0
+	for index, probe := range s.controller.probeControllers(ctx, listAddresses(group)) {
+		if member := group.Replicas[index]; member.Address != removedAddress && member.IsNewVoter() {
+			voterCount++
+			if probe.GetIdentity().GetStoreId() == member.StoreId {
+				runningCount++
+			}
+		}
+	}
+	if 2*runningCount <= voterCount {
+		return sqlerror.New(sqlerror.WrongArguments, "remove controller %s: only %d of the %d other voters are running, which is no majority; not removed", removedAddress, runningCount, voterCount)
+	}
+	return nil
+}
+
+// replaceMember is reconfigureGroup under membershipLock. Changes run one at a
+// time: a new Reconfigure target would cancel the previous one.
+func (s *service) replaceMember(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, jobWaitTimeout)
+	defer cancel()
+	if !s.membershipLock.acquire(ctx) {
+		return &protocol.JobResponse{}, nil
+	}
+	defer s.membershipLock.release()
+	return s.reconfigureGroup(ctx, address, joining, outcome)
+}
+
+// reconfigureGroup advances the group, until ctx ends, toward its current members
+// without the one at address, plus joining if that is not nil.
+func (s *service) reconfigureGroup(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
+	for ctx.Err() == nil {
+		route, isLeader := s.controller.getLeadership()
+		if !isLeader {
+			return nil, errNotLeader
+		}
+		var target []*protocol.Replica
+		for _, member := range route.Partition.Replicas {
+			if member.Address != address {
+				target = append(target, newMember(member, member.IsNewVoter()))
+			}
+		}
+		if joining != nil {
+			target = append(target, joining)
+		}
+		if len(target) > maxControllerCount {
+			return nil, sqlerror.New(sqlerror.WrongArguments, "join controller %s: the group already has %d members", address, maxControllerCount)
+		}
+		response := s.store.Admin(ctx, &protocol.AdminRequest{
+			PartitionId: protocol.ControllerPartitionID, ExpectedGeneration: route.Partition.Generation,
+			Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: &protocol.Reconfigure{Replicas: target, Urgent: true}},
+		})
+		if response.Done {
+			s.queueEvent(&protocol.ClusterEvent{Kind: "controller", Description: fmt.Sprintf("controller %s %s", address, outcome)})
+			return &protocol.JobResponse{Done: true}, nil
+		}
+		if response.Failure != nil {
+			_ = wait.Sleep(ctx, leadershipPollInterval)
+		}
+	}
+	return &protocol.JobResponse{}, nil
+}
+
+func newMember(member *protocol.Replica, isVoter bool) *protocol.Replica {
+	if isVoter {
+		return &protocol.Replica{StoreId: member.StoreId, Address: member.Address}
+	}
+	return &protocol.Replica{StoreId: member.StoreId, Address: member.Address, Role: protocol.ReplicaRole_ROLE_LEARNER}
+}
+
+// checkClusterID makes a node of another cluster try its other addresses, one
+// of which may be its own cluster's controller.
+func (s *service) checkClusterID(identity *protocol.StoreIdentity) error {
+	if identity.GetClusterId() != s.clusterID {
+		return fmt.Errorf("node %s belongs to cluster %016x, but this controller to cluster %016x", identity.GetAddress(), identity.GetClusterId(), s.clusterID)
+	}
+	return nil
+}
+
+func (s *service) listControllerAddresses() []string {
+	route, _ := s.controller.getLeadership()
+	return listAddresses(route.GetPartition())
+}
+
+func listAddresses(partition *protocol.Descriptor) []string {
+	var addresses []string
+	for _, replica := range partition.GetReplicas() {
+		addresses = append(addresses, replica.Address)
+	}
+	return addresses
+}
+
+// isVoterOn reports whether storeID votes and is neither joining nor leaving.
+func isVoterOn(partition *protocol.Descriptor, storeID uint64) bool {
+	return slices.ContainsFunc(partition.GetReplicas(), func(replica *protocol.Replica) bool {
+		return replica.StoreId == storeID && replica.Role == protocol.ReplicaRole_ROLE_VOTER
+	})
+}

@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"context"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// metrics is a prometheus.Collector. Only the leader exports the cluster's gauges.
+type metrics struct {
+	controller      *Controller
+	planSeconds     prometheus.Histogram
+	operatorSeconds *prometheus.HistogramVec
+
+	leader, stores, partitions, routers, operators *prometheus.Desc
+}
+
+func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
+	const prefix = "hotsplit_controller_"
+	m := &metrics{
+		controller: c,
+		planSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "plan_seconds", Help: "Duration of a planning round.", Buckets: prometheus.ExponentialBuckets(0.0001, 4, 8),
+		}),
+		operatorSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: prefix + "operator_seconds", Help: "Duration of a split, merge, move or leader transfer.", Buckets: prometheus.ExponentialBuckets(0.004, 4, 10),
+		}, []string{"kind", "outcome"}),
+		leader:     prometheus.NewDesc(prefix+"leader", "1 on the leading controller, otherwise 0.", nil, nil),
+		stores:     prometheus.NewDesc(prefix+"stores", "Stores in each state.", []string{"state"}, nil),
+		partitions: prometheus.NewDesc(prefix+"partitions", "Partitions: all, under_replicated or unavailable.", []string{"state"}, nil),
+		routers:    prometheus.NewDesc(prefix+"routers", "Routers that watch the catalog.", nil, nil),
+		operators:  prometheus.NewDesc(prefix+"operators", "Splits, merges and moves in progress.", nil, nil),
+	}
+	if registerer != nil {
+		registerer.MustRegister(m, m.planSeconds, m.operatorSeconds)
+	}
+	return m
+}
+
+// Describe implements prometheus.Collector.
+func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{m.leader, m.stores, m.partitions, m.routers, m.operators} {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(samples chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value uint32, labels ...string) {
+		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
+	}
+	s, err := m.controller.getService(protocol.MethodGetStatus)
+	if err != nil {
+		sendGauge(m.leader, 0)
+		return
+	}
+	status, _ := s.getStatus(context.Background(), nil)
+	sendGauge(m.leader, 1)
+	if status.IsCollectingReports { // The counts would raise false alerts.
+		return
+	}
+	storeCounts := map[protocol.StoreState]uint32{}
+	for _, storeStatus := range status.Stores {
+		storeCounts[storeStatus.State]++
+	}
+	for state := range protocol.StoreState_name {
+		sendGauge(m.stores, storeCounts[protocol.StoreState(state)], FormatStoreState(protocol.StoreState(state)))
+	}
+	sendGauge(m.partitions, status.PartitionCount, "all")
+	sendGauge(m.partitions, status.UnderReplicatedCount, "under_replicated")
+	sendGauge(m.partitions, status.UnavailableCount, "unavailable")
+	sendGauge(m.routers, status.RouterCount)
+	sendGauge(m.operators, uint32(len(status.Operators)))
+}
+
+// FormatStoreState returns "up", "down", "dead", "draining" or "lost".
+func FormatStoreState(state protocol.StoreState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "STORE_"))
+}

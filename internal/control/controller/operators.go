@@ -1,0 +1,228 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+var (
+	errCancelledByPlanner = errors.New("cancelled by the planner")
+	errCancelledByUser    = errors.New("cancelled in favour of a manual change")
+)
+
+// operator is a running split, merge or move. Its record is saved before the
+// first request to a store and deleted after the last, and a new leader
+// resumes it. The service's mu guards progress.
+type operator struct {
+	record   *protocol.OperatorRecord
+	isManual bool
+	progress []*protocol.CopyProgress
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+	err    error // Valid once done is closed.
+}
+
+func convertFromPlacement(planned *placement.Operator) *protocol.OperatorRecord {
+	return &protocol.OperatorRecord{
+		Kind: uint32(planned.Kind), Partition: planned.Partition, Reason: planned.Reason, Urgent: planned.IsUrgent,
+		SplitKeys: planned.SplitKeys, PieceBytes: planned.PieceBytes, HotKey: planned.HotKey, HotColumnCount: uint32(planned.HotColumnCount),
+		Voters: planned.Voters, Learners: planned.Learners, LeaderStoreId: planned.LeaderStoreID, Right: planned.Right,
+		InterimLeaderStoreId: planned.InterimLeaderStoreID,
+	}
+}
+
+func convertToPlacement(record *protocol.OperatorRecord) placement.Operator {
+	return placement.Operator{
+		Kind: placement.Kind(record.Kind), Partition: record.Partition, Reason: record.Reason, IsUrgent: record.Urgent,
+		SplitKeys: record.SplitKeys, PieceBytes: record.PieceBytes, HotKey: record.HotKey, HotColumnCount: int(record.HotColumnCount),
+		Voters: record.Voters, Learners: record.Learners, LeaderStoreID: record.LeaderStoreId, Right: record.Right,
+		InterimLeaderStoreID: record.InterimLeaderStoreId,
+	}
+}
+
+// addOperator saves and starts an operator. onStart, if not nil, marks it as
+// manual and receives it under mu.
+func (u *update) addOperator(record *protocol.OperatorRecord, onStart func(*operator)) {
+	s := u.service
+	record.OperatorId, record.StartUnixNanoseconds = u.allocateTaskID(), s.getUnixNanoseconds()
+	record.FirstChildId = u.allocatePartitionIDs(len(record.SplitKeys))
+	u.deleteEndedOperators()
+	u.putRecord(newIDKey(operatorTag, record.OperatorId), record)
+	u.afterCommit(func() {
+		started := s.installOperator(record)
+		if onStart != nil {
+			started.isManual = true
+			onStart(started)
+		}
+		s.launchOperator(started)
+	})
+}
+
+func (s *service) installOperator(record *protocol.OperatorRecord) *operator {
+	installed := &operator{record: record, done: make(chan struct{})}
+	installed.ctx, installed.cancel = context.WithCancelCause(s.ctx)
+	s.operators[record.OperatorId] = installed
+	return installed
+}
+
+// launchOperator runs an operator to its end. The caller holds mu.
+func (s *service) launchOperator(running *operator) {
+	s.startGoroutine(func() {
+		defer running.cancel(nil)
+		pieceCount, err := s.executeOperator(running)
+		if s.ctx.Err() == nil {
+			s.endOperator(running, pieceCount, err)
+		}
+	})
+}
+
+func (s *service) endOperator(running *operator, pieceCount int, err error) {
+	record := running.record
+	event := &protocol.ClusterEvent{
+		Kind: getKindName(record), GroupId: hashvector.GetGroupID(record.Partition.Start), PartitionId: record.Partition.PartitionId,
+		Description: describeOperator(record, pieceCount), Reason: record.Reason,
+		DurationNanoseconds: max(0, s.getUnixNanoseconds()-record.StartUnixNanoseconds),
+	}
+	outcome := "done"
+	if err != nil {
+		event.Error, outcome = err.Error(), "cancelled"
+	}
+	s.controller.metrics.operatorSeconds.WithLabelValues(event.Kind, outcome).Observe(time.Duration(event.DurationNanoseconds).Seconds())
+
+	s.mu.Lock()
+	delete(s.operators, record.OperatorId)
+	s.endedOperators = append(s.endedOperators, record.OperatorId)
+	s.mu.Unlock()
+	running.err = err
+	close(running.done)
+	if record.Urgent && err == nil {
+		s.planRequests.notify()
+	}
+
+	if record.HotKey != nil {
+		event.IsValueSplit = event.Kind == "split" && (record.Urgent || s.isHotKey(record.HotKey))
+		if text := s.decodeValue(s.ctx, record.HotKey, int(record.HotColumnCount)); text != nil {
+			event.Description += " for " + text.String()
+		}
+	}
+	s.queueEvent(event)
+}
+
+// checkRequiredStores fails if a store that the operator cannot finish without is
+// lost, or has been silent for maxSilence. The caller holds mu.
+func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilence time.Duration) error {
+	// The membership may have changed since the operator was planned.
+	partition := record.Partition
+	if entry := s.directory.byID[partition.PartitionId]; entry != nil {
+		partition = entry.route.Partition
+	}
+	storeIDs := subtractIDs(record.Voters, partition.ListVoterStoreIDs())
+	if record.Right != nil {
+		storeIDs = record.Right.ListVoterStoreIDs()
+	} else if record.LeaderStoreId != 0 {
+		storeIDs = append(storeIDs, record.LeaderStoreId)
+	}
+	for _, storeID := range storeIDs {
+		state := s.stores[storeID]
+		liveness := s.getLiveness(state)
+		if liveness != protocol.StoreState_STORE_UP && (liveness != protocol.StoreState_STORE_DOWN || s.measureSilence(state) >= maxSilence) {
+			return fmt.Errorf("store %d is %s", storeID, FormatStoreState(liveness))
+		}
+	}
+	return nil
+}
+
+// cancelBlockedOperators frees partitions for repair. The caller holds mu.
+func (s *service) cancelBlockedOperators() {
+	for _, running := range s.operators {
+		err := s.checkRequiredStores(running.record, running.getMaxSilence())
+		if err == nil && running.isManual {
+			err = s.checkNoRepairDue(running.record.Voters)
+		}
+		if err != nil {
+			running.cancel(err)
+		}
+	}
+}
+
+// listOperators returns the running operators, oldest first. The caller holds mu.
+func (s *service) listOperators() []*operator {
+	return slices.SortedFunc(maps.Values(s.operators), func(left, right *operator) int {
+		return cmp.Compare(left.record.OperatorId, right.record.OperatorId)
+	})
+}
+
+// mapBusyPartitions maps partition ids to their operators. The caller holds mu.
+func (s *service) mapBusyPartitions() map[uint64]*operator {
+	busyPartitions := map[uint64]*operator{}
+	for _, running := range s.operators {
+		busyPartitions[running.record.Partition.PartitionId] = running
+		if right := running.record.Right; right != nil {
+			busyPartitions[right.PartitionId] = running
+		}
+	}
+	return busyPartitions
+}
+
+func getKindName(record *protocol.OperatorRecord) string {
+	if kind := placement.Kind(record.Kind); kind != placement.TransferLeader {
+		return kind.String()
+	}
+	return "leader"
+}
+
+// getMembershipChange returns the stores that stop and that start voting.
+func getMembershipChange(record *protocol.OperatorRecord) (sources, targets []uint64) {
+	if len(record.Voters) == 0 {
+		return nil, nil
+	}
+	voters := record.Partition.ListVoterStoreIDs()
+	return subtractIDs(voters, record.Voters), subtractIDs(record.Voters, voters)
+}
+
+func subtractIDs(ids, removed []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(removed, id) })
+}
+
+// describeOperator names what an operator does. pieceCount is zero if unknown.
+func describeOperator(record *protocol.OperatorRecord, pieceCount int) string {
+	partitionID := record.Partition.PartitionId
+	switch placement.Kind(record.Kind) {
+	case placement.Split:
+		if pieceCount == 0 {
+			return fmt.Sprintf("split p%d", partitionID)
+		}
+		return fmt.Sprintf("split p%d into %d", partitionID, pieceCount)
+	case placement.Merge:
+		return fmt.Sprintf("merge p%d into p%d", record.Right.PartitionId, partitionID)
+	}
+	switch sources, targets := getMembershipChange(record); {
+	case len(sources) > 0 && len(targets) > 0:
+		return fmt.Sprintf("move p%d from %s to %s", partitionID, formatStores(sources), formatStores(targets))
+	case len(targets) > 0:
+		return fmt.Sprintf("add %s to the voters of p%d", formatStores(targets), partitionID)
+	case len(sources) > 0:
+		return fmt.Sprintf("remove %s from the voters of p%d", formatStores(sources), partitionID)
+	case record.LeaderStoreId != 0:
+		return fmt.Sprintf("move the leader of p%d to store %d", partitionID, record.LeaderStoreId)
+	default:
+		return fmt.Sprintf("settle the membership of p%d", partitionID)
+	}
+}
+
+func formatStores(storeIDs []uint64) string {
+	return english.PluralWord(len(storeIDs), "store", "") + " " + protocol.FormatIDs(storeIDs)
+}

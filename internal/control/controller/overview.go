@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+const (
+	listedOperatorCount = 50
+	latestEventCount    = 40
+	majorEventCount     = 100
+	// A sample has the hottest sampledValueCount values, of which at most groupValueCount are of one table group.
+	sampledValueCount = 12
+	groupValueCount   = 6
+	// sampledPageSize bounds the time for which a sample holds the service's mu.
+	sampledPageSize = 1000
+	// labelTimeout bounds the delay of a sample by the row lookups for its labels.
+	labelTimeout = 300 * time.Millisecond
+)
+
+// observeCluster completes sample and returns the overview that contains it.
+func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview {
+	s := m.service
+	overview := &protocol.Overview{Sample: sample}
+	route, _ := s.controller.getLeadership()
+	s.mu.Lock()
+	status, isPlannerWaiting := s.newStatus(route), s.isAwaitingReports()
+	stores := s.addStoreStatus(status)
+	s.mu.Unlock()
+	overview.GroupNames = m.readDirectory(status, stores)
+	overview.PartitionCount, overview.OperatorCount = status.PartitionCount, uint32(len(status.Operators))
+	overview.Operators = status.Operators[:min(len(status.Operators), listedOperatorCount)]
+	conditions := m.observeNodes(overview, status)
+	isCollecting := status.IsCollectingReports || conditions[nodeUnknown] > 0
+	hasReports := !isCollecting && !isPlannerWaiting && conditions[nodeUp] > 0
+	// The planner finds the hot values in its first round after the reports are complete.
+	if hasReports && m.hadReports {
+		loadhistory.RecordLoad(overview, m.partitions, m.listHotValues())
+	}
+	m.hadReports = hasReports
+	overview.IsCollectingReports = isCollecting || conditions[nodeUp] > 0 && !sample.HasLoad
+	if !overview.IsCollectingReports {
+		sample.UnavailableCount, overview.UnderReplicatedCount = status.UnavailableCount, status.UnderReplicatedCount
+	}
+	loadhistory.RecordStatements(sample, m.routers.takeStatements())
+	events, _ := s.selectEvents(&protocol.ListEventsRequest{AfterId: m.lastEventID})
+	if len(events) > 0 {
+		m.lastEventID = events[len(events)-1].EventId
+		loadhistory.RecordEvents(sample, events)
+	}
+	overview.LatestEvents, _ = s.selectEvents(&protocol.ListEventsRequest{Latest: true, Limit: latestEventCount})
+	return overview
+}
+
+// observeNodes sets the stores and the down nodes of overview. It returns the number of stores in each condition.
+func (m *monitor) observeNodes(overview *protocol.Overview, status *protocol.ClusterStatus) map[nodeCondition]int {
+	now, conditions := time.UnixMilli(overview.Sample.EndTime), map[nodeCondition]int{}
+	for _, store := range status.Stores {
+		load := &protocol.StoreLoad{
+			StoreId: store.StoreId, Address: store.Address, State: FormatStoreState(store.State),
+			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, SizeBytes: store.SizeBytes,
+			SlowReason: store.Statistics.GetSlowReason(),
+		}
+		if store.State != protocol.StoreState_STORE_LOST {
+			condition := m.classifyStore(store)
+			if conditions[condition]++; condition == nodeDown && m.service.isStoreStarting(store.StoreId) {
+				condition = nodeUnknown
+			}
+			m.liveness.observeNode(newStoreNode(store.StoreId, store.Address), condition, now)
+			if condition == nodeUnknown {
+				load.State = "unknown"
+			}
+		} else if store.ReplicaCount == 0 {
+			continue
+		}
+		overview.Stores = append(overview.Stores, load)
+	}
+	for _, member := range status.Controllers {
+		m.liveness.observeNode(newNode("controller", member.Address), m.classifyController(member), now)
+	}
+	m.liveness.observeRouters(m.routers, m.listeningSince, now)
+
+	downNodes, writes, events := m.liveness.endRound()
+	overview.DownNodes, overview.Sample.DownNodeCount = downNodes, uint32(len(downNodes))
+	for _, write := range writes {
+		m.queueWrite(write)
+		m.saveTime = time.Time{} // Makes the next save due.
+	}
+	for _, event := range events {
+		m.service.queueEvent(event)
+	}
+	return conditions
+}
+
+func (m *monitor) classifyStore(store *protocol.StoreStatus) nodeCondition {
+	if isStoreRunning(store) {
+		return nodeUp
+	}
+	// A store that was already down, or silent for long, does not make the cluster's load unknown.
+	if m.liveness.isDown(newStoreNode(store.StoreId, store.Address)) || store.State == protocol.StoreState_STORE_DEAD {
+		return nodeDown
+	}
+	return classifySilence(time.Time{}, m.listeningSince, storeDownTimeout)
+}
+
+// isStoreStarting reports whether a store has just registered, and may not have sent a heartbeat yet.
+func (s *service) isStoreStarting(storeID uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.stores[storeID]
+	return state != nil && state.heartbeatTime.IsZero() && time.Since(state.registrationTime) < firstReportTimeout
+}
+
+func (m *monitor) classifyController(member *protocol.ControllerStatus) nodeCondition {
+	switch silentProbes := m.silentProbes.Load(); {
+	case silentProbes != nil && (*silentProbes)[member.ControllerId] == 0:
+		return nodeUp
+	case silentProbes != nil && (*silentProbes)[member.ControllerId] >= downProbeCount:
+		return nodeDown
+	default:
+		return nodeUnknown
+	}
+}
+
+// readDirectory fills m.partitions, counts them in status and stores, and returns the names of their groups.
+func (m *monitor) readDirectory(
+	status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus,
+) map[uint32]string {
+	s, now, groupNames := m.service, time.Now(), map[uint32]string{}
+	m.partitions = m.partitions[:0]
+	var group *protocol.TableGroup
+	readEntry := func(entry *directoryEntry) {
+		s.addPartitionStatus(status, stores, entry, now)
+		if groupID := hashvector.GetGroupID(entry.start); group.GetId() != groupID {
+			if group = s.catalog.GetGroupByID(groupID); group == nil {
+				return
+			}
+			groupNames[groupID] = s.getDisplayName(group)
+		}
+		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
+		m.partitions = append(m.partitions, partition)
+	}
+	for next := new(directoryEntry); next != nil; {
+		first, count := next, 0
+		next = nil
+		s.mu.Lock()
+		s.directory.byStart.AscendGreaterOrEqual(first, func(entry *directoryEntry) bool {
+			if count++; count > sampledPageSize {
+				next = entry
+				return false
+			}
+			readEntry(entry)
+			return true
+		})
+		s.mu.Unlock()
+	}
+	return groupNames
+}
+
+// getDisplayName names an implicit group, whose own name is generated, after its table. The caller holds mu.
+func (s *service) getDisplayName(group *protocol.TableGroup) string {
+	if tables := s.catalog.ListGroupTables(group.Id); group.Implicit && len(tables) == 1 {
+		return tables[0].Table.Database + "." + tables[0].Table.Name
+	}
+	return group.Name
+}
+
+func (m *monitor) listHotValues() []*protocol.HotValue {
+	ctx, cancel := context.WithTimeout(m.service.ctx, labelTimeout)
+	defer cancel()
+	valueCounts := map[uint32]int{}
+	return m.service.describeHotValues(ctx, sampledValueCount, func(groupID uint32) bool {
+		valueCounts[groupID]++
+		return valueCounts[groupID] <= groupValueCount
+	})
+}

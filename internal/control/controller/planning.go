@@ -1,0 +1,201 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
+)
+
+const (
+	planInterval = 100 * time.Millisecond
+	// After a round, the planner rests for a multiple of its duration. That limits
+	// it to a tenth of a core on a large map, and to a quarter while load surges.
+	routinePauseFactor = 9
+	urgentPauseFactor  = 3
+	maxPlanInterval    = time.Second
+	// reportGracePeriod is how long a new leader waits for every store's report.
+	reportGracePeriod = 3 * time.Second
+)
+
+// runPlanner plans rounds and starts their operators until the service ends.
+func (s *service) runPlanner() {
+	var planner *placement.Planner
+	var config placement.Config
+	view := &placement.Cluster{}
+	lastRoundTime := time.Now()
+	var duration time.Duration
+	for s.planRequests.wait(s.ctx, min(max(planInterval, (routinePauseFactor-urgentPauseFactor)*duration), maxPlanInterval)) {
+		startTime := time.Now()
+		s.mu.Lock()
+		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
+		lastRoundTime = startTime
+		s.cancelBlockedOperators()
+		if s.isAwaitingReports() {
+			s.mu.Unlock()
+			continue
+		}
+		if current := newPlacementConfig(s.cluster.Settings); current != config {
+			config, planner = current, placement.NewPlanner(current)
+		}
+		for _, partitionID := range s.manualMoves {
+			planner.RecordManualMove(partitionID, startTime)
+		}
+		s.manualMoves = nil
+		s.fillView(view)
+		s.mu.Unlock()
+
+		plan := planner.PlanRound(view)
+		duration = time.Since(startTime)
+		s.controller.metrics.planSeconds.Observe(duration.Seconds())
+		if err := s.applyPlan(&plan); err != nil && s.ctx.Err() == nil {
+			s.logger.Error("cannot start the planned operators", "error", err)
+		}
+		if !plan.NeedsNextRound {
+			_ = wait.Sleep(s.ctx, urgentPauseFactor*duration)
+		}
+	}
+}
+
+// updateLiveness marks stores dead. Silence does not count while this process
+// was paused or heard from no store at all: then the fault is likely its own.
+func (s *service) updateLiveness(sinceLastRound time.Duration) {
+	if sinceLastRound > storeDownTimeout || s.countRunningStores() == 0 {
+		s.observingSince = time.Now()
+	}
+	for _, state := range s.stores {
+		if !state.isDead && s.getLiveness(state) == protocol.StoreState_STORE_DEAD {
+			state.isDead = true
+			s.queueEventLocked(newStoreEvent(state.record, "is dead; replacing its replicas"))
+		}
+	}
+}
+
+// isAwaitingReports reports whether a store that may be running has yet to
+// describe itself to this service. The caller holds mu.
+func (s *service) isAwaitingReports() bool {
+	if time.Since(s.observingSince) > reportGracePeriod {
+		return false
+	}
+	for _, state := range s.stores {
+		if !isLost(state.record) && !state.isDead && (state.fullReportTime.IsZero() || !state.isRunning()) {
+			return true
+		}
+	}
+	return false
+}
+
+// isAwaitingFirstReports is isAwaitingReports for requests, which must not wait
+// for longer than the grace period after a failover.
+func (s *service) isAwaitingFirstReports() bool {
+	return time.Since(s.startTime) < reportGracePeriod && s.isAwaitingReports()
+}
+
+// fillView overwrites view with the planner's input. The caller holds mu.
+func (s *service) fillView(view *placement.Cluster) {
+	view.Now = time.Now()
+	view.Stores, view.Partitions, view.Operators, view.Pins = view.Stores[:0], view.Partitions[:0], view.Operators[:0], view.Pins[:0]
+	for _, state := range s.listStores() {
+		view.Stores = append(view.Stores, placement.Store{
+			ID: state.record.StoreId, Zone: state.record.Zone, Machine: state.record.Machine,
+			State: s.getPlacementState(state), IsDraining: state.record.Draining, Statistics: state.statistics,
+		})
+	}
+	s.directory.byStart.Ascend(func(entry *directoryEntry) bool {
+		view.Partitions = append(view.Partitions, placement.Partition{
+			Route: entry.route, SizeBytes: entry.sizeBytes, Load: entry.getLoad(view.Now), LargeValues: entry.largeValues,
+		})
+		return true
+	})
+	view.Groups = make(map[uint32]placement.Group, len(s.groups))
+	for groupID, group := range s.groups {
+		if !group.Creating && s.catalog.GetGroupByID(groupID) != nil {
+			view.Groups[groupID] = s.getPlacementGroup(group)
+		}
+	}
+	for _, running := range s.listOperators() {
+		view.Operators = append(view.Operators, convertToPlacement(running.record))
+	}
+	for _, pin := range s.pins {
+		view.Pins = append(view.Pins, placement.Pin{Start: pin.Start, End: pin.End})
+	}
+}
+
+func (s *service) getPlacementGroup(group *protocol.GroupRecord) placement.Group {
+	return placement.Group{ReplicaCount: int(s.cluster.Settings.ReplicationFactor), InitialPartitionCount: int(group.InitialPartitionCount)}
+}
+
+func (s *service) getPlacementState(state *storeState) placement.StoreState {
+	switch liveness := s.getLiveness(state); {
+	case liveness == protocol.StoreState_STORE_LOST:
+		return placement.StoreLost
+	case liveness == protocol.StoreState_STORE_DEAD:
+		return placement.StoreDead
+	case liveness == protocol.StoreState_STORE_DOWN || state.statistics.GetStopping():
+		return placement.StoreUnavailable
+	default:
+		return placement.StoreUp
+	}
+}
+
+func (s *service) applyPlan(plan *placement.Plan) error {
+	s.mu.Lock()
+	s.hotValues = plan.HotValues
+	for _, running := range s.operators {
+		if !running.isManual && slices.Contains(plan.Cancellations, running.record.Partition.PartitionId) {
+			running.cancel(errCancelledByPlanner)
+		}
+	}
+	s.mu.Unlock()
+	if len(plan.Operators) == 0 && len(plan.ReleasedPins) == 0 {
+		return nil
+	}
+	return s.commitUpdate(s.ctx, func(u *update) error {
+		busyPartitions, manualSpans := s.mapBusyPartitions(), s.listManualSpans()
+		for index := range plan.Operators {
+			record := convertFromPlacement(&plan.Operators[index])
+			if s.isStartable(record.Partition, busyPartitions, manualSpans) && (record.Right == nil || s.isStartable(record.Right, busyPartitions, manualSpans)) {
+				u.addOperator(record, nil)
+			}
+		}
+		u.deletePins(func(pin *protocol.KeySpan) bool {
+			return slices.ContainsFunc(plan.ReleasedPins, func(released placement.Pin) bool {
+				return bytes.Equal(pin.Start, released.Start) && bytes.Equal(pin.End, released.End)
+			})
+		})
+		return nil
+	})
+}
+
+// isStartable reports whether partition is unchanged since the round began and
+// claimed by no operator or manual job. A job's claim yields to a repair. The caller holds mu.
+func (s *service) isStartable(partition *protocol.Descriptor, busyPartitions map[uint64]*operator, manualSpans []*protocol.Descriptor) bool {
+	entry := s.directory.byID[partition.PartitionId]
+	return entry != nil && entry.route.Partition.Generation == partition.Generation && busyPartitions[partition.PartitionId] == nil &&
+		(!slices.ContainsFunc(manualSpans, partition.Overlaps) || s.checkNoRepairDue(partition.ListVoterStoreIDs()) != nil)
+}
+
+func newPinKey(pin *protocol.KeySpan) []byte {
+	return newKey(pinTag, slices.Concat([]byte{byte(len(pin.Start))}, pin.Start, pin.End)...)
+}
+
+func (u *update) addPin(pin *protocol.KeySpan) {
+	s := u.service
+	if !slices.ContainsFunc(s.pins, pin.EqualVT) {
+		u.putRecord(newPinKey(pin), pin)
+		u.afterCommit(func() { s.pins = append(s.pins, pin) })
+	}
+}
+
+func (u *update) deletePins(isDeleted func(*protocol.KeySpan) bool) {
+	s := u.service
+	for _, pin := range s.pins {
+		if isDeleted(pin) {
+			u.deleteRecord(newPinKey(pin))
+		}
+	}
+	u.afterCommit(func() { s.pins = slices.DeleteFunc(s.pins, isDeleted) })
+}

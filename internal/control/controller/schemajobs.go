@@ -1,0 +1,297 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+const (
+	// A store flushes once for all the replicas that it is creating, so it gets
+	// many at a time.
+	creationsPerStore = 32
+	// maxCreationCount keeps the calls from starving the controller's own Raft group.
+	maxCreationCount = 1500
+	createTimeout    = 10 * time.Second
+	// dropNoticeTimeout bounds the wait for partitions that are about to be
+	// deleted, so that a table that has lost its quorum can still be dropped.
+	dropNoticeTimeout    = 20 * time.Second
+	progressSaveInterval = 5 * time.Second
+	stepRetryInterval    = time.Second
+)
+
+var errObsolete = sqlerror.New(sqlerror.UnknownTable, "The table was dropped while it was being changed")
+
+// runSchemaJob brings the stores in line with the job's catalog change.
+func (s *service) runSchemaJob(current *job) error {
+	record := s.getJobRecord(current)
+	if record.TableId != 0 {
+		for _, groupID := range append([]uint32{record.GroupId}, s.listIndexGroupIDs(record.TableId)...) {
+			if err := s.createReplicas(groupID); err != nil {
+				return err
+			}
+		}
+	}
+	// A router with an old catalog must be refused before DROP or TRUNCATE
+	// returns, or its acknowledged writes would go to a table that nobody reads.
+	for _, table := range record.DroppedTables {
+		s.announceDrop(table, slices.Contains(record.DroppedGroupIds, table.GroupId))
+	}
+	if record.TableId == 0 {
+		return nil
+	}
+	if record.BackfillIndexId != 0 {
+		if err := s.buildIndex(current); err != nil {
+			return err
+		}
+	}
+	if s.getJobRecord(current).RetiredIndexId != 0 {
+		if err := s.retireGlobalIndex(current); err != nil {
+			return err
+		}
+	}
+	return s.pushSchema(record.TableId)
+}
+
+func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint64) *protocol.AdminRequest {
+	return &protocol.AdminRequest{
+		PartitionId: partition.PartitionId, ExpectedGeneration: partition.Generation,
+		Operation: &protocol.AdminRequest_CreateReplica{CreateReplica: &protocol.CreateReplica{Partition: partition, LeaderStoreId: leaderStoreID}},
+	}
+}
+
+// createReplicas creates the initial replicas of a group, unless that is done.
+func (s *service) createReplicas(groupID uint32) error {
+	var routes []*protocol.Route
+	s.mu.Lock()
+	concurrency := min(creationsPerStore*(1+len(s.stores)), maxCreationCount)
+	isCreating := s.groups[groupID].GetCreating()
+	if isCreating {
+		for _, entry := range s.directory.listSpan(hashvector.GetGroupSpan(groupID)) {
+			// A later generation proves that the partition exists, and is not empty.
+			if entry.route.Partition.Generation == 1 {
+				routes = append(routes, entry.route)
+			}
+		}
+	}
+	s.mu.Unlock()
+	if !isCreating {
+		return nil
+	}
+	err := s.runStep(s.ctx, func() bool { return s.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
+		var creations errgroup.Group
+		creations.SetLimit(concurrency)
+		for _, route := range groupByStores(routes) {
+			creations.Go(func() error { return s.createMajority(ctx, route) })
+		}
+		return creations.Wait()
+	})
+	if err != nil {
+		return err
+	}
+	return s.commitUpdate(s.ctx, func(u *update) error {
+		if group := s.groups[groupID].CloneVT(); group != nil {
+			group.Creating = false
+			u.putGroup(group)
+		}
+		return nil
+	})
+}
+
+// groupByStores reorders routes into runs that have the same stores. In key order, the calls
+// in progress would be spread over all stores, and each would flush for every few replicas.
+func groupByStores(routes []*protocol.Route) []*protocol.Route {
+	var runs [][]*protocol.Route
+	lastRunIndexes := map[string]int{}
+	for _, route := range routes {
+		storeIDs := slices.Sorted(slices.Values(route.Partition.ListVoterStoreIDs()))
+		key := protocol.FormatIDs(storeIDs)
+		index, exists := lastRunIndexes[key]
+		if !exists || len(runs[index]) == creationsPerStore*len(storeIDs) {
+			index, runs = len(runs), append(runs, nil)
+			lastRunIndexes[key] = index
+		}
+		runs[index] = append(runs[index], route)
+	}
+	return slices.Concat(runs...)
+}
+
+// createMajority creates a partition on its running stores until a majority has
+// it. The leader sends the others a snapshot when they return.
+func (s *service) createMajority(ctx context.Context, route *protocol.Route) error {
+	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
+	missing := slices.Clone(route.Partition.Replicas)
+	for ctx.Err() == nil {
+		// In parallel, or the first two would elect a leader and copy to the third.
+		var calls sync.WaitGroup
+		for index, replica := range missing {
+			s.mu.Lock()
+			isUp := s.getLiveness(s.stores[replica.StoreId]) == protocol.StoreState_STORE_UP
+			s.mu.Unlock()
+			if isUp {
+				calls.Go(func() {
+					if _, err := s.callStore(ctx, replica, createTimeout, request); err == nil {
+						missing[index] = nil
+					}
+				})
+			}
+		}
+		calls.Wait()
+		missing = slices.DeleteFunc(missing, func(replica *protocol.Replica) bool { return replica == nil })
+		if 2*len(missing) < len(route.Partition.Replicas) {
+			return nil
+		}
+		_ = wait.Sleep(ctx, retryInterval)
+	}
+	return ctx.Err()
+}
+
+func (s *service) announceDrop(table *protocol.Table, isGroupDropped bool) {
+	ctx := s.ctx
+	if isGroupDropped {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dropNoticeTimeout)
+		defer cancel()
+	}
+	// The step fails only if the group is gone or about to be, or the term ended.
+	_ = s.runStep(ctx, func() bool { return s.groups[table.GroupId] != nil }, func(ctx context.Context) error {
+		return s.rows.DropTable(ctx, table)
+	})
+}
+
+func (s *service) pushSchema(tableID uint32) error {
+	return s.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
+		err := s.rows.PushSchema(ctx, table)
+		for _, index := range table.Indexes {
+			if index.Global != nil && err == nil {
+				err = s.rows.PushSchema(ctx, rowcodec.NewEntryTable(table, index))
+			}
+		}
+		return err
+	})
+}
+
+// buildIndex fills an index that every partition maintains and makes it public.
+// If the rows violate it, the index is removed instead.
+func (s *service) buildIndex(current *job) error {
+	record := s.getJobRecord(current)
+	if err := s.pushSchema(record.TableId); err != nil {
+		return err
+	}
+	var violation *sqlerror.Error
+	err := s.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
+		err := s.backfillIndex(ctx, current, table)
+		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
+			violation = refusal
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.updateJob(current, func(u *update, record *protocol.JobRecord) {
+		indexID := record.BackfillIndexId
+		record.BackfillIndexId, record.ResumeKey = 0, nil
+		if s.catalog.GetTableByID(record.TableId) == nil {
+			return
+		}
+		table := u.editTable(record.TableId)
+		if violation != nil {
+			record.ErrorCode, record.ErrorMessage = uint32(violation.Code), violation.Message
+			if s.catalog.GetTableByID(table.Id).FindIndex(indexID).Global != nil {
+				record.RetiredIndexId = indexID
+				return
+			}
+			u.removeIndex(record, table, indexID)
+		}
+		for _, index := range table.Indexes {
+			index.Public = index.Public || index.Id == indexID
+		}
+	})
+}
+
+// runPurges deletes dropped rows and index entries after the client has its answer.
+func (s *service) runPurges(current *job) {
+	for _, purge := range s.getJobRecord(current).Purges {
+		// A step fails only if its table or group is gone, and then so is its work.
+		if purge.IndexId != 0 {
+			_ = s.runTableStep(purge.Table.Id, func(ctx context.Context, table *protocol.Table) error {
+				return s.rows.PurgeIndex(ctx, table, purge.IndexId, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+			})
+		} else {
+			_ = s.runStep(s.ctx, func() bool { return s.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
+				return s.rows.PurgeTable(ctx, purge.Table, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+			})
+		}
+		err := s.updateJob(current, func(_ *update, record *protocol.JobRecord) {
+			record.Purges, record.ResumeKey = record.Purges[1:], nil
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (s *service) newProgressSaver(current *job) kvclient.Progress {
+	saveTime := time.Now()
+	return func(resumeKey []byte) {
+		if time.Since(saveTime) > progressSaveInterval {
+			saveTime = time.Now()
+			// A failed commit ends the service, and with it the step.
+			_ = s.updateJob(current, func(_ *update, record *protocol.JobRecord) { record.ResumeKey = slices.Clone(resumeKey) })
+		}
+	}
+}
+
+// runTableStep runs step with the table's current definition for as long as the table exists.
+func (s *service) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
+	return s.runStep(s.ctx, func() bool { return s.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
+		s.mu.Lock()
+		table, err := s.findTable(tableID)
+		s.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		return step(ctx, table)
+	})
+}
+
+// runStep repeats step until it succeeds or ctx ends. It gives up with
+// errObsolete once isNeeded, which runs under mu, returns false.
+func (s *service) runStep(ctx context.Context, isNeeded func() bool, step func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	defer cancel(nil)
+	waitGroup.Go(func() {
+		for wait.Sleep(ctx, retryInterval) == nil {
+			s.mu.Lock()
+			if !isNeeded() {
+				cancel(errObsolete)
+			}
+			s.mu.Unlock()
+		}
+	})
+	for {
+		err := step(ctx)
+		if err == nil {
+			return nil
+		}
+		if wait.Sleep(ctx, stepRetryInterval) != nil {
+			return context.Cause(ctx)
+		}
+		s.logger.Warn("repeating a step of a schema job", "error", err)
+	}
+}

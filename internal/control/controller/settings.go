@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
+)
+
+// Defaults of protocol.ClusterSettings.
+const (
+	DefaultReplicationFactor = 3
+	DefaultSpreadValueBytes  = 64 << 20
+	DefaultStoreDeadTimeout  = 30 * time.Second
+)
+
+const minPartitionBytes = 16 << 10
+
+// completeSettings returns a validated copy of settings, which may be nil, with
+// defaults in place of zeros.
+func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSettings, error) {
+	spreadValueBytes := GetSpreadValueBytes(settings)
+	settings = &protocol.ClusterSettings{
+		SpreadValueBytes:            &spreadValueBytes,
+		ReplicationFactor:           cmp.Or(settings.GetReplicationFactor(), DefaultReplicationFactor),
+		MaxPartitionBytes:           cmp.Or(settings.GetMaxPartitionBytes(), placement.DefaultMaxPartitionBytes),
+		AutoSplitDisabled:           settings.GetAutoSplitDisabled(),
+		StoreDeadTimeoutNanoseconds: cmp.Or(settings.GetStoreDeadTimeoutNanoseconds(), int64(DefaultStoreDeadTimeout)),
+	}
+	switch factor := settings.ReplicationFactor; {
+	case factor != 1 && factor != 3 && factor != 5:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid replication factor %d: expected 3 or 5, or 1 for development", factor)
+	case settings.MaxPartitionBytes < minPartitionBytes:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid maximum partition size %d: expected at least %d bytes", settings.MaxPartitionBytes, minPartitionBytes)
+	case spreadValueBytes != 0 && spreadValueBytes < minPartitionBytes:
+		return nil, sqlerror.New(sqlerror.WrongArguments,
+			"invalid spread size %d: expected 0 or at least %d bytes", spreadValueBytes, minPartitionBytes)
+	case time.Duration(settings.StoreDeadTimeoutNanoseconds) < storeDownTimeout:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid store dead timeout %v: expected at least %v", time.Duration(settings.StoreDeadTimeoutNanoseconds), storeDownTimeout)
+	}
+	return settings, nil
+}
+
+// GetSpreadValueBytes returns the setting, or its default if settings has none.
+func GetSpreadValueBytes(settings *protocol.ClusterSettings) uint64 {
+	if settings == nil || settings.SpreadValueBytes == nil {
+		return DefaultSpreadValueBytes
+	}
+	return *settings.SpreadValueBytes
+}
+
+func newPlacementConfig(settings *protocol.ClusterSettings) placement.Config {
+	return placement.Config{
+		MaxPartitionBytes: settings.MaxPartitionBytes,
+		SpreadValueBytes:  GetSpreadValueBytes(settings),
+		DisableLoadSplits: settings.AutoSplitDisabled,
+	}
+}
+
+// FormatSettings describes settings in one line.
+func FormatSettings(settings *protocol.ClusterSettings) string {
+	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v",
+		settings.GetReplicationFactor(), humanize.IBytes(settings.GetMaxPartitionBytes()),
+		humanize.IBytes(GetSpreadValueBytes(settings)),
+		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()))
+}
+
+func (s *service) setSettings(ctx context.Context, request *protocol.ClusterSettings) (*protocol.ControllerAck, error) {
+	settings, err := completeSettings(request)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.ControllerAck{}, s.commitUpdate(ctx, func(u *update) error {
+		if settings.EqualVT(s.cluster.Settings) {
+			return nil
+		}
+		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > len(s.stores) {
+			return sqlerror.New(sqlerror.WrongArguments, "replication factor %d exceeds the store count %d; add stores first", factor, len(s.stores))
+		}
+		u.editCluster().Settings = settings
+		u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: FormatSettings(settings)})
+		return nil
+	})
+}

@@ -1,0 +1,206 @@
+package controller
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+const (
+	// maxPageSize bounds the time for which one listing holds the service's mu.
+	maxPageSize = protocol.MaxRoutePageSize
+	// leaderChangeTimeout is how long a partition waits for its next leader's
+	// report before it counts as unavailable. It covers a leadership transfer.
+	leaderChangeTimeout = time.Second
+	// maxListedPartitionCount bounds ClusterStatus.UnavailablePartitions.
+	maxListedPartitionCount = 20
+)
+
+// ListRoutes implements kvclient.Directory.
+func (s *service) ListRoutes(_ context.Context, start, end []byte, limit int) ([]*protocol.Route, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.directory.listRoutes(start, end, limit), nil
+}
+
+// GetCatalog implements kvclient.Directory.
+func (s *service) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
+	response, err := s.getCatalog(ctx, &protocol.GetCatalogRequest{BinaryVersion: uint32(clusterversion.Latest)})
+	return response.GetCatalog(), err
+}
+
+func (s *service) listPartitions(_ context.Context, request *protocol.ListPartitionsRequest) (*protocol.ListPartitionsResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	response, limit, now := &protocol.ListPartitionsResponse{}, clampLimit(request.Limit, maxPageSize), time.Now()
+	s.directory.visitSpan(request.Start, request.End, func(entry *directoryEntry) bool {
+		partition := entry.route.Partition
+		response.Partitions = append(response.Partitions, &protocol.PartitionStatus{
+			Route: entry.route, SizeBytes: entry.sizeBytes, Load: entry.getLoad(now),
+			Pinned: slices.ContainsFunc(s.pins, func(pin *protocol.KeySpan) bool {
+				return bytes.Compare(pin.Start, partition.Start) <= 0 && bytes.Compare(partition.End, pin.End) <= 0
+			}),
+		})
+		return len(response.Partitions) < limit
+	})
+	return response, nil
+}
+
+func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequest) (*protocol.ClusterStatus, error) {
+	if request.GetIsFresh() {
+		if err := s.waitForHeartbeats(ctx); err != nil {
+			return nil, err
+		}
+	}
+	route, _ := s.controller.getLeadership()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := s.newStatus(route)
+	stores, now := s.addStoreStatus(status), time.Now()
+	for _, entry := range s.directory.byID {
+		s.addPartitionStatus(status, stores, entry, now)
+	}
+	unavailable := status.UnavailablePartitions
+	slices.SortFunc(unavailable, func(a, b *protocol.UnavailablePartition) int {
+		return cmp.Compare(a.PartitionId, b.PartitionId)
+	})
+	status.UnavailablePartitions = unavailable[:min(len(unavailable), maxListedPartitionCount)]
+	return status, nil
+}
+
+// newStatus returns a status without stores and partitions. route is the controller group's. The caller holds mu.
+func (s *service) newStatus(route *protocol.Route) *protocol.ClusterStatus {
+	status := &protocol.ClusterStatus{ClusterId: s.clusterID, RouterCount: uint32(s.watchers.getRouterCount())}
+	for _, member := range route.GetPartition().GetReplicas() {
+		status.Controllers = append(status.Controllers, &protocol.ControllerStatus{
+			ControllerId: member.StoreId, Address: member.Address, Leader: member.StoreId == route.LeaderStoreId, Voter: member.IsNewVoter(),
+		})
+	}
+	status.Settings, status.CatalogVersion = s.cluster.Settings, s.catalog.GetVersion()
+	status.ClusterVersion, status.UpgradeBlockers = uint32(s.getClusterVersion()), s.upgrade.listBlockers()
+	status.IsCollectingReports, status.DownNodes = s.isCollectingReports(), s.monitor.getOverview().GetDownNodes()
+	for _, running := range s.listOperators() {
+		record := running.record
+		operatorStatus := &protocol.OperatorStatus{
+			OperatorId: record.OperatorId, Kind: getKindName(record), GroupId: hashvector.GetGroupID(record.Partition.Start), PartitionId: record.Partition.PartitionId,
+			Description: describeOperator(record, 0), Reason: record.Reason, StartUnixNanoseconds: record.StartUnixNanoseconds, Progress: running.progress,
+		}
+		operatorStatus.SourceStoreIds, operatorStatus.TargetStoreIds = getMembershipChange(record)
+		status.Operators = append(status.Operators, operatorStatus)
+	}
+	for _, jobID := range slices.Sorted(maps.Keys(s.runningJobs)) {
+		if record := s.runningJobs[jobID].record; record.Done {
+			status.Jobs = append(status.Jobs, "purge after "+record.Description)
+		} else {
+			status.Jobs = append(status.Jobs, record.Description)
+		}
+	}
+	return status
+}
+
+// addStoreStatus adds the stores, and returns them by id. The caller holds mu.
+func (s *service) addStoreStatus(status *protocol.ClusterStatus) map[uint64]*protocol.StoreStatus {
+	now := time.Now()
+	stores := make(map[uint64]*protocol.StoreStatus, len(s.stores))
+	for _, state := range s.listStores() {
+		record := state.record
+		storeStatus := &protocol.StoreStatus{
+			StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Machine: record.Machine,
+			State: s.getLiveness(state), Statistics: state.statistics,
+		}
+		if !state.heartbeatTime.IsZero() {
+			storeStatus.HeartbeatAgeNanoseconds = int64(now.Sub(state.heartbeatTime))
+		}
+		if record.Draining && storeStatus.State == protocol.StoreState_STORE_UP {
+			storeStatus.State = protocol.StoreState_STORE_DRAINING
+		}
+		stores[record.StoreId] = storeStatus
+		status.Stores = append(status.Stores, storeStatus)
+	}
+	return stores
+}
+
+func isStoreRunning(store *protocol.StoreStatus) bool {
+	return store.State == protocol.StoreState_STORE_UP || store.State == protocol.StoreState_STORE_DRAINING
+}
+
+// getCurrentLoad is getLoad without the last report of a store that is down.
+func (e *directoryEntry) getCurrentLoad(
+	stores map[uint64]*protocol.StoreStatus, now time.Time,
+) *protocol.PartitionLoad {
+	if leader := stores[e.route.LeaderStoreId]; leader == nil || !isStoreRunning(leader) {
+		return nil
+	}
+	return e.getLoad(now)
+}
+
+// addPartitionStatus counts one partition in status and in its stores. The caller holds mu.
+func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
+	partition, load := entry.route.Partition, entry.getCurrentLoad(stores, now)
+	status.PartitionCount++
+	var voterCount, laggingCount, oldVoterCount, workingOldVoterCount int
+	var leaderStoreID uint64
+	workingStoreIDs := make([]uint64, 0, 8) // Stays on the stack.
+	for _, replica := range partition.Replicas {
+		if replica.IsNewVoter() {
+			voterCount++
+		}
+		storeStatus, state := stores[replica.StoreId], s.stores[replica.StoreId]
+		if storeStatus == nil {
+			continue
+		}
+		isRunning := isStoreRunning(storeStatus)
+		_, isRecovering := slices.BinarySearch(state.recoveringIDs, partition.PartitionId)
+		if replica.IsOldVoter() { // A joint configuration needs a majority of these too.
+			oldVoterCount++
+			if isRunning && !isRecovering {
+				workingOldVoterCount++
+			}
+		}
+		if replica.IsNewVoter() && isRunning && !isRecovering {
+			workingStoreIDs = append(workingStoreIDs, replica.StoreId)
+			isMissing := state.inventory.lacksReplica(partition.PartitionId, now)
+			if isMissing || slices.Contains(entry.laggingStoreIDs, replica.StoreId) {
+				laggingCount++
+				storeStatus.LaggingCount++
+			}
+		}
+		storeStatus.ReplicaCount++
+		storeStatus.SizeBytes += entry.sizeBytes
+		if isRunning {
+			storeStatus.WritesPerSecond += load.GetWritesPerSecond()
+		}
+		if entry.isLedBy(state, now) {
+			if isRunning {
+				leaderStoreID = replica.StoreId
+			}
+			storeStatus.LeaderCount++
+			storeStatus.ReadsPerSecond += load.GetReadsPerSecond()
+		}
+	}
+	if len(workingStoreIDs)-laggingCount < int(status.Settings.ReplicationFactor) {
+		status.UnderReplicatedCount++
+	}
+	// The piece of a split has no leader hint until its first report.
+	isNewPiece := entry.route.LeaderStoreId == 0 && partition.Generation > 1 && entry.isSizeEstimated && now.Sub(entry.hintTime) < leaderChangeTimeout
+	if leaderStoreID == 0 && !isNewPiece || 2*len(workingStoreIDs) <= voterCount || 2*workingOldVoterCount <= oldVoterCount {
+		status.UnavailableCount++
+		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
+			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
+		})
+	}
+}
+
+// isLedBy reports whether the leader hint names a store whose reports do not contradict it.
+// A store that has lost the replica says so only by leaving it out of a full report.
+func (e *directoryEntry) isLedBy(state *storeState, now time.Time) bool {
+	return e.route.LeaderStoreId == state.record.StoreId && state.fullReportTime.Sub(e.hintTime) < leaderChangeTimeout &&
+		(e.leaderLossTime.IsZero() || now.Sub(e.leaderLossTime) < leaderChangeTimeout)
+}

@@ -1,0 +1,69 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+const (
+	memberProbeInterval = time.Second
+	// minVoterCount keeps the records on two disks.
+	minVoterCount = 2
+)
+
+// superviseMembers makes a controller a learner after the dead timeout, and a voter
+// again when it answers. A dead voter would use up the group's tolerance of one more
+// failure, and would block every member that restarts, which waits for its report.
+// Silence is counted in probes, so a pause of this process demotes nobody.
+func (s *service) superviseMembers() {
+	silentProbes := map[uint64]int{} // By controller id.
+	for wait.Sleep(s.ctx, memberProbeInterval) == nil {
+		route, _ := s.controller.getLeadership()
+		group, previous := route.GetPartition(), silentProbes
+		silentProbes = map[uint64]int{}
+		for index, probe := range s.controller.probeControllers(s.ctx, listAddresses(group)) {
+			if storeID := group.Replicas[index].StoreId; probe.GetIdentity().GetStoreId() != storeID {
+				silentProbes[storeID] = previous[storeID] + 1
+			}
+		}
+		s.monitor.silentProbes.Store(new(silentProbes))
+		for _, member := range group.GetReplicas() {
+			s.correctRole(group, member, silentProbes)
+		}
+	}
+}
+
+// correctRole changes the role of member if that is due and group is still current.
+// A change that fails or is interrupted is taken up again after the next probe.
+func (s *service) correctRole(group *protocol.Descriptor, member *protocol.Replica, silentProbes map[uint64]int) {
+	ctx, cancel := context.WithTimeout(s.ctx, jobWaitTimeout)
+	defer cancel()
+	if !s.membershipLock.acquire(ctx) {
+		return
+	}
+	defer s.membershipLock.release()
+	if route, _ := s.controller.getLeadership(); route.GetPartition().GetGeneration() != group.Generation {
+		return
+	}
+	s.mu.Lock()
+	isRemoved := slices.Contains(s.cluster.RemovedControllerIds, member.StoreId)
+	isDead := time.Duration(silentProbes[member.StoreId])*memberProbeInterval > time.Duration(s.cluster.Settings.StoreDeadTimeoutNanoseconds)
+	s.mu.Unlock()
+	// A successor at the same address removes the member when it joins.
+	isAddressShared := slices.ContainsFunc(group.Replicas, func(other *protocol.Replica) bool { return other != member && other.Address == member.Address })
+	otherVoters := slices.DeleteFunc(group.ListVoterStoreIDs(), func(storeID uint64) bool { return storeID == member.StoreId })
+	runningVoters := slices.DeleteFunc(slices.Clone(otherVoters), func(storeID uint64) bool { return silentProbes[storeID] > 0 })
+	switch {
+	case isRemoved || isAddressShared:
+	case isDead && member.Role != protocol.ReplicaRole_ROLE_LEARNER:
+		if len(runningVoters) >= minVoterCount && 2*len(runningVoters) > len(otherVoters) {
+			_, _ = s.reconfigureGroup(ctx, member.Address, newMember(member, false), "is dead and no longer votes")
+		}
+	case silentProbes[member.StoreId] == 0 && member.Role != protocol.ReplicaRole_ROLE_VOTER:
+		_, _ = s.reconfigureGroup(ctx, member.Address, newMember(member, true), "votes again")
+	}
+}

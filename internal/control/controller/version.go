@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+// routerAbsenceTimeout is how long a running router can stay unnoticed by the leader:
+// it covers a watch that times out at a deposed leader and one that is held here.
+const routerAbsenceTimeout = 15 * time.Second
+
+// upgradeState is what the leader knows about the nodes that hold the cluster version back.
+type upgradeState struct {
+	mu            sync.Mutex
+	oldRouterTime time.Time // When a router of an older release last asked for the catalog.
+	blockers      []string
+}
+
+func (u *upgradeState) listBlockers() []string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.blockers
+}
+
+// getClusterVersion returns the committed cluster version. It needs no lock.
+func (s *service) getClusterVersion() clusterversion.Version { return s.rows.GetClusterVersion() }
+
+// checkNodeVersion refuses a node whose binary is too old for the cluster.
+func (s *service) checkNodeVersion(node string, versionField uint32) error {
+	if version := clusterversion.Decode(versionField); version < s.getClusterVersion() {
+		return sqlerror.New(sqlerror.WrongArguments,
+			"%s supports cluster version %d, and the cluster has version %d; upgrade its hotsplit binary",
+			node, version, s.getClusterVersion())
+	}
+	return nil
+}
+
+// checkRouterVersion is checkNodeVersion for the readers of the catalog, which have no records.
+func (s *service) checkRouterVersion(versionField uint32) error {
+	if clusterversion.Decode(versionField) < clusterversion.Latest {
+		s.upgrade.mu.Lock()
+		s.upgrade.oldRouterTime = time.Now()
+		s.upgrade.mu.Unlock()
+	}
+	return s.checkNodeVersion("this process", versionField)
+}
+
+// runUpgrade raises the cluster version to that of this binary once every node supports it.
+func (s *service) runUpgrade() {
+	for s.getClusterVersion() < clusterversion.Latest && wait.Sleep(s.ctx, memberProbeInterval) == nil {
+		if s.membershipLock.acquire(s.ctx) { // No controller joins between the probes and the update.
+			s.tryUpgrade()
+			s.membershipLock.release()
+		}
+	}
+}
+
+// Invariant: no binary below the cluster version applies a log entry. A node reports the
+// format version of its data directory, which older binaries refuse to open, and the
+// update that raises the version sees every registered store.
+func (s *service) tryUpgrade() {
+	blockers := s.listOldControllers()
+	// A failed commit ends the service, and the next one tries again.
+	_ = s.commitUpdate(s.ctx, func(u *update) error {
+		for _, state := range s.listStores() {
+			if !isLost(state.record) && state.version < clusterversion.Latest {
+				blockers = append(blockers, fmt.Sprintf("store %d at %s", state.record.StoreId, state.record.Address))
+			}
+		}
+		s.upgrade.mu.Lock()
+		defer s.upgrade.mu.Unlock()
+		if time.Since(s.upgrade.oldRouterTime) < routerAbsenceTimeout {
+			blockers = append(blockers, "a router")
+		}
+		if s.upgrade.blockers = blockers; len(blockers) == 0 && time.Since(s.observingSince) > routerAbsenceTimeout {
+			u.editCatalog().ClusterVersion = uint32(clusterversion.Latest)
+			description := fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)
+			u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: description})
+		}
+		return nil
+	})
+}
+
+// listOldControllers names the members that do not answer with the latest version.
+func (s *service) listOldControllers() (names []string) {
+	addresses := s.listControllerAddresses()
+	for index, probe := range s.controller.probeControllers(s.ctx, addresses) {
+		if clusterversion.Decode(probe.GetIdentity().GetFormatVersion()) < clusterversion.Latest {
+			names = append(names, "controller "+addresses[index])
+		}
+	}
+	return names
+}
+
+// newProbeRequest returns a probe that passes on the cluster version, if this controller knows it.
+func (c *Controller) newProbeRequest() *protocol.ProbeControllerRequest {
+	request := &protocol.ProbeControllerRequest{}
+	if localStore := c.store.Load(); localStore != nil {
+		request.ClusterId, request.ClusterVersion = c.identity.Load().ClusterId, uint32(localStore.GetClusterVersion())
+	}
+	if s := c.service.Load(); s != nil {
+		request.ClusterVersion = uint32(s.getClusterVersion())
+	}
+	return request
+}
+
+// learnClusterVersion takes the cluster version from another member's probe.
+func (c *Controller) learnClusterVersion(request *protocol.ProbeControllerRequest) {
+	if localStore := c.store.Load(); localStore != nil && request.ClusterId == c.identity.Load().ClusterId {
+		localStore.RaiseClusterVersion(clusterversion.Decode(request.ClusterVersion))
+	}
+}

@@ -1,0 +1,132 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// getWitnesses tells restarted replicas what the directory holds for their partitions.
+func (s *service) getWitnesses(
+	ctx context.Context, request *protocol.WitnessRequest,
+) (*protocol.WitnessResponse, error) {
+	if err := s.checkClusterID(&protocol.StoreIdentity{ClusterId: request.ClusterId}); err != nil {
+		return nil, err
+	}
+	// A clone of a sole voter would lead beside its original. Only one of them has the address.
+	survey := s.controller.client.SurveyNode(ctx, request.Node, &protocol.SurveyRequest{ClusterId: s.clusterID})
+	if survey.GetBootId() != request.BootId {
+		return nil, fmt.Errorf("the sender does not answer at its address %s", request.Node.GetAddress())
+	}
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.commitUpdate(ctx, func(u *update) error { return u.grantSubstitutions(request.Queries) }); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	response := &protocol.WitnessResponse{}
+	for _, query := range request.Queries {
+		witness := s.directory.getWitness(query.Partition)
+		witness.Substitution = s.substitutions[witness.PartitionId].GetSubstitution()
+		response.Witnesses = append(response.Witnesses, witness)
+	}
+	return response, nil
+}
+
+func (d *directory) getWitness(partition *protocol.Descriptor) *protocol.MembershipWitness {
+	witness := &protocol.MembershipWitness{PartitionId: partition.PartitionId}
+	d.visitSpan(partition.Start, partition.End, func(entry *directoryEntry) bool {
+		known := entry.route.Partition
+		if known.Generation <= partition.Generation {
+			return true
+		}
+		// The generation of a child shows only that the partition has split.
+		witness.MinGeneration = partition.Generation + 1
+		if known.PartitionId == partition.PartitionId {
+			witness.Partition = known
+		}
+		return false
+	})
+	return witness
+}
+
+// saveSoleVoterRoute must succeed before a Reconfigure request names partition's generation.
+//
+// Invariant: the saved directory names every learner that a sole voter has promoted, or holds
+// a later descriptor. A store lets a sole voter promote only at the generation of the request.
+// Otherwise that voter could return with an old disk, find nobody to ask, and lead beside
+// the real group.
+func (s *service) saveSoleVoterRoute(ctx context.Context, partition *protocol.Descriptor) error {
+	if !partition.CanHaveSoleVoter() {
+		return nil
+	}
+	return s.commitUpdate(ctx, func(u *update) error {
+		if route := s.directory.unsaved[string(partition.Start)]; route != nil {
+			u.putRecord(newKey(routeTag, partition.Start...), route)
+		}
+		return nil
+	})
+}
+
+// getOwnWitness is the store.WitnessFunc of the controller group, whose witnesses are the
+// controllers at the initial addresses. A sole voter needs an answer from each of them.
+func (c *Controller) getOwnWitness(
+	ctx context.Context, request *protocol.WitnessRequest,
+) (*protocol.WitnessResponse, error) {
+	response := &protocol.WitnessResponse{}
+	for _, query := range request.Queries {
+		partition := query.Partition
+		witness := &protocol.MembershipWitness{PartitionId: partition.PartitionId, Partition: partition}
+		addresses := c.listWitnessAddresses()
+		var silentAddresses []string
+		for index, probe := range c.probeControllers(ctx, addresses) {
+			known := probe.GetRoute().GetPartition()
+			if probe == nil {
+				silentAddresses = append(silentAddresses, addresses[index])
+			} else if probe.Identity.GetClusterId() == request.ClusterId &&
+				known.GetGeneration() > witness.Partition.Generation {
+				witness.Partition = known
+			}
+		}
+		// The recovery itself waits for the members, and the operator can forget those.
+		silentAddresses = slices.DeleteFunc(silentAddresses, func(address string) bool {
+			return slices.Contains(listAddresses(witness.Partition), address)
+		})
+		if witness.Partition.FindSoleVoter(nil) == nil {
+			silentAddresses = nil
+		}
+		if len(silentAddresses) == 0 {
+			response.Witnesses = append(response.Witnesses, witness)
+			continue
+		}
+		c.witnessWarnings.Do(func() {
+			c.config.Logger.Warn("the only voter waits for the other controllers of --join, which may have joined after "+
+				"this disk was copied; start them, or restart this controller without them in --join",
+				"addresses", silentAddresses)
+		})
+	}
+	return response, nil
+}
+
+func (c *Controller) listWitnessAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(c.config.InitialAddresses), func(address string) bool {
+		return address == c.config.Address
+	})
+}
+
+// checkHasWitness refuses to add a controller to a sole voter that would not ask it after a restart.
+func (c *Controller) checkHasWitness(address string) error {
+	route, _ := c.getLeadership()
+	if route.GetPartition().FindSoleVoter(nil) == nil || len(c.listWitnessAddresses()) > 0 {
+		return nil
+	}
+	return sqlerror.New(sqlerror.WrongArguments,
+		"join controller %[1]s: the only controller, %[2]s, lists no other in --join, "+
+			"so an old copy of its disk would lead beside the group; restart it with --join %[2]s,%[1]s first",
+		address, c.config.Address)
+}

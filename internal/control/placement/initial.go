@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// GetDefaultPartitionCount returns the initial partition count of a table group
+// without a PARTITIONS clause.
+func GetDefaultPartitionCount(storeCount int) int {
+	return min(max(1, 2*storeCount), 1024)
+}
+
+// PlaceGroup cuts a new table group into equal hash ranges and spreads their
+// replicas and leaders evenly. It fails if fewer than a majority of
+// group.ReplicaCount stores can receive replicas; with a majority, the missing
+// replicas are added once there are stores for them.
+func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, group Group) ([]InitialPartition, error) {
+	r := NewPlanner(Config{}).startRound(cluster)
+	r.indexReplicas()
+	// The new group is balanced by itself, in the load dimension, which is
+	// cleared for the purpose. Ties go to the store that shares the fewest
+	// partitions with the other voters, and then to the emptiest.
+	for _, s := range r.stores {
+		s.usage[loadDimension] = 0
+		s.reservedBytes /= 4 // An empty replica fits on any store that is not full.
+	}
+	r.meanUsage[loadDimension] = 0
+	const tieWeight = 1e-5
+	weights := r.newObjective().weights
+	weights[sizeDimension] *= tieWeight
+	weights[leaderCountDimension] *= tieWeight
+	r.objective = &objective{weights: weights}
+
+	start, groupEnd := hashvector.GetGroupSpan(groupID)
+	var partitions []InitialPartition
+	var placements []placement
+	for _, end := range append(hashvector.DividePrefix(layout, start, 0, group.InitialPartitionCount), groupEnd) {
+		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group}
+		p.history.averageLoad = load{write: minBalancedLoad}
+		target := r.selectInitialPlacement(p, len(partitions))
+		if len(target.voters) <= group.ReplicaCount/2 {
+			return nil, fmt.Errorf(
+				"place table group %d: replication factor is %d, but only %d stores are up and have disk space",
+				groupID, group.ReplicaCount, len(target.voters))
+		}
+		target.leader = nil
+		r.applyPlacement(p, target)
+		placements = append(placements, target)
+		partitions = append(partitions, InitialPartition{Start: start, End: end})
+		start = end
+	}
+	assignLeaders(placements)
+	for index, target := range placements {
+		followerIDs := listStoreIDs(removeStore(target.voters, target.leader))
+		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, followerIDs...)
+	}
+	return partitions, nil
+}
+
+// selectInitialPlacement keeps each store within initialCopysetCount sets of voters,
+// unless that would put a store two replicas ahead, as when the stores do not
+// divide into such sets. placedCount is the number of the group's earlier partitions.
+func (r *round) selectInitialPlacement(p *partition, placedCount int) placement {
+	countReplicas := func(target placement) (maxCount float64) {
+		for _, s := range target.voters {
+			maxCount = max(maxCount, s.usage[loadDimension]/minBalancedLoad)
+		}
+		return maxCount
+	}
+	s := r.newSelector(p)
+	s.peerLimit, s.isUrgent, s.sharingCost = initialCopysetCount*(p.group.ReplicaCount-1), true, 1e-4
+	target := s.selectPlacement(nil)
+	meanCount := float64(placedCount*p.group.ReplicaCount) / float64(max(1, len(r.activeStores)))
+	if countReplicas(target) > meanCount {
+		s.peerLimit = peerLimit
+		if wider := s.selectPlacement(nil); countReplicas(wider) < countReplicas(target)-1 {
+			return wider
+		}
+	}
+	return target
+}
+
+// assignLeaders gives each placement the voter that leads the fewest of them,
+// and among those the one that leads the fewest existing partitions. Later
+// passes correct early choices.
+func assignLeaders(placements []placement) {
+	const passCount = 3
+	leaderCounts := map[*store]int{}
+	for range passCount {
+		for index := range placements {
+			target := &placements[index]
+			leaderCounts[target.leader]--
+			candidates := slices.DeleteFunc(slices.Clone(target.voters), (*store).isSlow)
+			if len(candidates) == 0 {
+				candidates = target.voters
+			}
+			target.leader = slices.MinFunc(candidates, func(a, b *store) int {
+				return cmp.Or(leaderCounts[a]-leaderCounts[b],
+					cmp.Compare(a.usage[leaderCountDimension], b.usage[leaderCountDimension]))
+			})
+			leaderCounts[target.leader]++
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// ValidateRedefinition checks that the stored rows and index entries of current are valid
+// for changed too. changed may lack columns and have them in another order.
+func ValidateRedefinition(current, changed *protocol.Table) error {
+	expected := current.CloneVT()
+	expected.Comment, expected.Columns = changed.Comment, changed.Columns
+	for position := range min(len(expected.Indexes), len(changed.Indexes)) {
+		expected.Indexes[position].Name = changed.Indexes[position].Name
+	}
+	if !expected.EqualVT(changed) {
+		return sqlerror.New(sqlerror.NotSupported, "Can't change the keys of %s in place", current.FormatName())
+	}
+	for _, column := range changed.Columns {
+		if reason := findObstacle(current, column); reason != "" {
+			return sqlerror.New(sqlerror.NotSupported,
+				"hotsplit does not support this change of column '%s': %s", column.Name, reason)
+		}
+	}
+	return nil
+}
+
+// findObstacle returns why the column of table cannot become changed, or "".
+func findObstacle(table *protocol.Table, changed *protocol.Column) string {
+	index := slices.IndexFunc(table.Columns, func(column *protocol.Column) bool { return column.Id == changed.Id })
+	if index < 0 {
+		return "the table has no column with its id"
+	}
+	current := table.Columns[index]
+	isIndexed := slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool {
+		return slices.Contains(index.ColumnIds, changed.Id)
+	})
+	switch {
+	case !isWidening(current.Type, changed.Type):
+		return "a type can only be widened, with the same sign, scale and collation; add a column and copy the values"
+	case len(current.Type.EnumValues) != len(changed.Type.EnumValues) &&
+		slices.Contains(table.PartitionColumnIds, changed.Id):
+		return "the ENUM values of a partition column are fixed"
+	case isIndexed && (current.Nullable || current.KeepsNullMarker) != (changed.Nullable || changed.KeepsNullMarker):
+		return "its indexes cannot hold NULL; drop them first and add them again afterwards"
+	case current.Nullable && !changed.Nullable && !current.RejectsNewNulls:
+		return "its rows were not checked for NULL"
+	case current.AutoIncrement != changed.AutoIncrement || !bytes.Equal(current.MissingValue, changed.MissingValue):
+		return "AUTO_INCREMENT and the value of older rows are fixed"
+	}
+	return ""
+}
+
+// isWidening reports whether every value of one type is a value of the other, with the same encoding.
+func isWidening(fromDefinition, toDefinition *protocol.ColumnType) bool {
+	from, fromErr := rowcodec.NewType(fromDefinition)
+	to, toErr := rowcodec.NewType(toDefinition)
+	switch {
+	case fromDefinition.EqualVT(toDefinition):
+		return true
+	case fromErr != nil || toErr != nil:
+		return false
+	case from.ValueKind != to.ValueKind || from.Scale != to.Scale || from.Collation != to.Collation:
+		return false
+	case to.ValueKind.IsInteger():
+		return to.GetMaxInteger() >= from.GetMaxInteger()
+	}
+	switch to.Kind {
+	case protocol.TypeKind_TYPE_DECIMAL:
+		return to.Length >= from.Length && (from.Unsigned || !to.Unsigned)
+	case protocol.TypeKind_TYPE_ENUM:
+		return slices.Equal(from.EnumValues, to.EnumValues[:min(len(from.EnumValues), len(to.EnumValues))])
+	case protocol.TypeKind_TYPE_CHAR:
+		return from.Kind == to.Kind && to.Length >= from.Length
+	case protocol.TypeKind_TYPE_VARCHAR, protocol.TypeKind_TYPE_VARBINARY:
+		return from.Kind != protocol.TypeKind_TYPE_JSON && to.Length >= from.Length
+	case protocol.TypeKind_TYPE_TEXT, protocol.TypeKind_TYPE_BLOB:
+		if from.IsLargeObject() {
+			return from.Kind == to.Kind && to.Length >= from.Length
+		}
+		return to.Length >= from.Length*uint64(from.Collation.MaxCharacterBytes)
+	}
+	return false
+}

@@ -1,0 +1,113 @@
+// Package catalog indexes one version of the cluster's catalog and validates
+// table definitions.
+//
+// A Snapshot is immutable and safe for concurrent use. Callers must not modify
+// the messages that they pass to it or get from it. Names are case-insensitive.
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+type tableName struct{ database, table string }
+
+// Snapshot is one version of the catalog. Lookups return nil for what does not exist.
+type Snapshot struct {
+	Catalog *protocol.Catalog
+
+	databases        map[string]*protocol.Database
+	groupsByName     map[string]*protocol.TableGroup
+	groupsByID       map[uint32]*protocol.TableGroup
+	tablesByName     map[tableName]*rowcodec.Schema
+	tablesByID       map[uint32]*rowcodec.Schema
+	tablesByGroup    map[uint32][]*rowcodec.Schema
+	tablesByDatabase map[string][]*rowcodec.Schema
+}
+
+// NewSnapshot indexes catalog. It reuses the compiled schemas of previous,
+// which may be nil, so an unchanged table keeps its *rowcodec.Schema.
+func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, error) {
+	snapshot := &Snapshot{
+		Catalog:          catalog,
+		databases:        map[string]*protocol.Database{},
+		groupsByName:     map[string]*protocol.TableGroup{},
+		groupsByID:       map[uint32]*protocol.TableGroup{},
+		tablesByName:     map[tableName]*rowcodec.Schema{},
+		tablesByID:       map[uint32]*rowcodec.Schema{},
+		tablesByGroup:    map[uint32][]*rowcodec.Schema{},
+		tablesByDatabase: map[string][]*rowcodec.Schema{},
+	}
+	for _, database := range catalog.GetDatabases() {
+		snapshot.databases[strings.ToLower(database.Name)] = database
+	}
+	for _, group := range catalog.GetGroups() {
+		snapshot.groupsByName[strings.ToLower(group.Name)] = group
+		snapshot.groupsByID[group.Id] = group
+	}
+	for _, table := range catalog.GetTables() {
+		schema, err := compileTable(table, previous)
+		if err != nil {
+			return nil, fmt.Errorf("compile table %s.%s: %w", table.Database, table.Name, err)
+		}
+		name := newTableName(table.Database, table.Name)
+		snapshot.tablesByName[name] = schema
+		snapshot.tablesByID[table.Id] = schema
+		snapshot.tablesByGroup[table.GroupId] = append(snapshot.tablesByGroup[table.GroupId], schema)
+		for _, index := range schema.GlobalIndexes {
+			snapshot.tablesByGroup[index.Global.Entries.Table.GroupId] = []*rowcodec.Schema{index.Global.Entries}
+		}
+		snapshot.tablesByDatabase[name.database] = append(snapshot.tablesByDatabase[name.database], schema)
+	}
+	return snapshot, nil
+}
+
+func compileTable(table *protocol.Table, previous *Snapshot) (*rowcodec.Schema, error) {
+	if previous != nil {
+		if schema := previous.tablesByID[table.Id]; schema != nil && schema.Table.EqualVT(table) {
+			return schema, nil
+		}
+	}
+	return rowcodec.NewSchema(table)
+}
+
+func newTableName(database, table string) tableName {
+	return tableName{strings.ToLower(database), strings.ToLower(table)}
+}
+
+// GetVersion returns the version of the catalog.
+func (s *Snapshot) GetVersion() uint64 { return s.Catalog.GetVersion() }
+
+// GetDatabase returns the database with name.
+func (s *Snapshot) GetDatabase(name string) *protocol.Database {
+	return s.databases[strings.ToLower(name)]
+}
+
+// GetGroup returns the table group with name.
+func (s *Snapshot) GetGroup(name string) *protocol.TableGroup {
+	return s.groupsByName[strings.ToLower(name)]
+}
+
+// GetGroupByID returns the table group with id.
+func (s *Snapshot) GetGroupByID(id uint32) *protocol.TableGroup { return s.groupsByID[id] }
+
+// GetTable returns the schema of database.table.
+func (s *Snapshot) GetTable(database, table string) *rowcodec.Schema {
+	return s.tablesByName[newTableName(database, table)]
+}
+
+// GetTableByID returns the schema of the table with id.
+func (s *Snapshot) GetTableByID(id uint32) *rowcodec.Schema { return s.tablesByID[id] }
+
+// ListTables returns the tables of database, in catalog order.
+func (s *Snapshot) ListTables(database string) []*rowcodec.Schema {
+	return s.tablesByDatabase[strings.ToLower(database)]
+}
+
+// ListGroupTables returns the tables of a table group, in catalog order, or the entries of its global index.
+func (s *Snapshot) ListGroupTables(groupID uint32) []*rowcodec.Schema {
+	return s.tablesByGroup[groupID]
+}

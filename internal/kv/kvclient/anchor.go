@@ -1,0 +1,81 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// listAnchor is the first list of a ReadSet. The rows of a busy seller's list are soon
+// out of date, so the other reads are first validated at the list's instant.
+type listAnchor struct {
+	list      *descendingList
+	pieces    []pieceCursor // With cursors from before the instant.
+	readCount int           // The reads that had ended when the list began.
+}
+
+func (s *ReadSet) countReads() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.reads)
+}
+
+func (s *ReadSet) setAnchor(anchor listAnchor) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.anchor.list == nil {
+		s.anchor = anchor
+	}
+}
+
+// dropAnchor must be called if the scan of list goes on after its instant.
+func (s *ReadSet) dropAnchor(list *descendingList) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.anchor.list == list {
+		s.anchor = listAnchor{}
+	}
+}
+
+// holdsAtAnchor reports whether all reads are known to have been current at the instant of the
+// first list. A later read must be on one of that list's partitions, which have an earlier cursor.
+func (s *ReadSet) holdsAtAnchor(ctx context.Context) (bool, error) {
+	if s.anchor.list == nil {
+		return false, nil
+	}
+	var others []*recordedRead
+	var cursors map[uint64]*protocol.ChangeCursor
+	for index := range s.reads {
+		if s.reads[index].list == s.anchor.list {
+			continue
+		}
+		read := s.reads[index]
+		if index >= s.anchor.readCount {
+			if cursors == nil {
+				cursors = s.anchor.indexCursors()
+			}
+			read.cursor, read.version = getEarlierCursor(
+				read.cursor,
+				cursors[read.cursor.GetLogId()],
+			), partitionVersion{}
+			if read.cursor == nil {
+				return false, nil
+			}
+		}
+		others = append(others, &read)
+	}
+	if len(others) == 0 {
+		return true, nil
+	}
+	changed, _, err := s.client.findChangedReads(ctx, others)
+	return err == nil && len(changed) == 0, err
+}
+
+// indexCursors returns the anchor's cursors by log id.
+func (a *listAnchor) indexCursors() map[uint64]*protocol.ChangeCursor {
+	cursors := map[uint64]*protocol.ChangeCursor{}
+	for _, piece := range a.pieces {
+		cursors[piece.cursor.GetLogId()] = piece.cursor
+	}
+	return cursors
+}

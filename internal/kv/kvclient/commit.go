@@ -1,0 +1,310 @@
+package kvclient
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+)
+
+// commit verifies and applies buffers.work atomically, and releases buffers.
+//
+// The partition of the first key is the primary. All other partitions prepare
+// first: they lock their reads and writes. The primary then evaluates its part
+// and records the commit in one log entry, which is the serialization point.
+// Without other partitions, that entry is all there is.
+func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
+	defer c.releaseCommitBuffers(buffers)
+	extraTimeout := buffers.size.getExtraTimeout()
+	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
+	var blockedKey []byte
+	for {
+		attempt := commitAttempt{
+			client: c, buffers: buffers, locks: buffers.locks, schemas: buffers.schemas, work: buffers.work,
+			blockedKey: blockedKey,
+		}
+		err := attempt.run(&op)
+		attempt.finish(err)
+		if err == nil {
+			return attempt.result, nil
+		}
+		refused, ok := errors.AsType[*refusedPart](err)
+		switch {
+		case !ok:
+		case refused.response.Failure.Code == protocol.FailureCode_LOCKED:
+			// The attempt is releasing what it has prepared, so waiting cannot deadlock.
+			if buffers.locks.findLock(buffers.work.getFirstKey()).contention == 0 { // A hot row is never prepared.
+				blockedKey = refused.key
+			}
+			err = c.waitForLocks(&op, refused.response.Detail.GetHolders())
+		case refused.response.Failure.Code == protocol.FailureCode_ROW_LOCKED:
+			err = c.waitForRow(&op, buffers, buffers.work.mutations[refused.mutationIndex].Key)
+		case refused.response.Failure.Code == protocol.FailureCode_ABORTED:
+			err = op.waitToRetry(refused.Error())
+		default:
+			err = convertFailure(refused.response.Failure, refused.response.Detail)
+		}
+		if err != nil {
+			buffers.locks.releaseAll()
+			return Result{}, err
+		}
+	}
+}
+
+// refusedPart is a store's final refusal of one part of a commit.
+type refusedPart struct {
+	key      []byte // The part's first key.
+	response *protocol.WriteResponse
+	// For an SQL error or a row lock: the mutation that failed, as an index into the whole workload.
+	mutationIndex int
+}
+
+func (r *refusedPart) Error() string { return r.response.Failure.Message }
+
+// commitAttempt is one try at a commit, under one transaction id.
+type commitAttempt struct {
+	client  *Client
+	buffers *commitBuffers // For the primary's request and response. Only run needs it.
+	locks   *lockSet       // May be nil.
+	schemas schemaSet
+	work    workload
+	result  Result
+
+	blockedKey        []byte                   // The first key of the part that a lock blocked in the previous attempt, or nil.
+	transaction       *protocol.TransactionRef // Nil until a part is prepared.
+	preparedSpans     []*protocol.KeySpan      // Including those whose outcome is unknown.
+	hasPendingPrepare bool                     // A prepare may still be applied.
+}
+
+func (a *commitAttempt) run(op *operation) (err error) {
+	primary := &a.work
+	for {
+		if op.started == nil {
+			if primary, err = a.buildPrimaryRequest(op, primary); err != nil {
+				return err
+			}
+		}
+		response, err := a.client.writeOnce(op, &a.buffers.request, &a.buffers.response, a.schemas)
+		switch {
+		case err != nil:
+			return err
+		case response.Failure == nil:
+			a.result.Add(Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
+			return nil
+		case response.Failure.Code != protocol.FailureCode_SPANS_PARTITIONS:
+			return a.newRefusedPart(primary, response)
+		}
+		if err := a.waitForRoutes(op, response); err != nil {
+			return err
+		}
+	}
+}
+
+// buildPrimaryRequest prepares the parts of work outside the primary. It returns
+// the remaining part, for which it fills a.buffers.request.
+func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*workload, error) {
+	entry, err := a.client.findRoute(op, work.getFirstKey())
+	if err != nil {
+		return nil, err
+	}
+	if !work.isInside(entry) {
+		if a.transaction == nil {
+			if err := a.locks.acquirePrepareLocks(op, entry); err != nil {
+				return nil, err
+			}
+			a.locks.passPrimaryOn(op, work, entry)
+			a.begin(entry)
+		}
+		if work, err = a.prepareSecondaries(op, work); err != nil {
+			return nil, err
+		}
+	}
+	var step *protocol.TransactionStep
+	if len(a.preparedSpans) > 0 {
+		step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+	}
+	a.locks.markRequest(work.fillRequest(&a.buffers.request, step))
+	return work, nil
+}
+
+// begin turns the attempt into a two-phase commit. It copies the range checks,
+// because prepares subtract their shares from the digests.
+func (a *commitAttempt) begin(primary *partitionmap.Entry) {
+	a.transaction = &protocol.TransactionRef{
+		Id:         binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.client.session), a.client.commitCount.Add(1)),
+		PrimaryKey: bytes.Clone(a.work.getFirstKey()),
+		StartedAt:  primary.AdjustTimestamp(a.client.config.Now().UnixNano()),
+	}
+	a.work.rangeChecks = slices.Clone(a.work.rangeChecks)
+	for index, check := range a.work.rangeChecks {
+		a.work.rangeChecks[index] = &protocol.RangeCheck{Selection: check.Selection, Digest: check.Digest.CloneVT()}
+	}
+}
+
+// waitForRoutes paces the retries after a part turned out to span partitions.
+// The refusal normally carries the new routes, so the first retry is immediate.
+func (a *commitAttempt) waitForRoutes(op *operation, response *protocol.WriteResponse) error {
+	if op.backoff == 0 {
+		op.increaseBackoff()
+		return nil
+	}
+	return op.waitToRetry(response.Failure.Message)
+}
+
+func (a *commitAttempt) newRefusedPart(part *workload, response *protocol.WriteResponse) *refusedPart {
+	refused := &refusedPart{key: part.getFirstKey(), response: response}
+	if index := int(response.Detail.GetMutationIndex()); index < len(part.mutations) {
+		refused.mutationIndex = slices.Index(a.work.mutations, part.mutations[index])
+	}
+	return refused
+}
+
+// prepareSecondaries prepares all of work but the primary's part, which it returns.
+func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*workload, error) {
+	parts, err := a.client.divideWorkload(op, work)
+	if err != nil {
+		return nil, err
+	}
+	// The first stage is the secondaries, and the second runs only to explain an error.
+	primary, firstStage, secondStage := parts[0], parts[1:], parts[:1]
+	if index := slices.IndexFunc(parts, func(part *workload) bool { return bytes.Equal(part.getFirstKey(), a.blockedKey) }); index >= 0 {
+		// Under contention the blocked part goes first and alone, and even the
+		// primary prepares. Otherwise the read locks of the attempts that are
+		// bound to fail would keep every writer out.
+		primary, firstStage = &workload{emptyKey: work.getFirstKey()}, []*workload{parts[index]}
+		secondStage = slices.Delete(parts, index, index+1)
+	}
+	err = a.prepareParts(op, firstStage)
+	// One partition would report a stale read or an earlier mutation's error first.
+	if isMutationError(err) || err == nil && primary.emptyKey != nil {
+		err = selectError(err, a.prepareParts(op, secondStage))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The primary compares what remains of each digest with its own rows.
+	inPrimary := map[*protocol.Digest]bool{}
+	for _, check := range primary.rangeChecks {
+		inPrimary[check.Digest] = true
+	}
+	for _, check := range work.rangeChecks {
+		if !inPrimary[check.Digest] && !check.Digest.Equals(nil) {
+			return nil, errConflict
+		}
+	}
+	return primary, nil
+}
+
+// prepareParts prepares parts in parallel, dividing those that span partitions.
+func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result error) {
+	client, schemas, locks, shared := a.client, a.schemas, a.locks, *op
+	step := &protocol.TransactionStep{Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction}
+	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
+	_ = runUntilError(len(parts), func(index int) error {
+		own := shared
+		if index >= maxParallelRequests {
+			own.extendDeadline(client.config.Timeout)
+		}
+		request := locks.markRequest(parts[index].fillRequest(&protocol.WriteRequest{}, step))
+		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
+		return errs[index]
+	})
+	for index, part := range parts {
+		if responses[index] != nil || errs[index] != nil {
+			result = selectError(result, a.recordPrepare(op, part, responses[index], errs[index]))
+		}
+	}
+	if result == nil && len(parts) > maxParallelRequests {
+		op.extendDeadline(client.config.Timeout)
+	}
+	return result
+}
+
+func (a *commitAttempt) recordPrepare(op *operation, part *workload, response *protocol.WriteResponse, err error) error {
+	switch {
+	case sqlerror.HasCode(err, sqlerror.OutcomeUnknown):
+		// The transaction will never be committed, so its outcome is known.
+		a.preparedSpans, a.hasPendingPrepare = append(a.preparedSpans, part.getSpan()), true
+		return cmp.Or[error](op.checkDeadline("a partition did not confirm its prepare"), sqlerror.New(sqlerror.Retryable, "a partition did not confirm its prepare; not applied, retry"))
+	case err != nil:
+		return err
+	case response.Failure.GetCode() == protocol.FailureCode_SPANS_PARTITIONS:
+		if err := a.waitForRoutes(op, response); err != nil {
+			return err
+		}
+		pieces, err := a.client.divideWorkload(op, part)
+		if err != nil {
+			return err
+		}
+		return a.prepareParts(op, pieces)
+	case response.Failure != nil:
+		return a.newRefusedPart(part, response)
+	}
+	a.preparedSpans = append(a.preparedSpans, part.getSpan())
+	if len(response.RangeDigests) != len(part.rangeChecks) {
+		return sqlerror.New(sqlerror.Unknown, "store returned %d digests for %d ranges", len(response.RangeDigests), len(part.rangeChecks))
+	}
+	for index, check := range part.rangeChecks {
+		check.Digest.Subtract(response.RangeDigests[index])
+	}
+	a.result.Add(Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
+	return nil
+}
+
+func isMutationError(err error) bool {
+	refused, ok := errors.AsType[*refusedPart](err)
+	return ok && refused.response.Failure.Code == protocol.FailureCode_SQL_ERROR
+}
+
+// selectError returns the error of two parts that the whole commit reports.
+// A mutation's error counts only if nothing else failed, and the earliest wins.
+func selectError(left, right error) error {
+	if left == nil || right == nil {
+		return cmp.Or(left, right)
+	}
+	if !isMutationError(left) {
+		return left
+	}
+	if !isMutationError(right) {
+		return right
+	}
+	leftPart, _ := errors.AsType[*refusedPart](left)
+	if rightPart, _ := errors.AsType[*refusedPart](right); rightPart.mutationIndex < leftPart.mutationIndex {
+		return right
+	}
+	return left
+}
+
+// finish releases the attempt's locks in the background. Readers wait for
+// them, so the client need not.
+func (a *commitAttempt) finish(err error) {
+	var locks *lockSet // Those that the commit has not released stay until the prepared rows are written.
+	if err == nil && a.locks != nil {
+		locks = a.locks
+		locks.recordCommit(a.client.routes.Find(a.work.getFirstKey()))
+	}
+	if len(a.preparedSpans) == 0 {
+		locks.finish()
+		return
+	}
+	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+	resolution := protocol.TransactionStep_RESOLVE_ABORTED
+	switch {
+	case err == nil:
+		resolution = protocol.TransactionStep_RESOLVE_COMMITTED
+		client.twoPhaseCommits.Inc()
+	case sqlerror.HasCode(err, sqlerror.OutcomeUnknown):
+		resolution = protocol.TransactionStep_UNSPECIFIED
+	case a.hasPendingPrepare:
+		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
+	}
+	onResolved := func() { locks.finish() }
+	if !client.startTask(func() { client.finishTransaction(record, resolution, onResolved) }) {
+		onResolved()
+	}
+}

@@ -1,0 +1,299 @@
+package kvclient
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+)
+
+const (
+	// attemptTimeout is how long a request waits for a store that sends nothing
+	// before it also asks the others. Its reply is still accepted afterwards.
+	attemptTimeout = 200 * time.Millisecond
+	// busyStoreTimeout replaces attemptTimeout while the store answers other requests.
+	// Such a store refuses its requests itself if it loses its quorum, and asking the
+	// followers would multiply the load that made it slow. See journal/overload.md.
+	busyStoreTimeout = 1200 * time.Millisecond
+	// minOverloadRetryTime keeps a last retry from being unanswered at the deadline, which is error 1180.
+	minOverloadRetryTime = 3 * maxBackoff
+	// refreshDelay is how long replicas may answer "not leader", as they do
+	// during an election, before the directory is asked too.
+	refreshDelay = 1200 * time.Millisecond
+)
+
+// response is a *protocol.ReadResponse or a *protocol.WriteResponse.
+type response interface {
+	transport.Decoder
+	GetFailure() *protocol.Failure
+	Reset()
+}
+
+// exchange delivers one request to the leader of its key. A round
+// tries the presumed leader and then each other replica; rounds are separated
+// by a backoff. A store that has not answered is not sent the request again.
+type exchange struct {
+	client   *Client
+	slot     *slot
+	method   protocol.Method
+	key      []byte
+	request  transport.Message
+	response response
+
+	// isAmbiguous is set if an attempt other than the answered one may have
+	// reached a log, now or in the future.
+	isAmbiguous bool
+
+	entry        *partitionmap.Entry
+	leaderTerm   uint64
+	elapsed      time.Duration // When the latest attempt or backoff began.
+	firstStore   *partitionmap.Store
+	pending      [maxPendingAttempts]*partitionmap.Store
+	pendingCalls [maxPendingAttempts]transport.AsyncCall
+	pendingCount int
+	tried        []*partitionmap.Store // Have failed in this round.
+	hasReplica   bool                  // A store answered as a replica in this round.
+	isMisrouted  bool                  // A store disowned the key in this round.
+	isLeaderLive bool                  // The latest reply names a live leader that has not failed in this round.
+	refresh      *lookup
+	window       *admission.Window // Counts the request until the exchange ends. May be nil.
+	reason       string            // Why the last attempt failed.
+}
+
+// run returns nil once e.response holds a result, or a failure that another
+// attempt would not change.
+func (e *exchange) run(op *operation) error {
+	e.reason = "no store answered"
+	if err := e.enterWindow(op); err != nil {
+		return err
+	}
+	err := e.sendUntilAnswered(op)
+	e.slot.timer.Stop()
+	e.leaveWindow(err)
+	if e.entry != nil && sqlerror.HasCode(err, sqlerror.Retryable) {
+		e.logTimeout()
+	}
+	if e.pendingCount > 0 {
+		for index := range e.pendingCount {
+			e.isAmbiguous = e.pendingCalls[index].Cancel() || e.isAmbiguous
+		}
+		e.slot.discardReplies()
+	}
+	return err
+}
+
+// logTimeout names the partition and its stores, since clients retry error 1213 without recording it.
+func (e *exchange) logTimeout() {
+	logger, entry, reason := e.client.config.Logger, e.entry, e.reason
+	e.client.timeoutWarnings.Do(func() {
+		storeIDs := make([]uint64, len(entry.Stores))
+		for index, store := range entry.Stores {
+			storeIDs[index] = store.ID
+		}
+		leader, term := entry.GetLeader()
+		logger.Warn("request timed out", "partition", entry.PartitionID, "stores", protocol.FormatIDs(storeIDs), "leader", leader.ID, "term", term, "reason", reason)
+	})
+}
+
+func (e *exchange) sendUntilAnswered(op *operation) error {
+	initialRemaining := time.Until(op.deadline)
+	var busyStore *partitionmap.Store // Has the latest attempt, and gets another attemptTimeout.
+	if started := op.started; started != nil {
+		op.started, initialRemaining = nil, op.deadline.Sub(started.startTime)
+		received, hasArrived := e.adoptAttempt(started)
+		if hasArrived && e.handleReply(op, received) {
+			return nil
+		}
+		if !hasArrived && e.handleTimeout(e.firstStore, attemptTimeout) {
+			busyStore = e.firstStore
+		}
+	}
+	for remaining := initialRemaining; ; remaining = time.Until(op.deadline) {
+		if remaining <= 0 || op.ctx.Err() != nil {
+			return op.checkDeadline(e.reason)
+		}
+		e.elapsed = initialRemaining - remaining
+		entry, err := e.client.findRoute(op, e.key)
+		if err != nil {
+			return err
+		}
+		store, delay := busyStore, attemptTimeout
+		if store != nil {
+			busyStore = nil
+		} else if store = e.chooseStore(entry); store != nil {
+			e.sendAttempt(store, remaining)
+			delay = max(delay, op.pollTimeout+attemptTimeout/2)
+		} else {
+			isLeaderLive := e.isLeaderLive
+			if e.endRound() {
+				return ErrStaleSchema
+			}
+			if e.pendingCount > 0 {
+				op.backoff = maxBackoff // Replacing a silent leader takes far longer than the first backoffs.
+			}
+			if !isLeaderLive {
+				delay = op.increaseBackoff()
+			}
+		}
+		e.slot.timer.Reset(min(delay, remaining))
+		select {
+		case received := <-e.slot.replies:
+			if e.handleReply(op, received) {
+				return nil
+			}
+		case <-e.slot.timer.C:
+			if store != nil && e.handleTimeout(store, e.elapsed+delay) {
+				busyStore = store
+			}
+		case <-op.ctx.Done():
+		}
+	}
+}
+
+// chooseStore returns the next store of this round, or nil. News of the
+// partition starts a new round at once.
+func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
+	leader, term := entry.GetLeader()
+	if entry != e.entry || term != e.leaderTerm {
+		e.entry, e.leaderTerm, e.tried = entry, term, e.tried[:0]
+	}
+	isEligible := func(store *partitionmap.Store) bool {
+		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store)
+	}
+	// A follower knows the new leader sooner than a silent store times out.
+	if isEligible(leader) && !leader.IsSilent() {
+		return leader
+	}
+	if index := slices.IndexFunc(entry.Stores, func(store *partitionmap.Store) bool { return isEligible(store) && !store.IsSilent() }); index >= 0 {
+		return entry.Stores[index]
+	}
+	if isEligible(leader) {
+		return leader
+	}
+	if index := slices.IndexFunc(entry.Stores, isEligible); index >= 0 {
+		return entry.Stores[index]
+	}
+	return nil
+}
+
+func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duration) {
+	// A write that is still in the store's queue at the deadline would end in error 1180.
+	if write, isWrite := e.request.(*protocol.WriteRequest); isWrite && remaining < admission.MaxDelay*3/2 {
+		write.QueueTimeoutMs = uint32(remaining.Milliseconds()/2) + 1
+	}
+	callback := e.slot.onFirstReply
+	if e.firstStore == nil {
+		e.firstStore = store
+	} else {
+		callback = e.slot.newCallback(store)
+	}
+	e.pending[e.pendingCount] = store
+	e.pendingCalls[e.pendingCount] = e.client.config.Pool.CallAsync(store.Address, e.method, e.request, callback)
+	e.pendingCount++
+}
+
+// endRound asks the directory, without waiting, if the stores gave no guidance.
+// It reports whether an earlier lookup found that the table group is dropped.
+func (e *exchange) endRound() (isDropped bool) {
+	if e.refresh != nil {
+		select {
+		case <-e.refresh.done:
+			isDropped = errors.Is(e.refresh.err, errGroupDropped)
+		default:
+		}
+	}
+	if !e.hasReplica || e.isMisrouted || e.elapsed > refreshDelay {
+		e.refresh = e.client.startLookup(e.key, true)
+	}
+	e.tried, e.hasReplica, e.isMisrouted, e.isLeaderLive = e.tried[:0], false, false, false
+	return isDropped
+}
+
+// handleReply reports whether the reply is final.
+func (e *exchange) handleReply(op *operation, received reply) bool {
+	store := received.store
+	if store == nil {
+		store = e.firstStore
+	}
+	e.pendingCount--
+	e.isLeaderLive = false
+	index := slices.Index(e.pending[:], store)
+	e.pending[index], e.pendingCalls[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount]
+	err := received.err
+	if store.SetSilent(err != nil); err == nil {
+		err = e.response.UnmarshalVTUnsafe(received.payload)
+	}
+	if err != nil {
+		e.isAmbiguous = e.isAmbiguous || !errors.Is(err, transport.ErrNotSent)
+		e.client.probeStore(store)
+		e.client.retries.WithLabelValues("TRANSPORT").Inc()
+		e.recordFailure(store, err.Error())
+		return false
+	}
+	failure := e.response.GetFailure()
+	if failure == nil {
+		e.entry.ConfirmLeader(store)
+		return true
+	}
+	if len(failure.Routes) > 0 {
+		e.client.routes.Insert(failure.Routes)
+	}
+	e.client.retries.WithLabelValues(failure.Code.String()).Inc()
+	switch failure.Code {
+	case protocol.FailureCode_NOT_OWNER:
+		e.isMisrouted = true
+	case protocol.FailureCode_NOT_LEADER, protocol.FailureCode_UNAVAILABLE:
+		e.hasReplica = true
+		e.skipFollowers(failure)
+	case protocol.FailureCode_OUTCOME_UNKNOWN:
+		e.hasReplica, e.isAmbiguous = true, true
+	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
+		isFinal := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.isSheddable || time.Until(op.deadline) < minOverloadRetryTime
+		if isFinal && !e.isAmbiguous && e.pendingCount == 0 {
+			return true
+		}
+		// The followers cannot help, so the round ends here.
+		e.hasReplica, e.tried = true, append(e.tried, e.entry.Stores...)
+	default:
+		return true
+	}
+	e.recordFailure(store, failure.Message)
+	return false
+}
+
+// handleTimeout reports whether store, which has the latest attempt, is only busy.
+func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duration) (isBusy bool) {
+	if elapsed < busyStoreTimeout && e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
+		return true
+	}
+	store.SetSilent(true)
+	e.client.probeStore(store)
+	e.reason = fmt.Sprintf("store %s did not answer", store.Address)
+	e.client.retries.WithLabelValues("TIMEOUT").Inc()
+	return false
+}
+
+// skipFollowers leaves only the presumed leader in this round if the follower that sent
+// failure still hears from it. The next round then waits for attemptTimeout. After
+// busyStoreTimeout all are asked, because that follower may be cut off with its leader.
+func (e *exchange) skipFollowers(failure *protocol.Failure) {
+	leader, _ := e.entry.GetLeader()
+	e.isLeaderLive = e.elapsed < busyStoreTimeout && len(failure.Routes) > 0 && failure.Routes[0].LeaderStoreId == leader.ID && !slices.Contains(e.tried, leader)
+	for _, store := range e.entry.Stores {
+		if e.isLeaderLive && store != leader {
+			e.tried = append(e.tried, store)
+		}
+	}
+}
+
+func (e *exchange) recordFailure(store *partitionmap.Store, message string) {
+	e.tried = append(e.tried, store)
+	e.reason = fmt.Sprintf("store %s: %s", store.Address, message)
+	e.response.Reset()
+}

@@ -1,0 +1,112 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// Invariant: the entries of global indexes change in the commit that changes their row. A partition
+// accepts only its own version of a table, so a router that does not know an index cannot write the row.
+
+var errNeedsOldRows = errors.New("the entries of a global index depend on the stored rows")
+
+func hasGlobalIndex(mutations []Mutation) bool {
+	for index := range mutations {
+		if schema := mutations[index].Schema; schema != nil && len(schema.GlobalIndexes) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func changesGlobalIndex(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) bool {
+	return slices.ContainsFunc(schema.GlobalIndexes, func(index *rowcodec.Index) bool {
+		return index.Global.StoredColumns&assigned != 0
+	})
+}
+
+// addEntryMutations follows each insert by those of its entries, so that it needs no read. It returns
+// errNeedsOldRows if another mutation may change an entry.
+func addEntryMutations(mutations []Mutation) ([]Mutation, error) {
+	var expressions expression.Evaluator
+	extended := make([]Mutation, 0, 2*len(mutations))
+	for _, m := range mutations {
+		switch extended = append(extended, m); {
+		case len(m.Schema.GlobalIndexes) == 0 || m.Kind == protocol.MutationKind_MUTATION_ASSERT_ABSENT:
+		case m.Kind == Update:
+			assigned, _ := expressions.AnalyzeAssignments(m.Schema, m.Assignments)
+			if changesGlobalIndex(m.Schema, assigned) {
+				return nil, errNeedsOldRows
+			}
+		case m.Kind == Insert:
+			for _, index := range m.Schema.GlobalIndexes {
+				key, entry, err := m.Schema.DeriveEntry(index, m.Row)
+				if err != nil {
+					return nil, err
+				} else if key != nil {
+					extended = append(extended, Mutation{Kind: Insert, Schema: index.Global.Entries, Key: key, Row: entry})
+				}
+			}
+		default:
+			return nil, errNeedsOldRows
+		}
+	}
+	return extended, nil
+}
+
+func (c *Client) mutateInTransaction(ctx context.Context, mutations []Mutation) (result Result, err error) {
+	owned := make([]Mutation, len(mutations))
+	for index, m := range mutations {
+		m.Key, m.Row = bytes.Clone(m.Key), bytes.Clone(m.Row)
+		owned[index] = m
+	}
+	err = c.RunTransaction(ctx, func(t *Transaction) (err error) {
+		result, err = t.Mutate(ctx, owned...)
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	return result, nil
+}
+
+// visitUniqueEntryKeys calls visit for each unique global index with the keys of the rows of mutations.
+func visitUniqueEntryKeys(mutations []Mutation, visit func(entries *rowcodec.Schema, keys [][]byte) error) error {
+	for hasGlobalIndex(mutations) {
+		schema, count := mutations[0].Schema, 1
+		for count < len(mutations) && mutations[count].Schema == schema {
+			count++
+		}
+		for _, index := range schema.GlobalIndexes {
+			var keys [][]byte
+			for position := 0; position < count && index.Unique; position++ {
+				// The evaluation of the mutation reports an error.
+				if key, _, _ := schema.DeriveEntry(index, mutations[position].Row); key != nil {
+					keys = append(keys, key)
+				}
+			}
+			if err := visit(index.Global.Entries, keys); err != nil {
+				return err
+			}
+		}
+		mutations = mutations[count:]
+	}
+	return nil
+}
+
+// lockInsertedEntries is lockInsertedKeys for the unique global indexes, if all mutations are inserts.
+func (t *Transaction) lockInsertedEntries(ctx context.Context, mutations []Mutation) error {
+	if !t.options.ChecksInserts || !hasGlobalIndex(mutations) ||
+		slices.ContainsFunc(mutations, func(m Mutation) bool { return m.Kind != Insert }) {
+		return nil
+	}
+	return visitUniqueEntryKeys(mutations, func(entries *rowcodec.Schema, keys [][]byte) error {
+		return t.lockInsertedKeys(ctx, entries, keys)
+	})
+}

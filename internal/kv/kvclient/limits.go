@@ -1,0 +1,48 @@
+package kvclient
+
+import (
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// Limits on one transaction or autocommit statement. They do not depend on
+// how many partitions it spans.
+const (
+	// MaxTransactionBytes limits the keys and rows written plus the keys read,
+	// counting keyOverheadBytes more for each.
+	MaxTransactionBytes = 16 << 20
+	// MaxScannedKeys limits the keys that a transaction's scans visit, because
+	// the commit visits them again while the stores apply nothing else.
+	MaxScannedKeys = 250_000
+
+	keyOverheadBytes = 64
+)
+
+type transactionSize struct {
+	byteCount          int
+	scannedKeyCount    uint64
+	hasUnrecordedReads bool // Rolling back writes cannot make up for these.
+}
+
+func (s *transactionSize) addKey(byteCount int) {
+	s.byteCount += byteCount + keyOverheadBytes
+}
+
+func (s transactionSize) check() error {
+	if s.byteCount > MaxTransactionBytes || s.hasUnrecordedReads {
+		return sqlerror.New(sqlerror.TransactionTooLarge,
+			"transaction has more than %d bytes of written rows and read keys; not applied, use smaller transactions", MaxTransactionBytes)
+	}
+	if s.scannedKeyCount > MaxScannedKeys {
+		return sqlerror.New(sqlerror.TransactionTooLarge,
+			"transaction scanned more than %d keys; not applied, narrow its conditions or read with autocommit", MaxScannedKeys)
+	}
+	return nil
+}
+
+// getExtraTimeout returns the time that a large commit gets beyond the
+// timeout. The sum stays below statemachine.RetentionPeriod.
+func (s transactionSize) getExtraTimeout() time.Duration {
+	return time.Duration(s.byteCount>>19)*250*time.Millisecond + time.Duration(s.scannedKeyCount>>16)*time.Second
+}

@@ -1,0 +1,278 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
+)
+
+const (
+	// MaxLockCount limits the locks of a transaction. Its further rows are only validated.
+	MaxLockCount = 10_000
+	// renewalInterval lets a lock survive two lost renewals.
+	renewalInterval = rowlock.Lease / 4
+	// releaseTimeout bounds the wait for a release, which then continues in the background.
+	releaseTimeout = 50 * time.Millisecond
+)
+
+// lockSet is the row locks of one transaction or autocommit write. It renews them until release.
+type lockSet struct {
+	client *Client
+	owner  uint64
+	// started, if set, has sent the next request of acquireKey.
+	started *PendingCall
+	// emptyPrefix is the latest locked prefix that had no row.
+	emptyPrefix []byte
+	// waitCount counts the locks that were granted after a wait.
+	waitCount      int
+	isPipelined    bool // See TransactionOptions.PipelinesLocks.
+	hasPredecessor bool // A lock was granted with LockOutcome.is_proposed.
+
+	// The fields below are written under mu by the owning goroutine, which reads them without it.
+	mu         sync.Mutex
+	locks      mutation.Buffer[heldLock] // By key.
+	wait       *protocol.LockWait        // Set while the owner waits for another lock.
+	renewal    *time.Timer
+	isReleased bool
+	// committed is the partition whose locks the commit has released, or nil.
+	committed *partitionmap.Entry
+	// hasRenewed says that a renewal has ended since the commit was sent, and may have restored its locks.
+	hasRenewed atomic.Bool
+}
+
+// heldLock describes the lock on one key. The zero value marks a request without an outcome.
+type heldLock struct {
+	isHeld     bool
+	wasAbsent  bool // The key had no row when it was locked.
+	isProposed bool // See protocol.LockOutcome.
+	mode       protocol.LockMode
+	contention uint32
+	// Of an increment lock. prepareKey is explained at acquirePrepareLocks.
+	increments, otherIncrements []*protocol.ColumnIncrement
+	prepareKey                  []byte
+}
+
+// newLockSet draws an owner id that starts with the time, so that the victim of a deadlock
+// is usually its youngest transaction.
+func (c *Client) newLockSet() *lockSet {
+	const randomBits = 40
+	owner := uint64(c.config.Now().UnixMilli()>>2)<<randomBits | rand.Uint64N(1<<randomBits) | 1
+	return &lockSet{client: c, owner: owner & rowlock.MaxOwner}
+}
+
+// findLock returns the zero value unless s, which may be nil, has a lock on exactly key.
+func (s *lockSet) findLock(key []byte) heldLock {
+	if s != nil {
+		if index := s.locks.Find(key); index >= 0 {
+			return s.locks.Writes[index].Annotation
+		}
+	}
+	return heldLock{}
+}
+
+// includes reports whether a request would add nothing to l.
+func (l heldLock) includes(mode protocol.LockMode, acceptsProposed bool) bool {
+	return l.isHeld && (l.mode == mode || l.mode == rowlock.Exclusive) && (acceptsProposed || !l.isProposed)
+}
+
+func (s *lockSet) countLocks() int {
+	if s == nil {
+		return 0
+	}
+	return len(s.locks.Writes)
+}
+
+func (s *lockSet) setLock(key []byte, lock heldLock) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if index := s.locks.Find(key); index >= 0 {
+		s.locks.Writes[index].Annotation = lock
+	} else {
+		s.locks.Add(bytes.Clone(key), nil, lock)
+	}
+	if s.renewal == nil {
+		s.renewal = time.AfterFunc(renewalInterval, s.renewLocks)
+	}
+}
+
+// publishWait tells the waiters for the owner's locks what it waits for, or nothing if wait is nil.
+func (s *lockSet) publishWait(wait *protocol.LockWait) {
+	if s.renewal != nil && !s.wait.EqualVT(wait) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.wait = wait
+		s.renewal.Reset(0)
+	}
+}
+
+// renewLocks runs on the timer's goroutine. It also restores the locks that a leader has lost.
+func (s *lockSet) renewLocks() {
+	s.mu.Lock()
+	if s.isReleased || s.client.background.Err() != nil {
+		s.mu.Unlock()
+		return
+	}
+	requests := s.buildRenewals()
+	s.renewal.Reset(renewalInterval)
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(s.client.background, 2*renewalInterval)
+	defer cancel()
+	_ = runUntilError(len(requests), func(index int) error {
+		_, _ = s.client.sendLockRequest(ctx, requests[index]) // The next renewal tries again.
+		return nil
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasRenewed.Store(true)
+	// The renewal may have arrived after a release.
+	s.startRelease(func(key []byte) bool { return s.isReleased || s.isCommitted(key) })
+}
+
+func (s *lockSet) buildRenewals() (requests []*protocol.LockRequest) {
+	for index := range s.locks.Writes {
+		key, lock := s.locks.Writes[index].Key, s.locks.Writes[index].Annotation
+		if !lock.isHeld || s.isCommitted(key) {
+			continue
+		}
+		position := slices.IndexFunc(
+			requests,
+			func(request *protocol.LockRequest) bool { return request.Mode == lock.mode },
+		)
+		if position < 0 || lock.mode == rowlock.Increment {
+			position, requests = len(requests), append(requests, &protocol.LockRequest{
+				Action: protocol.LockRequest_RENEW, Owner: s.owner, Mode: lock.mode, Increments: lock.increments, Wait: s.wait,
+			})
+		}
+		requests[position].Keys = append(requests[position].Keys, key)
+	}
+	return requests
+}
+
+func (s *lockSet) isCommitted(key []byte) bool {
+	return s.committed != nil && s.committed.ContainsKey(key)
+}
+
+// recordCommit notes that the commit has released the locks in primary.
+func (s *lockSet) recordCommit(primary *partitionmap.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.committed = primary; s.hasRenewed.Load() {
+		s.startRelease(s.isCommitted)
+	}
+}
+
+// finish stops the renewals of s, which may be nil, and releases its remaining locks. done is nil if there are none.
+func (s *lockSet) finish() (done <-chan struct{}) {
+	if s.countLocks() == 0 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isReleased = true
+	s.renewal.Stop()
+	return s.startRelease(func(key []byte) bool { return !s.isCommitted(key) })
+}
+
+// releaseAll waits for the release, so that the client's next statement finds the rows free.
+func (s *lockSet) releaseAll() {
+	if done := s.finish(); done != nil {
+		timer := time.NewTimer(releaseTimeout)
+		defer timer.Stop()
+		select {
+		case <-done:
+		case <-timer.C:
+		}
+	}
+}
+
+// startRelease releases the locks whose key isSelected. If that fails, they expire.
+func (s *lockSet) startRelease(isSelected func(key []byte) bool) <-chan struct{} {
+	var keys [][]byte
+	for index := range s.locks.Writes {
+		if key := s.locks.Writes[index].Key; isSelected(key) {
+			keys = append(keys, key)
+		}
+	}
+	if keys == nil {
+		return nil
+	}
+	request := &protocol.LockRequest{Action: protocol.LockRequest_RELEASE, Owner: s.owner, Keys: keys}
+	done := make(chan struct{})
+	isStarted := s.client.startTask(func() {
+		_, _ = s.client.sendLockRequest(s.client.background, request)
+		close(done)
+	})
+	if !isStarted {
+		return nil
+	}
+	return done
+}
+
+// sendLockRequest sorts the keys of request and sends them to their partitions in parallel.
+// For an acquisition, it returns their outcomes in that order.
+func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequest) ([]*protocol.LockOutcome, error) {
+	keys, op := request.Keys, c.newOperation(ctx)
+	slices.SortFunc(keys, bytes.Compare)
+	starts := []int{0}
+	for start := 0; start < len(keys); starts = append(starts, start) {
+		entry, err := c.findRoute(&op, keys[start])
+		if err != nil {
+			return nil, err
+		}
+		for limit := min(start+maxKeysPerRead, len(keys)); start < limit && entry.ContainsKey(keys[start]); {
+			start++
+		}
+	}
+	outcomes := make([]*protocol.LockOutcome, len(keys))
+	request.Keys = nil
+	defer func() { request.Keys = keys }()
+	return outcomes, runUntilError(len(starts)-1, func(index int) error {
+		part := request.CloneVT()
+		for start, end := starts[index], starts[index+1]; start < end; {
+			part.Keys = keys[start:end]
+			response, err := c.exchangeLockRequest(c.newOperation(ctx), part)
+			if err != nil {
+				return err
+			}
+			copy(outcomes[start:end], response.Outcomes)
+			start += int(response.KeyCount)
+		}
+		return nil
+	})
+}
+
+// exchangeLockRequest returns the successful response of the first key's leader.
+func (c *Client) exchangeLockRequest(op operation, request *protocol.LockRequest) (*protocol.LockResponse, error) {
+	s, response := c.acquireSlot(), &protocol.LockResponse{}
+	defer c.releaseSlot(s)
+	e := exchange{
+		client:   c,
+		slot:     s,
+		method:   protocol.MethodLock,
+		key:      request.Keys[0],
+		request:  request,
+		response: response,
+	}
+	op.pollTimeout = time.Duration(request.PollTimeoutMs) * time.Millisecond
+	switch err := e.run(&op); {
+	case err != nil:
+		return nil, err
+	case response.Failure != nil:
+		return nil, convertFailure(response.Failure, nil)
+	case response.KeyCount == 0 || int(response.KeyCount) > len(request.Keys) ||
+		request.Action == protocol.LockRequest_ACQUIRE && len(response.Outcomes) != int(response.KeyCount):
+		return nil, sqlerror.New(sqlerror.Unknown, "store handled %d of %d locks, with %d outcomes",
+			response.KeyCount, len(request.Keys), len(response.Outcomes))
+	}
+	return response, nil
+}

@@ -1,0 +1,142 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// splitEvenly cuts the whole table group into partitionCount partitions.
+func (f *fakeStore) splitEvenly(partitionCount int) {
+	for index := 1; index < partitionCount; index++ {
+		position := index << 16 / partitionCount
+		f.split(append(hashvector.AppendGroupPrefix(nil, testGroupID), byte(position>>8), byte(position)))
+	}
+}
+
+// TestQueryValidation changes rows between the first attempt of a query and its validation.
+func TestQueryValidation(t *testing.T) {
+	t.Parallel()
+	table := newTestTable(20, 1, newAmountIndex(21))
+	newOrder := func(index int64) order { return order{index % 50, index, 0, 0, index} }
+	update := func(index, amount int64) Mutation {
+		return table.newMutation(Update, order{index % 50, index, 0, 0, amount})
+	}
+	replace := func(index, code int64) Mutation {
+		return table.newMutation(Replace, order{index % 50, index, 0, code, index})
+	}
+	all, byAmount, filtered, newest := table.newScan(table.Primary), table.newScan(table.Indexes[0], 1, 51), table.newScan(table.Primary), table.newScan(table.Primary)
+	filtered.Filter = table.newFilter(columnAmount, 190)
+	newest.Order, newest.Limit = Descending, 3
+	maximum := newest
+	maximum.Limit = 1
+	phantom := order{1, 1001, 0, 0, 51}
+
+	for _, partitionCount := range []int{2, 600} {
+		store := newFakeStore(t, 1)
+		store.splitEvenly(partitionCount)
+		client := store.newClient(Config{})
+		table.insertOrders(t, client, 200, newOrder)
+		for _, test := range []struct {
+			name         string
+			scan         Scan
+			changes      []Mutation
+			attemptCount int
+			commits      bool
+		}{
+			{"no change", all, nil, 1, false},
+			{"change that is undone", newest, []Mutation{update(199, 1), update(199, -1)}, 2, false},
+			// A transaction may have deleted this row and a higher one, in a partition that was read later.
+			{"only row of a list", maximum, []Mutation{replace(199, 1)}, 2, false},
+			{"row that a list lacks", newest, []Mutation{replace(49, 1)}, 1, false},
+			{"row of an index entry", byAmount, []Mutation{replace(51, 1)}, 2, true},
+			{"row of another index entry", byAmount, []Mutation{replace(101, 1)}, 1, false},
+			{"row that the filter rejects", filtered, []Mutation{update(7, 1)}, 1, true},
+			{"row that the filter now accepts", filtered, []Mutation{update(7, 1000)}, 2, true},
+			{"new row", all, []Mutation{table.newMutation(Insert, phantom)}, 2, true},
+			{"deleted row", byAmount, []Mutation{table.newMutation(Delete, phantom)}, 2, true},
+		} {
+			name := fmt.Sprint(test.name, " on ", partitionCount, " partitions")
+			waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
+			var orders []order
+			var attemptCount int
+			var writeCount int64
+			isSnapshot, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
+				orders, err = table.collectOrders(client.Scan(ctx, test.scan))
+				if attemptCount++; attemptCount == 1 {
+					for _, change := range test.changes {
+						must(client.Mutate(t.Context(), change))
+					}
+					writeCount = store.writeCount.Load()
+				}
+				return err
+			})
+			require.NoError(t, err, name)
+			require.True(t, isSnapshot, name)
+			require.Equal(t, test.attemptCount, attemptCount, name)
+			require.Equal(t, test.commits, store.writeCount.Load() > writeCount, name)
+			require.Equal(t, must(table.collectOrders(client.Scan(t.Context(), test.scan))), orders, name)
+		}
+	}
+}
+
+func TestSnapshotLimitIgnoresPartitionCount(t *testing.T) {
+	t.Parallel()
+	store := newFakeStore(t, 1)
+	client := store.newClient(Config{})
+	plainTable.insertOrders(t, client, 30000, func(index int64) order { return order{index / 50, index} })
+	all, first := plainTable.newScan(plainTable.Primary), plainTable.newScan(plainTable.Primary)
+	first.Limit = 9000
+	for _, partitionCount := range []int{1, 16, 1024} {
+		store.splitEvenly(partitionCount)
+		for scan, expected := range map[*Scan]bool{&all: false, &first: true} {
+			isSnapshot, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+				_, err := plainTable.collectOrders(client.Scan(ctx, *scan))
+				return err
+			})
+			require.NoError(t, err)
+			require.Equal(t, expected, isSnapshot, "limit %d on %d partitions", scan.Limit, partitionCount)
+		}
+	}
+}
+
+// The newest row changes during each of the first attempts of a list.
+func TestListTakesLocksOnlyIfItReturnsTheSameRows(t *testing.T) {
+	t.Parallel()
+	const conflictCount = maxListRetries + 1
+	for _, isMoving := range []bool{false, true} {
+		store := newFakeStore(t, 1)
+		store.splitEvenly(2)
+		client := store.newClient(Config{})
+		for index := range int64(20) {
+			must(client.Mutate(t.Context(), plainTable.newMutation(Insert, order{index, index})))
+		}
+		newest := plainTable.newScan(plainTable.Primary)
+		newest.Order, newest.Limit = Descending, 1
+		attemptCount, lastID, expectedWriteCount := 0, int64(19), store.writeCount.Load()
+		mutate := func(m Mutation) {
+			previousCount := store.writeCount.Load()
+			must(client.Mutate(t.Context(), m))
+			expectedWriteCount += store.writeCount.Load() - previousCount
+		}
+		var orders []order
+		_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
+			orders, err = plainTable.collectOrders(client.Scan(ctx, newest))
+			if attemptCount++; attemptCount <= conflictCount {
+				if mutate(plainTable.newMutation(Update, order{lastID, lastID, 0, 0, 1})); isMoving {
+					lastID++
+					mutate(plainTable.newMutation(Insert, order{lastID, lastID}))
+				}
+			}
+			return err
+		})
+		require.NoError(t, err)
+		require.Equal(t, conflictCount+1, attemptCount)
+		require.Equal(t, !isMoving, store.writeCount.Load() > expectedWriteCount, "whether the query wrote, with isMoving %v", isMoving)
+		require.Equal(t, must(plainTable.collectOrders(client.Scan(t.Context(), newest))), orders)
+	}
+}

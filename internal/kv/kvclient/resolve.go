@@ -1,0 +1,125 @@
+package kvclient
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// lockTimeout is the age at which a lock's transaction is aborted by a request
+// that it blocks, unless it has committed. Clocks decide only when that happens.
+const lockTimeout = time.Second
+
+// waitForLocks returns once it is worth retrying a request that holders blocked.
+func (c *Client) waitForLocks(op *operation, holders []*protocol.LockHolder) error {
+	if op.lockedSince.IsZero() {
+		op.lockedSince = time.Now()
+	}
+	hasWaited := time.Since(op.lockedSince) >= lockTimeout
+	var expired []*protocol.LockHolder
+	for _, holder := range holders {
+		if hasWaited || c.config.Now().UnixNano()-holder.PreparedAt >= int64(lockTimeout) {
+			expired = append(expired, holder)
+		}
+	}
+	if len(expired) == 0 {
+		return op.waitToRetry("rows are locked by other transactions")
+	}
+	shared := *op
+	return runUntilError(len(expired), func(index int) error { return c.resolveLock(new(shared), expired[index]) })
+}
+
+// resolveLock ends the transaction of holder in the partition of its key.
+func (c *Client) resolveLock(op *operation, holder *protocol.LockHolder) error {
+	resolution, err := c.abortUnlessCommitted(op, holder.Transaction)
+	if err == nil {
+		_, err = c.sendStep(op, resolution, holder.Transaction, holder.Key)
+	}
+	return err
+}
+
+// abortUnlessCommitted decides the transaction and returns the action that
+// resolves it. It also reports an abort for one that has committed and been
+// forgotten, which has nothing left to resolve.
+func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.TransactionRef) (protocol.TransactionStep_Action, error) {
+	response, err := c.sendStep(op, protocol.TransactionStep_ABORT, transaction, transaction.GetPrimaryKey())
+	if errors.Is(err, ErrStaleSchema) {
+		err = nil // The primary's table group is dropped, and the record with it.
+	}
+	if response.GetCommitted() {
+		return protocol.TransactionStep_RESOLVE_COMMITTED, err
+	}
+	return protocol.TransactionStep_RESOLVE_ABORTED, err
+}
+
+func (c *Client) sendStep(op *operation, action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte) (*protocol.WriteResponse, error) {
+	step := &protocol.TransactionStep{Action: action, Transaction: transaction}
+	request := &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_Step{Step: step}}
+	return c.writeIdempotent(op, request, nil)
+}
+
+// finishTransaction sends resolution to all prepared spans of record, after
+// deciding the transaction if resolution is unspecified. If it fails, the
+// requests that meet the locks finish the work. In both cases it calls onResolved.
+//
+// Invariant: a commit record is deleted only after every prepared span is
+// resolved. Otherwise a reader would find no record and discard committed writes.
+func (c *Client) finishTransaction(
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, onResolved func(),
+) {
+	var err error
+	if resolution == protocol.TransactionStep_UNSPECIFIED {
+		resolution, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction)
+	}
+	if err == nil {
+		err = c.resolveSpans(record, resolution)
+	}
+	if onResolved(); err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
+		op, transaction := c.newOperation(c.background), record.Transaction
+		_, err = c.sendStep(&op, protocol.TransactionStep_FORGET, transaction, transaction.GetPrimaryKey())
+	}
+	if err != nil {
+		c.config.Logger.Debug("transaction is left to be resolved by its readers", "transaction", fmt.Sprintf("%x", record.Transaction.GetId()), "error", err)
+	}
+}
+
+func (c *Client) resolveSpans(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) error {
+	return runUntilError(len(record.PreparedSpans), func(index int) error {
+		span := record.PreparedSpans[index]
+		for key := span.Start; bytes.Compare(key, span.End) < 0; {
+			response, err := c.sendStep(new(c.newOperation(c.background)), resolution, record.Transaction, key)
+			if errors.Is(err, ErrStaleSchema) {
+				return nil // The table group is dropped, and its locks with it.
+			} else if err != nil {
+				return err
+			}
+			if key, err = getResumeKey(key, response.ResumeKey); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// getResumeKey returns resumeKey if it is past key, as it is in every valid response.
+func getResumeKey(key, resumeKey []byte) ([]byte, error) {
+	if bytes.Compare(resumeKey, key) <= 0 {
+		return nil, sqlerror.New(sqlerror.Unknown, "store returned resume key %x for a request at key %x", resumeKey, key)
+	}
+	return resumeKey, nil
+}
+
+// resolveAbandoned cleans up, in the background, after the dead routers that response reports.
+func (c *Client) resolveAbandoned(response *protocol.WriteResponse) {
+	for _, record := range response.AbandonedRecords {
+		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED, func() {}) })
+	}
+	for _, holder := range response.AbandonedLocks {
+		// After a failure the partition reports the lock again.
+		c.startTask(func() { _ = c.resolveLock(new(c.newOperation(c.background)), holder) })
+	}
+}

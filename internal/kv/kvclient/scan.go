@@ -1,0 +1,347 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// The orders of a Scan. Unordered is storage order, which is the same however
+// the table is partitioned; the others follow the scanned index.
+const (
+	Unordered  = protocol.ScanOrder_ORDER_STORAGE
+	Ascending  = protocol.ScanOrder_ORDER_ASCENDING
+	Descending = protocol.ScanOrder_ORDER_DESCENDING
+)
+
+// maxSheddableScanAge is the age from which a scan waits for an overloaded partition.
+const maxSheddableScanAge = 200 * time.Millisecond
+
+// Scan selects rows of a table through its primary key or a secondary index.
+//
+// Each page of an ordered scan visits every hash vector under Range.Prefix. It
+// is cheap for one seller, or with a Limit; to order a whole large table, sort.
+type Scan struct {
+	Schema *rowcodec.Schema
+	Range  rowcodec.Range // From Schema.NewRange, which also selects the index.
+	Filter []byte         // From expression.CompileFilter; may be empty.
+	Order  protocol.ScanOrder
+	Limit  int // Zero means no limit.
+	// UnusedColumns may be NULL in the result. If a global index stores all others, the scan returns its entries.
+	UnusedColumns rowcodec.ColumnSet
+	// Memory, if not nil, is charged with the scan's pages until Scanner.Close.
+	Memory *memorybudget.Account
+}
+
+// Row is a primary key and its encoded row.
+type Row struct{ Key, Value []byte }
+
+// scannedRow is a row and its position in the order of the scan.
+type scannedRow struct {
+	Row
+	sortKey []byte
+}
+
+// rowSource delivers the stored rows of a scan in order.
+type rowSource interface {
+	// fetchRows returns the next rows, perhaps none. The caller needs at most
+	// neededCount more, or all if that is zero.
+	fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error)
+	close()
+}
+
+// scanContext is what both kinds of rowSource need.
+type scanContext struct {
+	ctx         context.Context
+	client      *Client
+	startTime   time.Time
+	transaction *Transaction // Nil in autocommit.
+	schema      *rowcodec.Schema
+	order       protocol.ScanOrder
+	selection   *protocol.Selection // What remains to be read.
+	list        *descendingList     // Set for a descending scan of RunQuery.
+	scanned     *orderedRange       // Set once an ordered scan of a transaction has delivered rows.
+}
+
+// Scanner streams the rows of a scan in bounded memory.
+type Scanner struct {
+	order  protocol.ScanOrder
+	source rowSource // Nil after its last rows.
+	stored []scannedRow
+	err    error
+	list   *descendingList
+
+	memory *memorybudget.Account
+	charge memorybudget.Charge
+
+	limit, returnedCount int
+	// The transaction's writes when the scan began: the rows that the scan
+	// selects, in order, and the keys whose stored rows they replace.
+	written     []scannedRow
+	writtenKeys map[string]bool
+}
+
+// Scan implements Executor.
+func (c *Client) Scan(ctx context.Context, scan Scan) *Scanner {
+	return c.newScanner(ctx, nil, scan)
+}
+
+// Scan implements Executor. It sees the transaction's earlier writes, but not later ones.
+func (t *Transaction) Scan(ctx context.Context, scan Scan) *Scanner {
+	return t.client.newScanner(t.trackReads(ctx), t, scan)
+}
+
+// newScanContext returns false if scan selects nothing.
+func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, scan Scan) (scanContext, bool) {
+	table := scan.Schema.Table
+	selection := &protocol.Selection{
+		TableId: table.Id, TableVersion: table.Version, VectorLength: uint32(hashvector.GetVectorLength(table.Layout)),
+		Start: scan.Range.Prefix, End: hashvector.GetPrefixEnd(scan.Range.Prefix),
+		Lower: scan.Range.Lower, Upper: scan.Range.Upper, Filter: scan.Filter,
+	}
+	if transaction != nil {
+		selection = selection.CloneVT() // The commit needs it after the caller has reused its buffers.
+	}
+	return scanContext{ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection},
+		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
+}
+
+func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan Scan) *Scanner {
+	if len(scan.Schema.GlobalIndexes) > 0 {
+		if index := scan.Schema.FindIndex(binary.BigEndian.Uint32(scan.Range.Lower)); index != nil && index.Global != nil {
+			return c.newGlobalIndexScanner(ctx, transaction, scan, index)
+		}
+	}
+	s := &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory}
+	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)
+	if !isNonEmpty {
+		return s
+	}
+	if transaction != nil {
+		if s.err = transaction.prepareScan(ctx, scan); s.err == nil {
+			s.err = s.copyWrites(&base)
+		}
+	}
+	if reads := findReadSet(ctx); reads != nil && !reads.isRetained && scan.Order == Descending {
+		s.list = &descendingList{reads: reads, schema: scan.Schema}
+		base.list = s.list
+	}
+	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
+	case scan.Order == Unordered:
+		s.source = &storageOrderSource{scanContext: base}
+	case isList && scan.Limit > 0 && scan.Limit <= maxQueryKeys:
+		s.source = &listSource{scanContext: base, limit: scan.Limit}
+	case isList && scan.Limit == 0 && transaction == nil:
+		s.source = &listSource{scanContext: base, limit: firstRoundRows, isOpenEnded: true}
+	default:
+		s.source = &suffixOrderSource{scanContext: base}
+	}
+	return s
+}
+
+// affectsScan reports whether write is a row of the scanned table inside the scanned hash vectors.
+func (s *scanContext) affectsScan(write *mutation.Write[writeAnnotation]) bool {
+	return !write.IsSuperseded && write.Annotation.schema.Table.Id == s.selection.TableId && bytes.HasPrefix(write.Key, s.selection.Start) && isRowWrite(write)
+}
+
+func (s *Scanner) copyWrites(base *scanContext) error {
+	var evaluator expression.Evaluator
+	schema, selection := base.schema, base.selection
+	index := schema.FindIndex(binary.BigEndian.Uint32(selection.Lower))
+	for position := range base.transaction.writes.Writes {
+		write := &base.transaction.writes.Writes[position]
+		if !base.affectsScan(write) {
+			continue
+		}
+		if s.writtenKeys == nil {
+			s.writtenKeys = map[string]bool{}
+		}
+		s.writtenKeys[string(write.Key)] = true
+		if base.transaction.observeWrite(write) == nil {
+			continue
+		}
+		scannedKey := write.Key
+		if index != nil && index != schema.Primary {
+			values, err := schema.DecodeRow(nil, write.Value)
+			if err != nil {
+				return err
+			}
+			scannedKey, _ = schema.AppendIndexKey(nil, index, values)
+		}
+		if !selection.ContainsKey(scannedKey) {
+			continue
+		}
+		if matches, err := evaluator.Match(schema, selection.Filter, write.Value); err != nil {
+			return err
+		} else if matches {
+			s.written = append(s.written, newScannedRow(selection, s.order, protocol.PackedRow{Key: write.Key, Value: write.Value, IndexKey: scannedKey}))
+		}
+	}
+	sortRows(s.written, s.order)
+	return nil
+}
+
+func sortRows(rows []scannedRow, order protocol.ScanOrder) {
+	slices.SortFunc(rows, func(left, right scannedRow) int { return order.CompareSuffixes(left.sortKey, right.sortKey) })
+}
+
+func newScannedRow(selection *protocol.Selection, order protocol.ScanOrder, row protocol.PackedRow) scannedRow {
+	sortKey := row.GetScannedKey()
+	if order != Unordered {
+		sortKey = sortKey[min(len(sortKey), int(selection.VectorLength)):]
+	}
+	return scannedRow{Row: Row{Key: row.Key, Value: row.Value}, sortKey: sortKey}
+}
+
+// pageReads holds the reads of pages until their rows are delivered, so that a
+// query neither validates nor counts what it has only read ahead.
+type pageReads struct {
+	reads           []recordedRead
+	skippedKeyCount uint64
+}
+
+// recordPages adds pages, which have delivered rowCount rows, to the query's read set.
+func (s *scanContext) recordPages(pages *pageReads, rowCount uint64, rows []scannedRow) {
+	if reads := findReadSet(s.ctx); reads != nil {
+		reads.addReads(pages.skippedKeyCount+rowCount, countRowBytes(rows), pages.reads...)
+	}
+}
+
+func countRowBytes(rows []scannedRow) (byteCount int) {
+	for _, row := range rows {
+		byteCount += len(row.Value)
+	}
+	return byteCount
+}
+
+func (s *scanContext) newPageRequest(scan *protocol.ScanRequest) *protocol.ReadRequest {
+	reads := findReadSet(s.ctx)
+	scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil
+	return &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan, TracksChanges: reads.tracksChanges()}
+}
+
+// readPage reads one page. It returns the response, appends its rows to rows and adds it to pages.
+func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protocol.ScanRequest, spent time.Duration) ([]scannedRow, *protocol.ReadResponse, error) {
+	request := s.newPageRequest(scan)
+	op := s.client.newRetryOperation(s.ctx, spent)
+	op.isSheddable = time.Since(s.startTime) < maxSheddableScanAge
+	response, err := s.client.readInto(op, s.schema, request, &protocol.ReadResponse{})
+	if err == nil {
+		rows, err = s.decodePage(rows, pages, request, response)
+	}
+	return rows, response, err
+}
+
+func (s *scanContext) decodePage(rows []scannedRow, pages *pageReads, request *protocol.ReadRequest, response *protocol.ReadResponse) (_ []scannedRow, err error) {
+	if _, err := getResumeKey(request.Key, response.ResumeKey); err != nil {
+		return nil, err
+	}
+	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
+	addRow := func(row protocol.PackedRow) { rows = append(rows, newScannedRow(s.selection, s.order, row)) }
+	if err := protocol.VisitPackedRows(response.Rows, addRow); err != nil {
+		return nil, err
+	}
+	if findReadSet(s.ctx) != nil {
+		pages.reads = append(pages.reads, s.newPageRead(request, response))
+		pages.skippedKeyCount += countSkippedKeys(request.Scan, response)
+	}
+	return rows, nil
+}
+
+// Next returns the next row, or false at the end or after an error. The row stays valid.
+func (s *Scanner) Next() (Row, bool) {
+	for s.err == nil && (s.limit == 0 || s.returnedCount < s.limit) {
+		var next scannedRow
+		switch {
+		case len(s.stored) == 0 && s.source != nil:
+			s.fetchRows()
+			continue
+		case len(s.stored) > 0 && s.writtenKeys[string(s.stored[0].Key)]:
+			s.stored = s.stored[1:]
+			continue
+		case len(s.written) > 0 && (len(s.stored) == 0 || s.order.CompareSuffixes(s.written[0].sortKey, s.stored[0].sortKey) < 0):
+			next, s.written = s.written[0], s.written[1:]
+		case len(s.stored) > 0:
+			next, s.stored = s.stored[0], s.stored[1:]
+		default:
+			if s.list != nil {
+				s.list.isExhausted = true
+			}
+			return Row{}, false
+		}
+		if s.list != nil && !s.list.reads.IsAbandoned() {
+			s.list.rows = append(s.list.rows, next.Row)
+		}
+		s.returnedCount++
+		return next.Row, true
+	}
+	return Row{}, false
+}
+
+func (s *Scanner) fetchRows() {
+	neededCount := 0
+	if s.limit > 0 {
+		neededCount = min(s.limit-s.returnedCount, math.MaxInt32/2) + len(s.writtenKeys)
+	}
+	var isLast bool
+	if s.stored, isLast, s.err = s.source.fetchRows(neededCount); isLast {
+		s.source.close()
+		s.source = nil
+	}
+	if s.err == nil && s.memory != nil {
+		s.err = s.memory.Set(&s.charge, s.estimateMemoryBytes())
+	}
+}
+
+// Err returns the error that ended the scan, if any.
+func (s *Scanner) Err() error { return s.err }
+
+// Close stops the scan and its prefetching.
+func (s *Scanner) Close() {
+	if s.source != nil {
+		s.source.close()
+	}
+	s.source, s.stored, s.written = nil, nil, nil
+	if s.memory != nil {
+		s.memory.Release(&s.charge)
+	}
+}
+
+// Count implements Executor.
+func (c *Client) Count(ctx context.Context, scan Scan) (uint64, error) {
+	return c.countRows(ctx, nil, scan)
+}
+
+// Count implements Executor.
+func (t *Transaction) Count(ctx context.Context, scan Scan) (uint64, error) {
+	return t.client.countRows(t.trackReads(ctx), t, scan)
+}
+
+func (c *Client) countRows(ctx context.Context, transaction *Transaction, scan Scan) (rowCount uint64, err error) {
+	scan.Order, scan.Limit = Unordered, 0
+	scanner := c.newScanner(ctx, transaction, scan)
+	defer scanner.Close()
+	// The stores count, unless the transaction has replaced some of their rows.
+	source, _ := scanner.source.(*storageOrderSource)
+	if source != nil {
+		source.countsOnly = len(scanner.writtenKeys) == 0
+	}
+	for _, ok := scanner.Next(); ok; _, ok = scanner.Next() {
+		rowCount++
+	}
+	if source != nil && source.countsOnly {
+		rowCount = source.rowCount
+	}
+	return rowCount, scanner.Err()
+}

@@ -1,0 +1,66 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// orderedRange is the check of an ordered scan, and what it counts against MaxScannedKeys.
+//
+// The keys that such a scan visits depend on the partition boundaries and on the stores' caches,
+// and whether a transaction is accepted must not. So they give only an upper bound. If that
+// passes the limit, the stores count what the commit will visit.
+type orderedRange struct {
+	schema   *rowcodec.Schema
+	check    *protocol.RangeCheck
+	keyCount uint64
+	isExact  bool
+}
+
+// getMaxVectorCost bounds what the hash vectors of selection add to its validation cost.
+func getMaxVectorCost(selection *protocol.Selection) uint64 {
+	freeBytes := int(selection.VectorLength) - len(selection.Start)
+	if freeBytes > 2 {
+		return MaxScannedKeys + 1
+	}
+	return protocol.SkippedVectorCost << (8 * freeBytes)
+}
+
+// addScannedKeys counts keyCount more keys against MaxScannedKeys. They are an upper bound
+// for an extension of scanned, unless that is nil.
+func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange, keyCount uint64) error {
+	if t.size.scannedKeyCount > MaxScannedKeys {
+		return nil
+	}
+	if t.size.scannedKeyCount += keyCount; scanned != nil {
+		scanned.keyCount, scanned.isExact = scanned.keyCount+keyCount, false
+	}
+	for index := len(t.orderedRanges) - 1; index >= 0 && t.size.scannedKeyCount > MaxScannedKeys; index-- {
+		if r := t.orderedRanges[index]; !r.isExact {
+			cost, err := t.client.readValidationCost(ctx, r.schema, r.check.Selection)
+			if err != nil {
+				return err
+			}
+			t.size.scannedKeyCount, r.keyCount, r.isExact = t.size.scannedKeyCount-r.keyCount+cost, cost, true
+		}
+	}
+	return nil
+}
+
+func (c *Client) readValidationCost(
+	ctx context.Context,
+	schema *rowcodec.Schema,
+	selection *protocol.Selection,
+) (uint64, error) {
+	source := &storageOrderSource{scanContext: scanContext{ctx: detachReadSet(ctx), client: c, schema: schema}}
+	source.countsOnly, source.countsCost = true, true
+	source.selection = selection.WithRange(&protocol.ListRange{Lower: selection.Lower, Upper: selection.Upper})
+	defer source.close()
+	for {
+		if _, isLast, err := source.fetchRows(0); isLast || err != nil {
+			return source.validationCost, err
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package kvclient
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// listSource runs a descending scan with a limit as a list. Its rows need no further validation,
+// unless the query has other reads.
+//
+// The lists of a seller with several pieces share their rounds. Any other list first reads its
+// rows in pages, and is done if one response has them all.
+type listSource struct {
+	scanContext
+	limit int
+	// isOpenEnded marks a scan without a limit, whose caller filters the rows itself. It is a list
+	// if the caller stops within limit rows, and goes on as an ordered scan otherwise.
+	isOpenEnded bool
+	rest        rowSource // Set if there may be further rows.
+	op          operation // Starts with the first round.
+}
+
+func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
+	if s.rest != nil {
+		s.list.reads.dropAnchor(s.list)
+		return s.rest.fetchRows(neededCount)
+	}
+	reads := s.list.reads
+	readCount := reads.countReads()
+	l, err := s.runList()
+	if err != nil {
+		return nil, false, err
+	}
+	if l.lastPieces == nil {
+		reads.Abandon()
+	} else {
+		s.recordList(l, readCount)
+	}
+	if s.isOpenEnded && s.rest == nil && len(l.rows) == s.limit {
+		rest := &suffixOrderSource{scanContext: s.scanContext, fetchCount: 1}
+		rest.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
+		rest.selection.StartAfterSuffix(Descending, l.rows[s.limit-1].sortKey)
+		s.rest = rest
+	}
+	return l.rows, s.rest == nil, s.recordInTransaction(l.rows)
+}
+
+// recordInTransaction adds the checks for the case that the commit cannot use the list's instant.
+func (s *listSource) recordInTransaction(rows []scannedRow) error {
+	if s.transaction == nil {
+		return nil
+	}
+	for _, row := range rows { // Reading one of them again then returns the listed version.
+		if err := s.transaction.recordRead(s.schema, row.Row, rowcodec.AllColumns, false); err != nil {
+			return err
+		}
+	}
+	var frontier []byte
+	if len(rows) >= s.limit || s.rest != nil {
+		frontier = rows[len(rows)-1].sortKey
+	}
+	keyCount := uint64(len(rows))
+	if len(s.selection.Filter) > 0 {
+		keyCount = MaxScannedKeys
+	}
+	return s.recordOrderedRows(rows, frontier, keyCount)
+}
+
+func (s *listSource) close() {}
+
+// runList returns a list without lastPieces if the scan is too large to validate.
+func (s *listSource) runList() (*list, error) {
+	s.op = s.client.newOperation(s.ctx)
+	entry, err := s.client.findRoute(&s.op, s.selection.Start)
+	if err != nil {
+		return nil, err
+	}
+	l := &list{selection: s.selection, limit: s.limit}
+	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
+		if err = s.runSharedList(l); !errors.Is(err, errNeedsPages) {
+			return l, err
+		}
+	}
+	for isFirst := true; ; isFirst = false {
+		g, err := s.readPages(l)
+		if g == nil || err != nil {
+			return l, err
+		}
+		if isFirst { // Each page had a timeout of its own.
+			s.op = s.client.newOperation(s.ctx)
+		}
+		if err = s.waitForList(l, func() { go g.run() }); !errors.Is(err, errNeedsPages) {
+			return l, err
+		}
+	}
+}
+
+// waitForList calls start, which passes l to a group.
+func (s *listSource) waitForList(l *list, start func()) error {
+	// The group may still hold a canceled list when the caller reuses its buffers.
+	l.selection, l.done = s.selection.CloneVT(), make(chan error, 1)
+	s.client.lists.listCount.Inc()
+	start()
+	return l.waitForResult(&s.op)
+}
+
+// readPages finds the rows of l with an ordered scan. Unless they are the result, it returns a
+// group of its own that watches them.
+func (s *listSource) readPages(l *list) (*listGroup, error) {
+	pages := &ReadSet{client: s.client}
+	source := &suffixOrderSource{scanContext: s.scanContext, isRarelyMatched: l.isRarelyMatched}
+	source.ctx, source.transaction, source.list = pages.Attach(s.ctx), nil, nil
+	source.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
+	rowCount, byteCount, isLast := l.limit, 0, false
+	if l.scanCount > 0 {
+		rowCount = l.getWatchLimit()
+	}
+	for l.rows = nil; !isLast && len(l.rows) < rowCount; {
+		rows, isLastRound, err := source.fetchRows(rowCount - len(l.rows))
+		if err != nil {
+			return nil, err
+		}
+		if isLast = isLastRound; l.rows == nil {
+			l.rows = rows
+		} else {
+			l.rows = append(l.rows, rows...)
+		}
+		if byteCount += countRowBytes(rows); byteCount > maxQueryBytes {
+			if l.lastPieces = nil; !isLast {
+				s.rest, source.transaction = source, s.transaction
+			}
+			return nil, nil
+		}
+	}
+	switch isAbandoned := pages.IsAbandoned(); {
+	case isAbandoned && len(l.rows) < l.limit:
+		l.lastPieces = nil // A log of changes does not last as long as such a scan.
+		return nil, nil
+	case !isAbandoned && pages.hasSingleVersion():
+		page := &pages.reads[0]
+		l.lastPieces = []pieceCursor{
+			{start: s.selection.Start, end: s.selection.End, cursor: page.cursor, version: page.version},
+		}
+		l.rows, l.firstPieces = l.rows[:min(len(l.rows), l.limit)], l.lastPieces
+		return nil, nil
+	}
+	return s.newPrivateGroup(l, pages.reads, isLast)
+}
+
+// newPrivateGroup returns a group in which l watches l.rows from the cursors of pages on.
+func (s *listSource) newPrivateGroup(l *list, pages []recordedRead, isWholeRange bool) (*listGroup, error) {
+	g := s.client.newListGroup(s.schema, s.selection.CloneVT())
+	if err := g.updatePieces(); err != nil {
+		return nil, err
+	}
+	isSeeded := make([]bool, len(g.pieces))
+	for _, page := range pages {
+		index := g.findPiece(page.selection.Start)
+		for ; index < len(g.pieces) && bytes.Compare(g.pieces[index].start, page.selection.End) < 0; index++ {
+			if piece := g.pieces[index]; isSeeded[index] {
+				piece.cursor = getEarlierCursor(piece.cursor, page.cursor)
+			} else {
+				piece.cursor, isSeeded[index] = page.cursor, true
+			}
+		}
+	}
+	l.startScan()
+	isIndex := binary.BigEndian.Uint32(s.selection.Lower) != s.selection.TableId
+	g.lists, l.firstPieces, l.mayLackMovedRows = []*list{l}, g.listCursors(), isIndex && len(pages) > 0
+	var frontier []byte
+	if !isWholeRange {
+		frontier = l.rows[len(l.rows)-1].sortKey
+	}
+	l.startWatching(&g.rowTable, l.rows, frontier)
+	l.rows = nil
+	for index := range l.spare {
+		l.spare[index].Value = nil // No round checks a spare row.
+	}
+	return g, nil
+}
+
+// getEarlierCursor returns nil unless both cursors are in one log.
+func getEarlierCursor(left, right *protocol.ChangeCursor) *protocol.ChangeCursor {
+	switch {
+	case left.GetLogId() != right.GetLogId():
+		return nil
+	case left.GetPosition() < right.GetPosition():
+		return left
+	}
+	return right
+}
+
+// recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
+func (s *listSource) recordList(l *list, readCount int) {
+	selection, pieces := s.selection.WithSpan(nil, nil), l.lastPieces
+	if len(l.rows) == l.limit {
+		selection.EndAtSuffix(Descending, l.rows[l.limit-1].sortKey)
+	}
+	if s.isOpenEnded { // A row that has entered the range since is missing.
+		pieces = l.firstPieces
+	}
+	pages := make([]recordedRead, len(pieces))
+	for index, piece := range pieces {
+		pages[index] = recordedRead{
+			schema: s.schema, selection: selection.WithSpan(piece.start, piece.end),
+			version: piece.version, cursor: piece.cursor, list: s.list,
+		}
+	}
+	if len(l.rows) < l.limit || s.isOpenEnded { // The pages may be validated as ranges.
+		for _, row := range l.rows {
+			index, _ := slices.BinarySearchFunc(pages[:len(pages)-1], row.Key, func(page recordedRead, key []byte) int {
+				return bytes.Compare(page.selection.End, key)
+			})
+			pages[index].getDigest().AddRow(row.Key, row.Value)
+		}
+	}
+	s.list.reads.setAnchor(listAnchor{list: s.list, pieces: l.firstPieces, readCount: readCount})
+	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), pages...)
+}

@@ -1,0 +1,173 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const (
+	// maxPrefetchedBatches limits the partitions that a scan reads at once.
+	maxPrefetchedBatches = 16
+	// maxSparseBatches replaces it while the partitions have fewer than sparseKeyCount
+	// keys each. Round trips then take all the time.
+	maxSparseBatches = 128
+	sparseKeyCount   = 512
+	// minBatchBytes ends a batch. A selective filter takes many pages to reach it.
+	minBatchBytes = 128 << 10
+)
+
+// storageOrderSource reads several partitions ahead and delivers their rows in
+// storage order. It resumes by key, so splits and merges do not disturb it.
+type storageOrderSource struct {
+	scanContext
+	countsOnly bool
+	rowCount   uint64
+	// validationCost is the sum for the delivered batches, if countsCost.
+	countsCost     bool
+	validationCost uint64
+
+	batches     []*batch // In key order, all before selection.Start.
+	windowSize  int
+	isSparse    bool                 // The last batch read its whole span, which had few keys.
+	cancel      context.CancelFunc   // Nil until a goroutine is started.
+	recordCheck *protocol.RangeCheck // Covers the delivered batches of a transaction's scan.
+}
+
+// batch is the pages read from the start of a span.
+type batch struct {
+	selection *protocol.Selection
+	done      chan struct{} // Nil until the batch is started in a goroutine.
+
+	rows           []scannedRow
+	rowCount       uint64
+	examinedCount  uint64
+	validationCost uint64
+	digest         protocol.Digest
+	pages          pageReads
+	resumeKey      []byte
+	err            error
+}
+
+func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
+	switch {
+	case s.isSparse && s.windowSize >= maxPrefetchedBatches:
+		s.windowSize = min(s.windowSize+1, maxSparseBatches)
+	case neededCount == 0:
+		s.windowSize = maxPrefetchedBatches
+	default: // With a limit, the first partition may well be enough.
+		s.windowSize = min(max(2*s.windowSize, 1), maxPrefetchedBatches)
+	}
+	if err := s.addBatches(); err != nil {
+		return nil, false, err
+	}
+	if len(s.batches) > 1 {
+		s.startBatches(neededCount)
+	}
+	head := s.batches[0]
+	if head.done == nil {
+		s.readBatch(head, neededCount, s.countsOnly)
+	} else {
+		<-head.done
+	}
+	if s.transaction != nil && neededCount > 0 && len(head.rows) > neededCount {
+		// The rows that were read ahead depend on the boundaries, so the commit must not check them.
+		*head = batch{selection: head.selection}
+		s.readBatch(head, neededCount, s.countsOnly)
+	}
+	if head.err != nil {
+		return nil, false, head.err
+	}
+	s.rowCount, s.validationCost = s.rowCount+head.rowCount, s.validationCost+head.validationCost
+	if err := s.recordBatch(head); err != nil {
+		return nil, false, err
+	}
+	s.recordPages(&head.pages, head.rowCount, head.rows)
+	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
+	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
+		s.batches = s.batches[1:]
+	} else if s.batches[0] = (&batch{selection: head.selection.WithSpan(head.resumeKey, head.selection.End)}); neededCount == 0 {
+		s.startBatches(neededCount)
+	}
+	return head.rows, len(s.batches) == 0 && bytes.Equal(s.selection.Start, s.selection.End), nil
+}
+
+// addBatches fills the window with one batch for each cached partition.
+func (s *storageOrderSource) addBatches() error {
+	op := s.client.newOperation(s.ctx)
+	for len(s.batches) < s.windowSize && !bytes.Equal(s.selection.Start, s.selection.End) {
+		end, err := s.client.findSpanEnd(&op, s.selection.Start, s.selection.End)
+		if err != nil {
+			return err
+		}
+		s.batches = append(s.batches, &batch{selection: s.selection.WithSpan(s.selection.Start, end)})
+		s.selection.Start = end
+	}
+	return nil
+}
+
+func (s *storageOrderSource) startBatches(neededCount int) {
+	if s.cancel == nil {
+		s.ctx, s.cancel = context.WithCancel(s.ctx)
+	}
+	for _, next := range s.batches {
+		if next.done == nil {
+			next.done = make(chan struct{})
+			go func() {
+				defer close(next.done)
+				s.readBatch(next, neededCount, s.countsOnly)
+			}()
+		}
+	}
+}
+
+func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly bool) {
+	b.resumeKey = b.selection.Start
+	for byteCount := 0; byteCount < minBatchBytes && bytes.Compare(b.resumeKey, b.selection.End) < 0; {
+		scan := &protocol.ScanRequest{Selection: b.selection.WithSpan(b.resumeKey, b.selection.End), CountOnly: countsOnly, ComputeDigest: s.transaction != nil || s.countsCost}
+		if neededCount > 0 {
+			if len(b.rows) >= neededCount {
+				return
+			}
+			scan.RowLimit = uint32(neededCount - len(b.rows))
+		}
+		var response *protocol.ReadResponse
+		if b.rows, response, b.err = s.readPage(b.rows, &b.pages, scan, 0); b.err != nil {
+			return
+		}
+		b.resumeKey = response.ResumeKey
+		b.rowCount += response.RowCount
+		b.examinedCount += response.ExaminedCount
+		b.validationCost += response.ValidationCost
+		b.digest.Add(response.Digest)
+		byteCount += len(response.Rows)
+	}
+}
+
+// recordBatch extends the transaction's range check over b.
+func (s *storageOrderSource) recordBatch(b *batch) error {
+	if s.transaction == nil {
+		return nil
+	}
+	end := bytes.Clone(b.resumeKey)
+	if s.recordCheck == nil {
+		s.recordCheck = &protocol.RangeCheck{Selection: b.selection.WithSpan(b.selection.Start, end), Digest: &protocol.Digest{}}
+		s.transaction.recordRange(s.schema, s.recordCheck)
+	}
+	s.recordCheck.Selection.End = end
+	s.recordCheck.Digest.Add(&b.digest)
+	return s.transaction.addScannedKeys(s.ctx, nil, b.validationCost)
+}
+
+func (s *storageOrderSource) close() {
+	if s.cancel == nil {
+		return
+	}
+	s.cancel()
+	for _, pending := range s.batches {
+		if pending.done != nil {
+			<-pending.done
+		}
+	}
+}

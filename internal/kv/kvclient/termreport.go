@@ -1,0 +1,78 @@
+package kvclient
+
+import (
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+)
+
+const (
+	// A read waits for the follower reportTimeoutFactor times as long as for the leader, and at
+	// least minReportTimeout. It is then repeated, and the leader asks both followers.
+	reportTimeoutFactor = 4
+	minReportTimeout    = 5 * time.Millisecond
+)
+
+// reportCall asks a follower for its term while the leader reads. A linearizable read then takes one
+// round trip instead of two in sequence; see multiraft.Group.DelegateConfirmation and journal/reads.md.
+// Each read has its own, so a late report confirms no later read.
+type reportCall struct {
+	follower  *partitionmap.Store
+	startTime time.Time
+
+	// Guarded by PendingCall.mu.
+	hasEnded bool
+	report   protocol.TermReport
+}
+
+// startReportCall returns the id of the follower that it asks, or zero if the leader must ask.
+func (p *PendingCall) startReportCall() uint64 {
+	follower := p.entry.ChooseFollower(p.leader)
+	if follower == nil || p.client.GetClusterVersion() < clusterversion.V2 {
+		return 0
+	}
+	call := &reportCall{follower: follower, startTime: time.Now()}
+	p.mu.Lock()
+	p.reportCall = call
+	p.mu.Unlock()
+	request := &protocol.TermReport{PartitionId: p.entry.PartitionID}
+	p.client.config.Pool.CallAsync(follower.Address, protocol.MethodReportTerm, request, func(payload []byte, err error) {
+		p.mu.Lock()
+		if err != nil || call.report.UnmarshalVTUnsafe(payload) != nil {
+			call.report.Reset()
+		} else {
+			follower.RecordRoundTrip(time.Since(call.startTime))
+		}
+		if call.hasEnded = true; p.reportCall == call && !p.isInFlight {
+			p.unlockAndNotify()
+		} else {
+			p.mu.Unlock()
+		}
+	})
+	return follower.ID
+}
+
+// waitForReport runs under mu when the leader has answered. It returns false if no report is outstanding.
+func (p *PendingCall) waitForReport() bool {
+	if p.reportCall == nil || p.reportCall.hasEnded {
+		return false
+	}
+	elapsed := time.Since(p.startTime)
+	p.timeout = min(p.timeout, max(reportTimeoutFactor*elapsed, minReportTimeout))
+	p.timer.Reset(p.timeout - elapsed)
+	return true
+}
+
+// isConfirmed reports whether response may be used. The caller holds mu.
+func (p *PendingCall) isConfirmed(response *protocol.ReadResponse) bool {
+	required, call := response.RequiredReport, p.reportCall
+	if required == nil || call != nil && call.report.Satisfies(required) {
+		return true
+	}
+	if call != nil {
+		call.follower.RecordRoundTrip(attemptTimeout)
+	}
+	return false
+}

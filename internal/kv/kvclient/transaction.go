@@ -1,0 +1,276 @@
+package kvclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// maxCachedBytes limits the rows that a transaction keeps for repeated reads.
+const maxCachedBytes = MaxTransactionBytes
+
+// Transaction is a serializable Executor. It buffers its writes, reads them back, and
+// validates its reads in Commit; until then, the reads need not be consistent with each other.
+// With TransactionOptions.LocksRows it must end in Commit or Rollback. It is not safe for concurrent use.
+type Transaction struct {
+	*commitBuffers // Nil after Commit.
+	client         *Client
+	isPlanned      bool // work is built.
+	startedCommit  *PendingCall
+	options        TransactionOptions
+	startedRequest *protocol.LockRequest // Sent by StartInsert.
+	parent         parentInsert
+
+	rowChecks   []*protocol.RowCheck
+	reads       map[string]rowRead
+	cachedBytes int
+	rangeChecks []*protocol.RangeCheck
+	outdated    outdatedChecks
+	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
+	hasUnconfirmedRead bool
+
+	orderedRanges []*orderedRange
+	readOnlyReads *ReadSet // Nil unless SetReadOnly was called.
+
+	// The context of the Mutate call in progress, for transactionStorage.
+	ctx           context.Context
+	isBlindInsert bool
+}
+
+type rowRead struct {
+	check    *protocol.RowCheck
+	value    []byte
+	isCached bool
+	isLocked bool
+}
+
+// Savepoint is a position in a transaction's writes.
+type Savepoint int
+
+// Begin starts a transaction without contacting any store.
+func (c *Client) Begin() *Transaction {
+	buffers := c.commitBuffers.acquire()
+	buffers.evaluator.UniqueIndexesOnly, buffers.evaluator.MaintainsGlobalIndexes = true, true
+	return &Transaction{commitBuffers: buffers, client: c}
+}
+
+// RunTransaction runs body in a transaction and commits it. After a conflict
+// it repeats both, until the timeout has passed.
+func (c *Client) RunTransaction(ctx context.Context, body func(*Transaction) error) error {
+	op := c.newOperation(ctx)
+	for {
+		err := c.runAttempt(ctx, body)
+		if !errors.Is(err, errConflict) {
+			return err
+		}
+		if err := op.waitToRetry("other transactions kept changing the rows"); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) error {
+	transaction := c.Begin()
+	defer transaction.Rollback()
+	transaction.SetOptions(TransactionOptions{LocksRows: true})
+	if err := body(transaction); err != nil {
+		return err
+	}
+	return transaction.Commit(ctx)
+}
+
+// GetSavepoint returns the current position.
+func (t *Transaction) GetSavepoint() Savepoint {
+	return Savepoint(len(t.writes.Writes))
+}
+
+// RollbackTo undoes the writes after savepoint. The reads are still validated.
+func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	count := min(int(savepoint), len(t.writes.Writes))
+	for index := count; index < len(t.writes.Writes); index++ {
+		undone := &t.writes.Writes[index]
+		t.observeWrite(undone)
+		t.size.byteCount -= len(undone.Key) + len(undone.Value) + keyOverheadBytes
+	}
+	t.writes.Truncate(count)
+}
+
+// findLocal returns the value at key if the transaction has written or cached it.
+func (t *Transaction) findLocal(
+	schema *rowcodec.Schema,
+	key []byte,
+	columns rowcodec.ColumnSet,
+) (value []byte, found bool) {
+	if index := t.writes.Find(key); index >= 0 {
+		return t.observeColumns(&t.writes.Writes[index], columns), true
+	}
+	read := t.reads[string(key)]
+	if read.isCached && columns&^getCheckedColumns(read.check) != 0 {
+		setCheckedColumns(read.check, schema, read.value, columns|getCheckedColumns(read.check))
+	}
+	return read.value, read.isCached
+}
+
+// Get implements Executor.
+func (t *Transaction) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
+	return t.getColumns(ctx, schema, key, rowcodec.AllColumns)
+}
+
+// getColumns returns a row of which the commit validates only columns.
+func (t *Transaction) getColumns(
+	ctx context.Context, schema *rowcodec.Schema, key []byte, columns rowcodec.ColumnSet,
+) ([]byte, error) {
+	if err := t.upgradeIncrement(ctx, key, columns); err != nil {
+		return nil, err
+	}
+	if value, found := t.findLocal(schema, key, columns); found {
+		return value, nil
+	}
+	if t.readOnlyReads != nil {
+		rows, err := t.GetMany(ctx, schema, [][]byte{key})
+		if err != nil {
+			return nil, err
+		}
+		return rows[0], nil
+	}
+	value, err := t.client.Get(ctx, schema, key)
+	if err != nil {
+		return nil, err
+	}
+	return value, t.recordRead(schema, Row{key, value}, columns, false)
+}
+
+// GetMany implements Executor.
+func (t *Transaction) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
+	return t.getManyColumns(ctx, schema, keys, rowcodec.AllColumns)
+}
+
+func (t *Transaction) getManyColumns(
+	ctx context.Context, schema *rowcodec.Schema, keys [][]byte, columns rowcodec.ColumnSet,
+) ([][]byte, error) {
+	rows := make([][]byte, len(keys))
+	var remoteKeys [][]byte
+	var remoteIndexes []int
+	for index, key := range keys {
+		if err := t.upgradeIncrement(ctx, key, columns); err != nil {
+			return nil, err
+		}
+		var found bool
+		if rows[index], found = t.findLocal(schema, key, columns); !found {
+			remoteKeys, remoteIndexes = append(remoteKeys, key), append(remoteIndexes, index)
+		}
+	}
+	if remoteKeys == nil {
+		return rows, nil
+	}
+	values, err := t.client.GetMany(t.trackReads(ctx), schema, remoteKeys)
+	if err != nil {
+		return nil, err
+	}
+	for index, value := range values {
+		rows[remoteIndexes[index]] = value
+		if err := t.recordRead(schema, Row{remoteKeys[index], value}, columns, false); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func newRowCheck(schema *rowcodec.Schema, key []byte) *protocol.RowCheck {
+	return &protocol.RowCheck{TableId: schema.Table.Id, TableVersion: schema.Table.Version, Key: bytes.Clone(key)}
+}
+
+func getCheckedColumns(check *protocol.RowCheck) rowcodec.ColumnSet {
+	return ^rowcodec.ColumnSet(check.UnusedColumns)
+}
+
+// setCheckedColumns makes check expect the values that columns have in row.
+func setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
+	check.Digest, check.UnusedColumns = &protocol.Digest{}, uint64(^columns)
+	check.Digest.AddRow(check.Key, schema.ProjectRow(row, columns))
+}
+
+// recordRead adds a check of columns for the commit. Past the size limit it records
+// nothing, so that reading stays possible in bounded memory, and Commit fails.
+func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowcodec.ColumnSet, isLocked bool) error {
+	if earlier, ok := t.reads[string(row.Key)]; ok {
+		var digest protocol.Digest
+		checked := getCheckedColumns(earlier.check)
+		if digest.AddRow(row.Key, schema.ProjectRow(row.Value, checked)); !earlier.check.Digest.Equals(&digest) {
+			return errConflict
+		}
+		setCheckedColumns(earlier.check, schema, row.Value, checked|columns)
+		if earlier.isLocked = earlier.isLocked || isLocked; earlier.isCached {
+			earlier.value = row.Value
+		}
+		t.reads[string(row.Key)] = earlier
+		return nil
+	}
+	if t.size.addKey(len(row.Key)); t.size.byteCount > MaxTransactionBytes {
+		t.size.hasUnrecordedReads = true
+		return nil
+	}
+	read := rowRead{check: newRowCheck(schema, row.Key), isLocked: isLocked}
+	setCheckedColumns(read.check, schema, row.Value, columns)
+	if t.cachedBytes += len(row.Value); t.cachedBytes <= maxCachedBytes {
+		read.value, read.isCached = row.Value, true
+	}
+	if t.reads == nil {
+		t.reads = map[string]rowRead{}
+	}
+	t.reads[string(row.Key)], t.rowChecks, t.schemas = read, append(t.rowChecks, read.check), t.schemas.add(schema)
+	return nil
+}
+
+// recordRange adds a check for the commit, which the caller may still extend.
+func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.RangeCheck) {
+	if t.size.addKey(check.SizeVT()); t.size.byteCount > MaxTransactionBytes {
+		t.size.hasUnrecordedReads = true
+		return
+	}
+	t.rangeChecks, t.schemas = append(t.rangeChecks, check), t.schemas.add(schema)
+}
+
+// Commit validates the reads and applies the writes atomically. Whatever it
+// returns, the transaction is over, and no other method may be called.
+func (t *Transaction) Commit(ctx context.Context) error {
+	if t.commitBuffers == nil {
+		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
+	}
+	isNeeded, err := t.planCommit()
+	isNeeded = isNeeded && !t.isSerializedAtList(ctx)
+	buffers := t.commitBuffers
+	switch t.commitBuffers = nil; {
+	case t.startedCommit != nil:
+		_, err = t.startedCommit.FinishMutate(ctx)
+	case isNeeded:
+		_, err = t.client.commit(t.client.newOperation(ctx), buffers)
+	default:
+		buffers.locks.releaseAll()
+		t.client.releaseCommitBuffers(buffers)
+	}
+	if t.options.ChecksInserts && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		return errConflict // The key's lock was lost after the insert had succeeded.
+	}
+	return err
+}
+
+// planCommit builds t.work, once, and reports whether it must be sent to the stores.
+func (t *Transaction) planCommit() (isNeeded bool, err error) {
+	if !t.isPlanned {
+		if err := cmp.Or(t.size.check(), t.checkWriteVersions()); err != nil {
+			return false, err
+		}
+		t.planReplays()
+		t.dropOutdatedChecks()
+		t.work, t.isPlanned = t.buildWorkload(), true
+	}
+	// A single linearizable read is its own serialization point.
+	return len(t.work.mutations) > 0 || len(t.work.rangeChecks) > 0 || len(t.work.rowChecks) > 1 ||
+		len(t.work.rowChecks) == 1 && t.hasUnconfirmedRead, nil
+}

@@ -1,0 +1,243 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
+)
+
+// TransactionOptions select how a Transaction treats concurrent ones. With the zero value
+// it takes no locks, and a duplicate key is an error of Commit.
+type TransactionOptions struct {
+	// LocksRows makes writes and locking reads wait for their rows, from cluster version 2 on.
+	LocksRows bool
+	// ChecksInserts makes Mutate report a duplicate key.
+	ChecksInserts bool
+	// IsReadCommitted lets a locked row replace an earlier read of it without a lock.
+	IsReadCommitted bool
+	// PipelinesLocks passes a lock on when its holder's commit starts, to transactions that also set it.
+	// That takes the log write out of a hot row's critical path. It is off by default because a locking
+	// read can then return a row whose commit a fault aborts; the reader's commit fails. Turn it on if
+	// the application acts on nothing that it read until COMMIT succeeds. See journal/row-locks.md.
+	PipelinesLocks bool
+}
+
+// SetOptions applies to the following calls.
+func (t *Transaction) SetOptions(options TransactionOptions) {
+	options.LocksRows = options.LocksRows && t.client.GetClusterVersion() >= clusterversion.V2
+	t.options = options
+}
+
+// Rollback discards the writes and releases the locks. It does nothing after Commit.
+func (t *Transaction) Rollback() {
+	if t.commitBuffers != nil {
+		t.locks.releaseAll()
+		t.locks = nil
+	}
+}
+
+func (b *commitBuffers) getLocks(client *Client) *lockSet {
+	if b.locks == nil {
+		b.locks = client.newLockSet()
+	}
+	return b.locks
+}
+
+// lockPurpose says what the transaction does with a row after it has locked it.
+type lockPurpose uint8
+
+const (
+	// forRead returns the row to the client, or evaluates a mutation on it.
+	forRead lockPurpose = iota
+	// forScan reads the row from the stores again, so its last write must be applied.
+	forScan
+	// forInsert expects no row. An outdated answer causes a conflict, so it needs no quorum.
+	forInsert
+)
+
+func newLockRequest(schema *rowcodec.Schema, mode protocol.LockMode, purpose lockPurpose) *protocol.LockRequest {
+	return &protocol.LockRequest{
+		TableId: schema.Table.Id, TableVersion: schema.Table.Version, Mode: mode,
+		AcceptsProposed: purpose == forRead, ConfirmsLeadership: purpose != forInsert,
+	}
+}
+
+// acquireRows locks the keys that the transaction has not yet locked as request demands,
+// as far as MaxLockCount and policy allow, and returns their rows.
+func (t *Transaction) acquireRows(
+	ctx context.Context, schema *rowcodec.Schema, request *protocol.LockRequest, policy WaitPolicy, keys ...[]byte,
+) (rows []Row, err error) {
+	request.Keys, request.AcceptsProposed = request.Keys[:0], request.AcceptsProposed && t.options.PipelinesLocks
+	for _, key := range keys {
+		lock := t.locks.findLock(key)
+		if !lock.includes(request.Mode, request.AcceptsProposed) &&
+			(lock.isHeld || t.locks.countLocks()+len(request.Keys) < MaxLockCount) {
+			request.Keys = append(request.Keys, key)
+		}
+	}
+	slices.SortFunc(request.Keys, bytes.Compare)
+	if request.Keys = slices.CompactFunc(request.Keys, bytes.Equal); len(request.Keys) == 0 {
+		return nil, nil
+	}
+	if t.locks == nil && request.Mode != rowlock.Shared {
+		if err := t.client.waitForWriteWindow(ctx, request.Keys[0]); err != nil {
+			return nil, err
+		}
+	}
+	if t.readOnlyReads != nil {
+		t.readOnlyReads.Abandon() // It does not record these rows.
+	}
+	t.getLocks(t.client).isPipelined = t.options.PipelinesLocks
+	outcomes, err := t.locks.acquireKeys(ctx, request, policy, hashvector.GetVectorLength(schema.Table.Layout))
+	if err != nil {
+		return nil, err
+	}
+	var unreadKeys [][]byte
+	for index, outcome := range outcomes {
+		t.hasUnconfirmedRead = t.hasUnconfirmedRead || outcome.GetIsProposed() || !request.ConfirmsLeadership
+		switch key := request.Keys[index]; {
+		case isRefused(outcome):
+		case !outcome.HasRow:
+			unreadKeys = append(unreadKeys, key)
+		case len(outcome.Row) == 0:
+			rows = append(rows, Row{Key: key})
+		default:
+			rows = append(rows, Row{key, outcome.Row})
+		}
+	}
+	if unreadKeys == nil {
+		return rows, nil
+	}
+	values, err := t.client.GetMany(ctx, schema, unreadKeys)
+	for index, value := range values {
+		rows = append(rows, Row{unreadKeys[index], value})
+	}
+	return rows, err
+}
+
+// waitForWriteWindow holds or refuses a transaction's first lock while a write to key would be held
+// or refused. An overloaded store would otherwise lock and release a row for each commit that it sheds.
+// The lock request itself stays outside the window, because its wait is not load.
+func (c *Client) waitForWriteWindow(ctx context.Context, key []byte) error {
+	if entry := c.routes.Find(key); entry == nil || hasRoom(&entry.Windows.Writes) {
+		return nil
+	}
+	e := exchange{client: c, key: key, request: (*protocol.WriteRequest)(nil)}
+	err := e.enterWindow(new(c.newSheddableOperation(ctx)))
+	if err == nil {
+		e.window.Leave(admission.Unanswered)
+	}
+	return err
+}
+
+func hasRoom(window *admission.Window) bool {
+	isEntered := window.TryEnter()
+	if isEntered {
+		window.Leave(admission.Unanswered)
+	}
+	return isEntered
+}
+
+// lockRows is acquireRows that records the rows as read, so that Get finds them.
+func (t *Transaction) lockRows(
+	ctx context.Context, schema *rowcodec.Schema, request *protocol.LockRequest, policy WaitPolicy, keys ...[]byte,
+) error {
+	for _, key := range keys {
+		if err := t.upgradeIncrement(ctx, key, rowcodec.AllColumns); err != nil {
+			return err
+		}
+	}
+	rows, err := t.acquireRows(ctx, schema, request, policy, keys...)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		err = t.recordLockedRead(schema, rows[index], false)
+	}
+	return err
+}
+
+// recordLockedRead records row, which may differ from an earlier read of it. That is a conflict,
+// with two exceptions for a read without a lock: READ COMMITTED forgets it, and if the row is
+// the duplicate of an insert, the client gets error 1062 first.
+func (t *Transaction) recordLockedRead(schema *rowcodec.Schema, row Row, isDuplicate bool) error {
+	if t.writes.Find(row.Key) >= 0 {
+		return nil
+	}
+	earlier, wasRead := t.reads[string(row.Key)]
+	if wasRead && !earlier.isLocked && (t.options.IsReadCommitted || isDuplicate && earlier.check.Digest.Equals(nil)) {
+		delete(t.reads, string(row.Key))
+		t.outdated.rowChecks = append(t.outdated.rowChecks, earlier.check)
+	}
+	return t.recordRead(schema, row, rowcodec.AllColumns, true)
+}
+
+// outdatedChecks are the checks of reads that the client has since seen to be outdated. An ORM's
+// "find or create" reads no row, fails to insert it, reads it again and commits.
+type outdatedChecks struct {
+	rowChecks   []*protocol.RowCheck
+	rangeChecks []*protocol.RangeCheck
+}
+
+// markEmptyScansOutdated follows a duplicate key in the table of schema.
+func (t *Transaction) markEmptyScansOutdated(schema *rowcodec.Schema, key []byte) {
+	for _, check := range t.rangeChecks {
+		if selection := check.Selection; selection.TableId == schema.Table.Id && check.Digest.Equals(nil) &&
+			bytes.Compare(selection.Start, key) <= 0 && bytes.Compare(key, selection.End) < 0 {
+			t.outdated.rangeChecks = append(t.outdated.rangeChecks, check)
+		}
+	}
+}
+
+// dropOutdatedChecks keeps them for a serializable transaction that writes, which then fails.
+func (t *Transaction) dropOutdatedChecks() {
+	if t.options.IsReadCommitted || len(t.writes.Writes) == 0 {
+		t.rowChecks = deleteElements(t.rowChecks, t.outdated.rowChecks)
+		t.rangeChecks = deleteElements(t.rangeChecks, t.outdated.rangeChecks)
+	}
+}
+
+func deleteElements[Element comparable](elements, deleted []Element) []Element {
+	if len(deleted) == 0 {
+		return elements
+	}
+	isDeleted := make(map[Element]bool, len(deleted))
+	for _, element := range deleted {
+		isDeleted[element] = true
+	}
+	return slices.DeleteFunc(elements, func(element Element) bool { return isDeleted[element] })
+}
+
+// lockMutations locks and reads the rows of mutations, and the unique index entries of inserts.
+func (t *Transaction) lockMutations(ctx context.Context, mutations []Mutation) error {
+	if len(mutations) == 1 && mutations[0].Kind == Update {
+		if isLocked, err := t.lockIncrement(ctx, &mutations[0]); isLocked || err != nil {
+			return err
+		}
+	}
+	for isLocked, index := make([]bool, len(mutations)), 0; index >= 0; index = slices.Index(isLocked, false) {
+		var keys [][]byte
+		schema, isInsert := mutations[index].Schema, mutations[index].Kind == Insert
+		for ; index < len(mutations); index++ {
+			if m := &mutations[index]; m.Schema == schema && isInsert == (m.Kind == Insert) {
+				if keys, isLocked[index] = append(keys, m.Key), true; isInsert {
+					keys = t.evaluator.AppendUniqueKeys(keys, m)
+				}
+			}
+		}
+		var err error
+		if !isInsert {
+			err = t.lockRows(ctx, schema, newLockRequest(schema, rowlock.Exclusive, forRead), Wait, keys...)
+		} else if t.options.ChecksInserts {
+			err = t.lockInsertedKeys(ctx, schema, keys)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.lockInsertedEntries(ctx, mutations)
+}

@@ -1,0 +1,279 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
+)
+
+// maxLockingScanAttempts limits the repetitions of a scan whose rows change before they are locked.
+const maxLockingScanAttempts = 1000
+
+// minCandidateCount rows are read first by a scan with SkipLocked; each later read takes twice as many.
+const minCandidateCount = 32
+
+var errNoRowLocks error = sqlerror.New(sqlerror.NotSupported,
+	"SKIP LOCKED requires cluster version 2; finish the upgrade of all nodes")
+
+// ReadLock is the locking clause of a query.
+type ReadLock uint8
+
+// The locking clauses.
+const (
+	NoLock ReadLock = iota
+	ForShare
+	ForUpdate
+)
+
+// ReadOptions describe how a statement reads one table.
+type ReadOptions struct {
+	Lock   ReadLock
+	Policy WaitPolicy
+	// UnusedColumns are not validated in the rows that are read by key. The caller must ignore their values.
+	UnusedColumns rowcodec.ColumnSet
+}
+
+// reader is a Transaction whose reads follow options.
+type reader struct {
+	*Transaction
+	ReadOptions
+}
+
+// NewReader returns the transaction as an Executor whose reads follow options.
+func (t *Transaction) NewReader(options ReadOptions) Executor {
+	if options == (ReadOptions{}) || !t.options.LocksRows && options.Policy != SkipLocked {
+		return t
+	}
+	return &reader{t, options}
+}
+
+func (r *reader) newRequest(schema *rowcodec.Schema, purpose lockPurpose) *protocol.LockRequest {
+	if r.Lock == ForShare {
+		return newLockRequest(schema, rowlock.Shared, purpose)
+	}
+	return newLockRequest(schema, rowlock.Exclusive, purpose)
+}
+
+// Get implements Executor.
+func (r *reader) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
+	if r.Lock == NoLock {
+		return r.getColumns(ctx, schema, key, ^r.UnusedColumns)
+	}
+	rows, err := r.GetMany(ctx, schema, [][]byte{key})
+	if err != nil {
+		return nil, err
+	}
+	return rows[0], nil
+}
+
+// GetMany implements Executor. A skipped row is absent.
+func (r *reader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
+	if r.Lock == NoLock {
+		return r.getManyColumns(ctx, schema, keys, ^r.UnusedColumns)
+	} else if !r.options.LocksRows {
+		return nil, errNoRowLocks
+	}
+	request := r.newRequest(schema, forRead)
+	if err := r.lockRows(ctx, schema, request, r.Policy, keys...); err != nil {
+		return nil, err
+	}
+	if r.Policy != SkipLocked {
+		return r.Transaction.GetMany(ctx, schema, keys)
+	}
+	if r.locks.countLocks() >= MaxLockCount {
+		return nil, sqlerror.New(
+			sqlerror.TransactionTooLarge,
+			"SKIP LOCKED has reached the limit of %d locks",
+			MaxLockCount,
+		)
+	}
+	rows := make([][]byte, len(keys))
+	for index, key := range keys {
+		if r.locks.findLock(key).includes(request.Mode, true) {
+			var err error
+			if rows[index], err = r.Transaction.Get(ctx, schema, key); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return rows, nil
+}
+
+// Scan implements Executor. It locks the rows that it selects, but not the gaps between them.
+func (r *reader) Scan(ctx context.Context, scan Scan) *Scanner {
+	switch {
+	case r.Lock == NoLock:
+		return r.Transaction.Scan(ctx, scan)
+	case r.Policy == SkipLocked:
+		return &Scanner{order: scan.Order, limit: scan.Limit, source: r.newUnlockedRowSource(ctx, scan)}
+	}
+	mark := r.markScans()
+	for range maxLockingScanAttempts {
+		rows, isComplete, err := r.collectRows(ctx, scan)
+		isCurrent := false
+		if err == nil {
+			isCurrent, err = r.lockScannedRows(ctx, scan.Schema, rows)
+		}
+		if isComplete && isCurrent {
+			return &Scanner{order: scan.Order, stored: rows}
+		}
+		// The client has seen none of these rows.
+		if r.forgetScans(mark); err != nil {
+			return &Scanner{err: err}
+		} else if !isComplete {
+			break
+		}
+	}
+	return r.Transaction.Scan(ctx, scan)
+}
+
+// scanMark is a position in the scans that a transaction has recorded.
+type scanMark struct {
+	checkCount, orderedCount int
+	keyCount                 uint64
+}
+
+func (t *Transaction) markScans() scanMark {
+	return scanMark{len(t.rangeChecks), len(t.orderedRanges), t.size.scannedKeyCount}
+}
+
+// forgetScans removes the scans after mark from validation.
+func (t *Transaction) forgetScans(mark scanMark) {
+	t.rangeChecks, t.orderedRanges = t.rangeChecks[:mark.checkCount], t.orderedRanges[:mark.orderedCount]
+	t.size.scannedKeyCount = mark.keyCount
+}
+
+// collectRows returns the first rows of scan that a transaction can lock and hold in memory.
+func (r *reader) collectRows(ctx context.Context, scan Scan) (rows []scannedRow, isComplete bool, err error) {
+	scanner, byteCount := r.Transaction.Scan(ctx, scan), 0
+	defer scanner.Close()
+	for len(rows) < MaxLockCount && byteCount < maxCachedBytes {
+		row, hasRow := scanner.Next()
+		if !hasRow {
+			return rows, true, scanner.Err()
+		}
+		rows, byteCount = append(rows, scannedRow{Row: row}), byteCount+len(row.Value)
+	}
+	return rows, false, nil
+}
+
+// lockScannedRows reports whether the rows were locked without a wait and are unchanged.
+func (r *reader) lockScannedRows(ctx context.Context, schema *rowcodec.Schema, scanned []scannedRow) (bool, error) {
+	keys, values := make([][]byte, len(scanned)), make(map[string][]byte, len(scanned))
+	for index, row := range scanned {
+		keys[index], values[string(row.Key)] = row.Key, row.Value
+	}
+	request := r.newRequest(schema, forScan)
+	request.ConfirmsLeadership = false // The scan has.
+	waitCount := r.getLocks(r.client).waitCount
+	locked, err := r.acquireRows(ctx, schema, request, r.Policy, keys...)
+	for index := 0; index < len(locked) && err == nil; index++ {
+		err = r.recordLockedRead(schema, locked[index], false)
+	}
+	return err == nil && !slices.ContainsFunc(locked, func(row Row) bool {
+		return !bytes.Equal(row.Value, values[string(row.Key)]) || r.locks.waitCount != waitCount
+	}), err
+}
+
+// Count implements Executor.
+func (r *reader) Count(ctx context.Context, scan Scan) (rowCount uint64, err error) {
+	if r.Lock == NoLock {
+		return r.Transaction.Count(ctx, scan)
+	}
+	scan.Order, scan.Limit = Unordered, 0
+	scanner := r.Scan(ctx, scan)
+	defer scanner.Close()
+	for _, hasRow := scanner.Next(); hasRow; _, hasRow = scanner.Next() {
+		rowCount++
+	}
+	return rowCount, scanner.Err()
+}
+
+// prepareScan makes the stores' rows agree with what the transaction knows of the locked rows in
+// the scanned hash vectors. Otherwise the scan would record rows that are about to change.
+func (t *Transaction) prepareScan(ctx context.Context, scan Scan) error {
+	table := scan.Schema.Table
+	for index := range t.locks.countLocks() {
+		key, lock := t.locks.locks.Writes[index].Key, t.locks.locks.Writes[index].Annotation
+		if !lock.isProposed && lock.mode != rowlock.Increment || !bytes.HasPrefix(key, scan.Range.Prefix) {
+			continue
+		}
+		if id, _ := rowcodec.GetIndexID(table.Layout, key); id == table.Id {
+			if lock.mode == rowlock.Increment {
+				lock.mode = rowlock.Exclusive
+			}
+			if err := t.lockRows(ctx, scan.Schema, newLockRequest(scan.Schema, lock.mode, forScan), Wait, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unlockedRowSource delivers the rows of a scan that it can lock without a wait. As in MySQL, that
+// is no consistent view of the range: the commit validates only the delivered rows.
+type unlockedRowSource struct {
+	*reader
+	ctx        context.Context
+	scan       Scan
+	candidates *Scanner
+}
+
+func (r *reader) newUnlockedRowSource(ctx context.Context, scan Scan) *unlockedRowSource {
+	scan.Limit = 0
+	return &unlockedRowSource{reader: r, ctx: ctx, scan: scan, candidates: r.Transaction.Scan(ctx, scan)}
+}
+
+// fetchRows locks no more rows than the caller takes: one at a time if it has no limit.
+func (s *unlockedRowSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
+	var keys [][]byte
+	mark := s.markScans()
+	for len(keys) < min(max(neededCount, 1), maxKeysPerRead) && !isLast {
+		if c := s.candidates; c.returnedCount == c.limit { // The limit sizes the next read.
+			c.limit = 2*c.limit + minCandidateCount
+		}
+		row, hasRow := s.candidates.Next()
+		if isLast = !hasRow; hasRow {
+			keys = append(keys, row.Key)
+		}
+	}
+	s.forgetScans(mark)
+	if err := s.candidates.Err(); err != nil {
+		return nil, false, err
+	}
+	values, err := s.GetMany(s.ctx, s.scan.Schema, keys)
+	for index := 0; index < len(values) && err == nil; index++ {
+		var isSelected bool
+		if isSelected, err = s.selectsRow(values[index]); isSelected {
+			rows = append(rows, scannedRow{Row: Row{keys[index], values[index]}})
+		}
+	}
+	return rows, isLast, err
+}
+
+// selectsRow reports whether the current value of a candidate is still in the scan.
+func (s *unlockedRowSource) selectsRow(row []byte) (bool, error) {
+	if row == nil {
+		return false, nil
+	}
+	schema, bounds := s.scan.Schema, s.scan.Range
+	values, err := schema.DecodeRow(nil, row)
+	if err != nil {
+		return false, err
+	}
+	key, _ := schema.AppendIndexKey(nil, schema.FindIndex(binary.BigEndian.Uint32(bounds.Lower)), values)
+	if suffix := key[hashvector.GetVectorLength(schema.Table.Layout):]; bytes.Compare(suffix, bounds.Lower) < 0 ||
+		bytes.Compare(suffix, bounds.Upper) >= 0 {
+		return false, nil
+	}
+	return s.expressions.Match(schema, s.scan.Filter, row)
+}
+
+func (s *unlockedRowSource) close() { s.candidates.Close() }

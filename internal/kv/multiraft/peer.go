@@ -1,0 +1,273 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	// peerTimeout is how long a silent store counts as live.
+	peerTimeout = 800 * time.Millisecond
+	// unreachableTimeout replaces peerTimeout once connections to a store fail, or the
+	// store reports itself unhealthy, which it does only after a timeout of its own.
+	unreachableTimeout = 300 * time.Millisecond
+	// stallTimeout is how long one log write may take before the store reports
+	// itself unhealthy, so that its followers elect other leaders.
+	stallTimeout = peerTimeout
+	// peerRetention is how long a store that shares no group is remembered.
+	peerRetention = 5 * time.Second
+)
+
+// peer is another store. Its fields are guarded by Node.mu, except as noted.
+type peer struct {
+	storeID uint64 // Immutable.
+	address string // Immutable.
+
+	groupCount   int // Groups whose descriptor includes the store.
+	bootID       uint64
+	lastHeard    time.Time
+	lastHealthy  time.Time
+	lastRequired time.Time // When it last asked for heartbeats, or was in use.
+	unreachable  bool      // The last send failed.
+	// live requires traffic in both directions, so that a one-way cut looks the
+	// same from both sides.
+	live bool
+
+	lineage peerLineage
+	dirty   bool
+	output  protocol.RaftBatch
+	pages   pageQueue
+
+	performance peerPerformance
+	confirms    confirmQueue // Guarded by readConfirmer.mu.
+}
+
+// getPeer returns the peer for a store. A new peer starts as live.
+func (n *Node) getPeer(storeID uint64, address string) *peer {
+	p := n.peers[storeID]
+	if p == nil {
+		now := time.Now()
+		p = &peer{storeID: storeID, address: address, live: true, lastHeard: now, lastHealthy: now, lastRequired: now}
+		p.pages.peer, n.peers[storeID] = p, p
+	}
+	return p
+}
+
+func (n *Node) markPeerDirty(p *peer) {
+	if !p.dirty {
+		p.dirty = true
+		n.dirtyPeers = append(n.dirtyPeers, p)
+	}
+}
+
+func (n *Node) sendNotice(p *peer, notice *protocol.RaftNotice) {
+	p.output.Notices = append(p.output.Notices, notice)
+	n.markPeerDirty(p)
+}
+
+// appendMessage queues m for p and returns its wire form. The wire structs are
+// reused from one batch to the next.
+func (n *Node) appendMessage(p *peer, partitionID uint64, m *raftpb.Message) *protocol.RaftMessage {
+	var wire *protocol.RaftMessage
+	p.output.Messages, wire = extendWithReuse(p.output.Messages)
+	*wire = protocol.RaftMessage{
+		PartitionId: partitionID, Type: int32(m.GetType()), To: m.GetTo(), From: m.GetFrom(),
+		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context, Entries: wire.Entries[:0],
+	}
+	for _, entry := range m.Entries {
+		var wireEntry *protocol.RaftEntry
+		wire.Entries, wireEntry = extendWithReuse(wire.Entries)
+		*wireEntry = protocol.RaftEntry{Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.Data}
+	}
+	n.markPeerDirty(p)
+	return wire
+}
+
+func extendWithReuse[T any](values []*T) ([]*T, *T) {
+	index := len(values)
+	values = slices.Grow(values, 1)[:index+1]
+	if values[index] == nil {
+		values[index] = new(T)
+	}
+	return values, values[index]
+}
+
+// decodeMessage returns a raftpb.Message whose fields point into wire.
+func decodeMessage(wire *protocol.RaftMessage) *raftpb.Message {
+	m := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&wire.Type), To: &wire.To, From: &wire.From,
+		Term: &wire.Term, LogTerm: &wire.LogTerm, Index: &wire.Index, Commit: &wire.Commit,
+		Reject: &wire.Reject, RejectHint: &wire.RejectHint, Context: wire.Context,
+	}
+	if len(wire.Entries) > 0 {
+		m.Entries = make([]*raftpb.Entry, len(wire.Entries))
+		for index, entry := range wire.Entries {
+			m.Entries[index] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data}
+		}
+	}
+	return m
+}
+
+// maxBatchPayloadBytes keeps a batch below the transport's frame limit.
+const maxBatchPayloadBytes = 8 << 20
+
+func (n *Node) sendBatch(p *peer) {
+	batch, identity := &p.output, n.config.Identity
+	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
+	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
+	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
+	batch.HeartbeatsRequired = p.groupCount > 0
+	n.lineage.completeBatch(&p.lineage, batch)
+	n.stampBatch(p)
+
+	messages := batch.Messages
+	for rest := messages; ; {
+		count := 0
+		for payloadBytes := 0; count < len(rest) && payloadBytes < maxBatchPayloadBytes; count++ {
+			for _, entry := range rest[count].Entries {
+				payloadBytes += len(entry.Data)
+			}
+		}
+		batch.Messages, rest = rest[:count], rest[count:]
+		p.unreachable = !n.pool.Send(p.address, protocol.MethodRaft, batch)
+		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
+		if len(rest) == 0 {
+			break
+		}
+	}
+	for _, message := range messages {
+		for _, entry := range message.Entries {
+			entry.Data = nil
+		}
+	}
+	batch.Messages = messages[:0]
+	p.dirty = false
+	if p.unreachable && p.live {
+		n.ticks.requestTick()
+	}
+}
+
+func (n *Node) sendHeartbeats() {
+	n.mu.Lock()
+	defer n.unlock()
+	if n.halted {
+		return
+	}
+	peers := slices.SortedFunc(maps.Values(n.peers), func(a, b *peer) int { return cmp.Compare(a.storeID, b.storeID) })
+	n.endPerformancePeriod(peers)
+	for _, p := range peers {
+		n.markPeerDirty(p)
+	}
+}
+
+// hearPeer records the arrival of batch from p.
+func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
+	now := time.Now()
+	if now.Sub(p.lastHeard) >= peerTimeout || p.bootID != batch.FromBootId {
+		n.markPeerDirty(p) // Tells it at once that it is heard.
+	}
+	if n.lineage.receiveBatch(&p.lineage, batch) {
+		n.markPeerDirty(p)
+	}
+	p.lastHeard = now
+	n.measureBatch(p, batch, now)
+	n.logReader.wakeIfWaiting(&p.pages)
+	if batch.HeartbeatsRequired {
+		p.lastRequired = now
+	}
+	if batch.Healthy {
+		p.lastHealthy = now
+	}
+	restarted := p.bootID != 0 && p.bootID != batch.FromBootId
+	p.bootID = batch.FromBootId
+	if restarted || (batch.Healthy && !p.live) {
+		p.live = p.live || batch.Healthy
+		n.rejoin.extendDeadline(now)
+		n.notifyGroups(p, restarted)
+	}
+}
+
+func (n *Node) tickPeers(now time.Time) {
+	// After a pause of this process, the peers' heartbeats are still unread.
+	paused := now.Sub(n.lastTick) > peerTimeout/2
+	if paused {
+		n.rejoin.extendDeadline(now)
+	}
+	stalled := !paused && !n.logWriteStart.IsZero() && now.Sub(n.logWriteStart) > stallTimeout
+	if n.stalled.Swap(stalled) != stalled {
+		n.logAfterUnlock(slog.LevelWarn, "log write progress changed", "stalled", stalled)
+		for _, g := range n.listGroups() {
+			g.wake()
+		}
+	}
+	for _, storeID := range slices.Sorted(maps.Keys(n.peers)) {
+		p := n.peers[storeID]
+		if p.groupCount > 0 {
+			p.lastRequired = now
+		} else if now.Sub(p.lastRequired) > peerRetention {
+			delete(n.peers, storeID)
+			continue
+		}
+		timeout := peerTimeout
+		if p.unreachable || p.lastHeard.After(p.lastHealthy) {
+			timeout = unreachableTimeout
+		}
+		if p.live && !paused && now.Sub(p.lastHealthy) > timeout {
+			p.live = false
+			n.notifyGroups(p, false)
+		}
+		if p.live && now.Sub(p.lastHealthy) > timeout-heartbeatInterval {
+			n.ticks.requestTick()
+		}
+	}
+}
+
+// notifyGroups wakes the groups that include p after its liveness or boot id changed.
+func (n *Node) notifyGroups(p *peer, restarted bool) {
+	if p.groupCount > 0 {
+		n.logAfterUnlock(slog.LevelInfo, "peer changed", "peer", p.storeID, "live", p.live, "restarted", restarted)
+	}
+	for _, g := range n.listGroups() {
+		members := g.members
+		if g.newcomer != nil { // It may be the leader.
+			members = append(slices.Clip(members), g.newcomer)
+		}
+		for _, m := range members {
+			if m.peer != p {
+				continue
+			}
+			if restarted {
+				m.applied = 0
+			}
+			// A delayed heartbeat can make a dead store live again, but must not restore its leadership.
+			if restarted || !p.live {
+				g.forgetLeader(m.ReplicaId)
+			}
+			g.wake()
+		}
+	}
+}
+
+// logAfterUnlock postpones a log record, because its file may be on a slow disk.
+func (n *Node) logAfterUnlock(level slog.Level, message string, attributes ...any) {
+	n.callbacks = append(n.callbacks, func() { n.config.Logger.Log(context.Background(), level, message, attributes...) })
+}
+
+// IsStoreLive reports whether a store that shares a group with this one is live.
+func (n *Node) IsStoreLive(storeID uint64) bool {
+	n.mu.Lock()
+	defer n.unlock()
+	p := n.peers[storeID]
+	return p == nil || (p.live && p.bootID != 0) // After a start, a dead peer is presumed live but is never heard.
+}

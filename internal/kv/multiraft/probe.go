@@ -1,0 +1,238 @@
+package multiraft
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
+)
+
+// MustChildRecover reports whether the children of the split at index need
+// GroupConfig.Recover.
+func (g *Group) MustChildRecover(index uint64) bool {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	return g.recovery.mustChildRecover(index)
+}
+
+// PrepareSplit must precede AddGroup for the children of the split at index.
+func (g *Group) PrepareSplit(index uint64, childIDs []uint64) {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	g.node.lineage.inheritClaim(g.id, index, childIDs)
+}
+
+// ForgetStores stops waiting for reports from stores that are gone for good.
+func (n *Node) ForgetStores(storeIDs []uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	for _, storeID := range storeIDs {
+		if n.forgotten[storeID] {
+			continue
+		}
+		n.forgotten[storeID] = true
+		for _, g := range n.listGroups() {
+			g.recovery.discardWitness()
+			if g.partition.FindReplicaOnStore(storeID) != nil {
+				g.setMembers(g.partition)
+				g.wake()
+			}
+		}
+	}
+}
+
+// ReceiveWitnesses delivers the answers to Host.RequestWitness.
+func (n *Node) ReceiveWitnesses(witnesses []*protocol.MembershipWitness) {
+	n.mu.Lock()
+	defer n.unlock()
+	for _, witness := range witnesses {
+		if g := n.groups[witness.PartitionId]; g != nil && g.recovery.waiting {
+			g.executeRecovery(g.recovery.receiveWitness(g.getLocalState(), witness.CloneVT(), time.Now()))
+		} else if g != nil && witness.Substitution != nil {
+			g.receiveGrant(witness.Substitution)
+		}
+	}
+}
+
+func (g *Group) getLocalState() localState {
+	return localState{g.partition, g.pendingPartitions, entryID{g.storage.lastTerm, g.storage.lastIndex}}
+}
+
+func (g *Group) startRecovery() {
+	now, marker := time.Now(), g.node.lineage.marker
+	claim := marker.GetReplica(g.id)
+	g.recovery = newRecovery(recoveryConfig{
+		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now,
+		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.loadedGeneration),
+		claim: claim, hasLostRecords: claim.ReplicaID == 0 && marker.HasLostRecords(),
+	})
+	g.tickRecovery(now)
+}
+
+// tickRecovery reports whether recovery is still active.
+func (g *Group) tickRecovery(now time.Time) bool {
+	if g.recovery.isActive() {
+		g.executeRecovery(g.recovery.tick(g.getLocalState(), now))
+	}
+	return g.recovery.isActive()
+}
+
+func (g *Group) receiveReport(p *peer, report *protocol.RaftNotice) {
+	if g.recovery.isActive() {
+		g.executeRecovery(g.recovery.receiveReport(g.getLocalState(), p.storeID, report, time.Now()))
+	}
+}
+
+func (g *Group) executeRecovery(actions recoveryActions) {
+	if actions.shouldProbe {
+		g.sendProbes()
+	}
+	if actions.hasLostEntries {
+		g.node.config.Logger.Error("the only voter lacks committed entries and does not serve; its disk is an old copy",
+			"partition", g.id, "last_index", g.lastQueued.index)
+	}
+	if actions.hasEndedWait {
+		g.raiseTerm(g.recovery.floorTerm)
+		g.electionDeadline = time.Now().Add(time.Duration(1+g.getElectionRank()) * electionStagger)
+		g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, g.recovery.floorTerm)
+		g.wake()
+	}
+	if actions.hasEndedWait && !actions.isClaimConfirmed {
+		g.node.lineage.deleteClaim(g.id)
+	}
+	if actions.hasFinished {
+		g.addClaim()
+	}
+}
+
+func (g *Group) addClaim() {
+	g.node.lineage.addClaim(g.id, restartmarker.Replica{
+		ReplicaID: g.replicaID, FloorTerm: g.recovery.floorTerm, InheritIndex: g.recovery.inheritIndex,
+	})
+}
+
+func (g *Group) sendProbes() {
+	n, local := g.node, g.getLocalState()
+	for _, replica := range g.recovery.listProbeTargets(local) {
+		n.sendNotice(n.getPeer(replica.StoreId, replica.Address), &protocol.RaftNotice{
+			PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PROBE, To: replica.ReplicaId, From: g.replicaID,
+			Term: g.recovery.fenceTerm, BootId: n.bootID,
+		})
+	}
+	if g.recovery.needsWitness(local) {
+		g.requestWitness(nil)
+	}
+}
+
+func (g *Group) requestWitness(substitution *protocol.Substitution) {
+	n, query := g.node, &protocol.WitnessQuery{Partition: g.partition, Substitution: substitution}
+	n.callbacks = append(n.callbacks, func() { n.config.Host.RequestWitness(query) })
+}
+
+// answerProbe reports what this store knows of a partition. Replicas that are
+// waiting answer too, so that a restart of all stores recovers unattended.
+func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
+	report := &protocol.RaftNotice{
+		PartitionId: probe.PartitionId, Kind: protocol.NoticeKind_NOTICE_REPORT, To: probe.From, BootId: probe.BootId,
+		Unverified: true, LineageConfirmed: p.lineage.isRecorded,
+	}
+	if g := n.groups[probe.PartitionId]; g != nil {
+		g.raiseTerm(probe.Term)
+		g.processReady()
+		// An idle leader believes that the prober is up to date, and an old descriptor
+		// may not name this replica, so that no ping of the prober reaches it.
+		g.sendHeartbeats()
+		report.From, report.Term, report.Unverified = g.replicaID, g.hardState.Term, g.recovery.isActive()
+		report.LogTerm, report.Index, report.CommitIndex = g.lastQueued.term, g.lastQueued.index, g.hardState.Commit
+		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
+	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
+		// The log is an orphan: its state machine is being replaced or destroyed, was lost, or
+		// awaits the replay of a split. If it is the longest log, no leader can be elected
+		// until it has a state machine again, so the prober must offer a snapshot.
+		n.reportMissing(p, probe.PartitionId, probe.To, probe.From)
+		report.Partition = n.tombstones[probe.PartitionId]
+		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
+		report.LogTerm, report.Index, report.CommitIndex = stored.LastTerm, stored.LastIndex, stored.HardState.Commit
+	} else if report.Partition = n.tombstones[probe.PartitionId]; !isRemovedBy(report.Partition, probe) {
+		report.From = probe.To // The replica has never run.
+	}
+	n.sendNotice(p, report)
+}
+
+// isRemovedBy reports whether tombstone, which may be nil, ended the probed
+// replica and not just an earlier one on the same store.
+func isRemovedBy(tombstone *protocol.Descriptor, probe *protocol.RaftNotice) bool {
+	if tombstone.GetPartitionId() != probe.PartitionId {
+		return tombstone != nil // Merged away.
+	}
+	return probe.To < tombstone.NextReplicaId && tombstone.FindReplica(probe.To) == nil
+}
+
+// recordEntries remembers the end of the log and the membership changes in it.
+func (g *Group) recordEntries(entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		g.lastQueued = entryID{last.GetTerm(), last.GetIndex()}
+	}
+	for _, entry := range entries {
+		var payload protocol.LogEntry
+		isLoading := g.raw == nil
+		if (!isLoading && entry.GetType() != raftpb.EntryConfChangeV2) || decodeEntry(entry, &payload) != nil {
+			continue
+		}
+		if membership := payload.Control.GetMembership(); membership != nil {
+			g.pendingPartitions = append(g.pendingPartitions, membership)
+		}
+		if isLoading {
+			g.loadedGeneration = max(g.loadedGeneration, payload.Control.GetNextGeneration())
+		}
+	}
+}
+
+// admitHeartbeat guards against a leader that remembers an acknowledgement which
+// this replica's disk has lost. Its heartbeat would commit entries that are absent
+// or different here, and it would never send them again. A new term makes the
+// leader discard that memory.
+func (g *Group) admitHeartbeat(heartbeat *protocol.RaftMessage) bool {
+	if heartbeat.Term < g.hardState.Term {
+		return true
+	}
+	g.liveMatch, g.allMatch = heartbeat.LiveMatch, heartbeat.AllMatch
+	for _, verified := range []entryID{{heartbeat.Term, g.hardState.Commit}, g.lastQueued, g.lastAcknowledged} {
+		if verified.term == heartbeat.Term && verified.index >= heartbeat.Commit {
+			return true
+		}
+	}
+	g.node.config.Logger.Warn("replica lost acknowledged entries; forcing an election",
+		"partition", g.id, "last_index", g.lastQueued.index, "acknowledged_index", heartbeat.Commit)
+	g.raiseTerm(heartbeat.Term + 1)
+	return true
+}
+
+// ListWaits returns, in id order, the stores whose reports waiting replicas have not received.
+func (n *Node) ListWaits() []*protocol.RecoveryWait {
+	n.mu.Lock()
+	defer n.unlock()
+	waits := map[uint64]*protocol.RecoveryWait{}
+	for _, g := range n.groups {
+		if !g.recovery.waiting {
+			continue
+		}
+		for _, replica := range g.recovery.listProbeTargets(g.getLocalState()) {
+			if g.recovery.isSilent(replica) {
+				waits[replica.StoreId] = &protocol.RecoveryWait{
+					Node:         &protocol.NodeAddress{StoreId: replica.StoreId, Address: replica.Address},
+					ReplicaCount: waits[replica.StoreId].GetReplicaCount() + 1,
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(waits), func(a, b *protocol.RecoveryWait) int {
+		return cmp.Compare(a.Node.StoreId, b.Node.StoreId)
+	})
+}

@@ -1,0 +1,260 @@
+package multiraft
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+)
+
+const (
+	// hedgeDelay is how long a confirmation may be outstanding before its reads
+	// also ask the other voters.
+	hedgeDelay = 2 * time.Millisecond
+	// confirmTimeout ends a confirmation by resetting its connection.
+	confirmTimeout = time.Second
+)
+
+// Read is a request to confirm that a replica still leads.
+//
+// Invariant: Owner.Confirm is called only if a quorum stated, after
+// ConfirmLeadership was called, that it had seen no higher term. No later leader
+// can have acknowledged a write before that. Each statement is the response to a
+// request sent after the call, so a delayed or repeated message confirms nothing.
+type Read struct {
+	Owner ReadOwner
+
+	// Guarded by readConfirmer.mu.
+	group  *Group
+	status *Status
+	start  time.Time
+	confirmation
+}
+
+// ReadOwner waits for the outcome of a Read. Exactly one method is called.
+type ReadOwner interface {
+	// Confirm permits a read of the state machine once it has applied readIndex.
+	Confirm(readIndex uint64)
+	// Reject reports that leadership could not be confirmed.
+	Reject()
+}
+
+// readConfirmer batches the confirmations of all groups for each peer. It asks
+// only as many voters as a quorum needs, and shares no lock with the Raft state.
+type readConfirmer struct {
+	identity       *protocol.StoreIdentity
+	pacer          *pacer
+	ticks          *tickTimer
+	pool           *transport.Pool
+	requestsLeases bool
+
+	mu        sync.Mutex
+	busyPeers []*peer // Have a request in flight.
+}
+
+// confirmQueue holds the reads that wait for one peer.
+type confirmQueue struct {
+	inflight []readTicket
+	next     []readTicket
+	sentAt   time.Time
+	// avoidUntil keeps new reads away from a peer that was slow or refused.
+	avoidUntil time.Time
+	isHedged   bool
+	request    protocol.ConfirmRequest
+}
+
+type readTicket struct {
+	read        *Read
+	memberIndex int
+}
+
+// ConfirmLeadership starts read. It returns false, and does not call the owner,
+// unless the replica is leading.
+func (g *Group) ConfirmLeadership(read *Read) bool {
+	status := g.status.Load()
+	if !status.Leading {
+		return false
+	}
+	read.group, read.status, read.confirmation = g, status, confirmation{members: status.members}
+	c, now := &g.node.reads, time.Now()
+	if g.lease.hasLease(status, now) || read.hasAskedQuorum() {
+		read.Owner.Confirm(status.ReadIndex)
+		return true
+	}
+	read.start = now
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !read.hasAskedQuorum() {
+		c.ask(read, read.chooseMember(now), now)
+	}
+	c.hedgeSlowPeers(now)
+	return true
+}
+
+// chooseMember prefers a responsive voter whose next request already has reads,
+// and then the next higher store id, so that the groups of a store share requests.
+func (r *Read) chooseMember(now time.Time) int {
+	best, bestCost := -1, uint64(0)
+	for index, m := range r.status.members {
+		if !r.canAsk(index) {
+			continue
+		}
+		cost := (m.StoreId - r.group.node.config.Identity.StoreId) % (1 << 32)
+		if len(m.peer.confirms.next) == 0 {
+			cost += 1 << 32
+		}
+		if now.Before(m.peer.confirms.avoidUntil) || m.peer.confirms.isHedged {
+			cost += 1 << 33
+		}
+		if best < 0 || cost < bestCost {
+			best, bestCost = index, cost
+		}
+	}
+	return best
+}
+
+func (c *readConfirmer) ask(read *Read, memberIndex int, now time.Time) {
+	read.recordRequest(memberIndex)
+	p := read.status.members[memberIndex].peer
+	p.confirms.next = append(p.confirms.next, readTicket{read: read, memberIndex: memberIndex})
+	if p.confirms.inflight == nil {
+		c.busyPeers = append(c.busyPeers, p)
+		c.ticks.requestTick()
+		c.send(p, now)
+	}
+}
+
+func (c *readConfirmer) askAll(read *Read, now time.Time) {
+	for index := range read.status.members {
+		if read.canAsk(index) {
+			c.ask(read, index, now)
+		}
+	}
+}
+
+func (c *readConfirmer) send(p *peer, now time.Time) {
+	queue := &p.confirms
+	queue.inflight, queue.next, queue.sentAt, queue.isHedged = queue.next, nil, now, false
+	request := &queue.request
+	request.ClusterId, request.ToStoreId, request.Lease = c.identity.ClusterId, p.storeID, c.requestsLeases
+	request.PartitionIds, request.ReplicaIds, request.Terms = request.PartitionIds[:0], request.ReplicaIds[:0], request.Terms[:0]
+	for _, ticket := range queue.inflight {
+		request.PartitionIds = append(request.PartitionIds, ticket.read.group.id)
+		request.ReplicaIds = append(request.ReplicaIds, ticket.read.status.members[ticket.memberIndex].ReplicaId)
+		request.Terms = append(request.Terms, ticket.read.status.Term)
+	}
+	c.pool.CallAsync(p.address, protocol.MethodConfirm, request, func(payload []byte, err error) {
+		var response protocol.ConfirmResponse
+		if err != nil || response.UnmarshalVTUnsafe(payload) != nil {
+			response.Confirmed = nil
+		}
+		for _, ticket := range c.receive(p, response.Confirmed) {
+			if read := ticket.read; read.outcome == outcomeConfirmed {
+				if c.requestsLeases {
+					read.group.lease.acquire(read.status, read.start)
+				}
+				read.Owner.Confirm(read.status.ReadIndex)
+			} else {
+				read.Owner.Reject()
+			}
+		}
+	})
+}
+
+// receive records a response and returns the tickets whose reads it ended.
+func (c *readConfirmer) receive(p *peer, confirmed []bool) []readTicket {
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	queue := &p.confirms
+	tickets := queue.inflight
+	ended := tickets[:0]
+	for index, ticket := range tickets {
+		read := ticket.read
+		if read.isDone() {
+			continue
+		}
+		hasAgreed := index < len(confirmed) && confirmed[index]
+		if read.recordAnswer(ticket.memberIndex, hasAgreed) {
+			ended = append(ended, ticket)
+		}
+		if !hasAgreed {
+			queue.avoidUntil = now.Add(heartbeatInterval)
+			c.askAll(read, now)
+		}
+	}
+	queue.next = slices.DeleteFunc(queue.next, func(ticket readTicket) bool { return ticket.read.isDone() })
+	queue.inflight = []readTicket{}
+	// More than one read at a time means that waiting will collect further ones.
+	if delay := c.pacer.scale(maxConfirmInterval) - now.Sub(queue.sentAt); delay > 0 && len(tickets)+len(queue.next) > 1 {
+		queue.sentAt = now.Add(delay)
+		time.AfterFunc(delay, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.sendNext(p, time.Now())
+		})
+	} else {
+		c.sendNext(p, now)
+	}
+	return ended
+}
+
+// sendNext sends the reads that are queued for p, or marks it idle.
+func (c *readConfirmer) sendNext(p *peer, now time.Time) {
+	if queue := &p.confirms; len(queue.next) > 0 {
+		c.send(p, now)
+	} else {
+		queue.inflight, queue.isHedged = nil, false
+		c.busyPeers = slices.DeleteFunc(c.busyPeers, func(busy *peer) bool { return busy == p })
+	}
+}
+
+// hedgeSlowPeers sends the reads that wait for a slow peer to the other voters.
+// New reads and ticks call it, so that a confirmation needs no timer.
+func (c *readConfirmer) hedgeSlowPeers(now time.Time) {
+	for index := 0; index < len(c.busyPeers); index++ {
+		queue := &c.busyPeers[index].confirms
+		if !queue.isHedged && now.Sub(queue.sentAt) > hedgeDelay {
+			queue.isHedged = true
+			for _, ticket := range slices.Concat(queue.inflight, queue.next) {
+				c.askAll(ticket.read, now)
+			}
+		}
+	}
+}
+
+func (c *readConfirmer) tick() {
+	now := time.Now()
+	var overdue []string
+	c.mu.Lock()
+	for _, p := range c.busyPeers {
+		c.ticks.requestTick()
+		p.confirms.isHedged = false // Covers the reads queued since the last hedge.
+		if now.Sub(p.confirms.sentAt) > confirmTimeout {
+			overdue = append(overdue, p.address)
+		}
+	}
+	c.hedgeSlowPeers(now)
+	c.mu.Unlock()
+	for _, address := range overdue {
+		c.pool.Reset(address)
+	}
+}
+
+func (n *Node) handleConfirm(call transport.Call) {
+	var request protocol.ConfirmRequest
+	var response protocol.ConfirmResponse
+	if request.UnmarshalVTUnsafe(call.Payload) == nil && request.ClusterId == n.config.Identity.ClusterId && request.ToStoreId == n.config.Identity.StoreId &&
+		len(request.ReplicaIds) == len(request.Terms) && len(request.PartitionIds) == len(request.Terms) {
+		response.Confirmed = make([]bool, len(request.Terms))
+		for index, term := range request.Terms {
+			n.groupsMu.RLock()
+			g := n.groups[request.PartitionIds[index]]
+			n.groupsMu.RUnlock()
+			response.Confirmed[index] = g != nil && g.replicaID == request.ReplicaIds[index] && g.term.Load() <= term && (!request.Lease || g.grantLease(term))
+		}
+	}
+	call.Reply(&response)
+}

@@ -1,0 +1,136 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
+)
+
+// processReady routes the group's output to the log, the applier and the peers.
+func (g *Group) processReady() {
+	if !g.raw.HasReady() {
+		g.publishStatus()
+		return
+	}
+	ready := g.raw.Ready()
+	previous := g.hardState
+	if state := ready.HardState; state != nil {
+		g.hardState = raftlog.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+	}
+	if g.hardState.Term != previous.Term {
+		g.refuseProposals()
+	}
+	wasLeader := g.state == raft.StateLeader && g.hardState.Term == previous.Term
+	if ready.SoftState != nil {
+		g.state, g.leaderID = ready.RaftState, ready.Lead
+	}
+	if g.state == raft.StateLeader && !wasLeader {
+		g.startLeading(ready.Entries)
+	} else if g.state != raft.StateLeader && wasLeader { // It has lost its vote, and no new term tells the followers.
+		g.broadcastNotice(protocol.NoticeKind_NOTICE_NOT_LEADER, g.hardState.Term)
+	}
+	// The status is published first: it must show a new term before a vote in
+	// that term leaves, and a new ReadIndex before its entry does.
+	g.publishStatus()
+
+	sendEmptyAppends := g.sendEmptyAppends || previous.Commit < g.announceIndex || g.applied < g.announceIndex
+	g.sendEmptyAppends = false
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			g.handleStorageAppend(m, previous)
+		case raftpb.MsgStorageApply:
+			g.queueApply(m)
+		case raftpb.MsgApp:
+			// An empty append only announces a commit, and with its response would
+			// double the messages of a write. The next append or heartbeat announces
+			// it instead; followers serve no reads.
+			if len(m.Entries) > 0 || sendEmptyAppends {
+				g.sendMessage(m)
+			}
+		default:
+			g.sendMessage(m)
+		}
+	}
+}
+
+// startLeading runs when the replica has won an election. entries ends with the
+// empty entry that starts its term.
+func (g *Group) startLeading(entries []*raftpb.Entry) {
+	g.readIndex = entries[len(entries)-1].GetIndex()
+	g.announceIndex, g.lastProposed = g.readIndex, g.readIndex
+	g.electionCount, g.termStart = 0, termStart{g.readIndex, g.node.lastTick}
+	for _, m := range g.members {
+		m.applied, m.lag = 0, lagTracker{}
+	}
+	g.publishLaggingStores()
+	g.settledTicks = 0
+}
+
+func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardState) {
+	// Reads wait for the writes of an election, and for the empty entry that follows it.
+	isElection := g.hardState.Term != previous.Term || g.hardState.Vote != previous.Vote
+	if isElection || (len(m.Entries) > 0 && len(m.Entries[0].Data) == 0) {
+		g.node.skipPacing()
+	}
+	// A commit index is saved only together with entries. That suffices for
+	// membership safety: a change is appended after the previous one committed.
+	if len(m.Entries) > 0 || isElection {
+		g.recordEntries(m.Entries)
+		g.queuePrefetch(m.Entries)
+		g.node.logQueue.requestCount += len(m.Entries)
+		g.node.logQueue.batch.Append(g.id, g.hardState, m.Entries)
+		g.queueLogWrite(m)
+	} else if g.writeCount == 0 {
+		g.deliverResponses(m.Responses)
+	} else if len(m.Responses) > 0 {
+		g.queueLogWrite(m)
+	}
+}
+
+// deliverResponses sends messages that had to wait for a log write.
+func (g *Group) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() != g.replicaID {
+			g.sendMessage(response)
+		} else if response.GetType() != raftpb.MsgPreVoteResp || g.admitsPreVoteResponse(response.GetReject()) {
+			g.step(response)
+		}
+	}
+}
+
+func (g *Group) sendMessage(m *raftpb.Message) {
+	g.substitution.redirectVoteRequest(m)
+	to := g.findMember(m.GetTo())
+	if to == nil {
+		return
+	}
+	if to.peer == nil {
+		g.answerAsProxy(m)
+		return
+	}
+	wire := g.node.appendMessage(to.peer, g.id, m)
+	switch m.GetType() {
+	case raftpb.MsgAppResp:
+		if !wire.Reject && (wire.Term > g.lastAcknowledged.term || wire.Index > g.lastAcknowledged.index) {
+			g.lastAcknowledged = entryID{wire.Term, wire.Index}
+		}
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		wire.LiveMatch, wire.AllMatch = g.liveMatch, g.allMatch
+		if len(m.Entries) == 0 {
+			g.release.index = g.applied
+		}
+		wire.Applied, wire.Hint = g.release.index, g.stateMachine.GetHint()
+		if g.applied >= g.announceIndex {
+			// Followers apply writes after the leader, so that its hint covers them.
+			wire.Commit = min(wire.Commit, max(g.release.index, g.announceIndex))
+		}
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		wire.Applied = g.applied
+		wire.AppliedTerm, _ = g.storage.Term(g.applied) // The log always contains the applied entry.
+	case raftpb.MsgHeartbeatResp:
+		wire.Applied = g.applied
+	}
+}

@@ -1,0 +1,313 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+const (
+	// maxWrittenBytes bounds the memory of a small request that updates many large rows.
+	maxWrittenBytes = 128 << 20
+	// fullRunBytes of new rows make a run full. A commit's fixed cost is negligible by then.
+	fullRunBytes = 2 << 20
+)
+
+// Applier applies write requests, for one goroutine at a time. The requests between two
+// calls of Commit are a run, and belong to one partition. An Applier keeps only buffers
+// from one run to the next, so any Applier can take a partition's next run.
+type Applier struct {
+	// SkipsDuplicateChecks makes inserts assume that their keys are absent. The
+	// store sets it for requests in which another replica found no duplicate.
+	SkipsDuplicateChecks bool
+	// FoundDuplicate is set when an insert finds a key. The store clears it.
+	FoundDuplicate bool
+
+	// runBytes is the size of the rows that the run holds.
+	runBytes          int
+	uncommittedWrites []uncommittedWrite
+
+	metadata  metadataWriter
+	writeSet  writeSet
+	evaluator mutation.Evaluator
+	current   evaluation
+}
+
+// evaluation is the context of the request that is being applied. It
+// implements mutation.Storage with ownership and lock checks.
+type evaluation struct {
+	state        *State
+	partition    *protocol.Descriptor
+	timestamp    int64
+	writeSet     *writeSet
+	firstWrite   int // The index of the request's first write in writeSet.
+	writtenBytes int
+
+	transactionID []byte // Its own locks do not block the request.
+	isPreparing   bool
+	inserter      *Applier // Set while an insert is evaluated.
+	readKeys      [][]byte // Collected only if isPreparing.
+}
+
+// NewApplier returns an Applier for the database of seeker.
+func NewApplier(seeker *Seeker) *Applier {
+	return &Applier{
+		metadata: metadataWriter{batch: seeker.db.NewBatch()},
+		writeSet: writeSet{reader: keyReader{seeker: seeker}},
+	}
+}
+
+// Batch returns the batch of the current run, for the store's own keys.
+func (a *Applier) Batch() *pebble.Batch {
+	return a.metadata.batch
+}
+
+// Commit writes the run to the database atomically, without a sync. The
+// Applier then holds no iterator and no reference to a request.
+func (a *Applier) Commit() error {
+	a.current = evaluation{}
+	batch := a.metadata.batch
+	if err := a.writeSet.flush(batch); err != nil || batch.Empty() {
+		return err
+	}
+	err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	a.metadata.batch = a.writeSet.reader.seeker.db.NewBatch()
+	for _, write := range a.uncommittedWrites {
+		write.markCommitted()
+	}
+	a.runBytes, a.uncommittedWrites = 0, a.uncommittedWrites[:0]
+	return err
+}
+
+// IsRunFull reports whether the caller must commit before the next request, to bound memory.
+// The size of the requests does not bound it: a small one can update a large row.
+func (a *Applier) IsRunFull() bool { return a.runBytes+a.metadata.batch.Len() >= fullRunBytes }
+
+// Apply evaluates request, whose key the partition must own, at the leader's
+// timestamp in UnixNano. It returns the change in the bytes of rows and index
+// entries. An error is a storage error, after which the Applier is unusable.
+func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
+	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes)}
+	a.writeSet.values = a.writeSet.values[:0]
+	if a.current.firstWrite == 0 {
+		clear(state.lastRunKeys[:])
+	}
+	if state.barrier != nil && request.GetBarrier() == nil && a.isHeld(state, timestamp) {
+		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_OVERLOADED, "partition %d is paused for a backup", partition.PartitionId)}, 0, nil
+	}
+	hasExpired := a.expireRecords(state, timestamp)
+	if request.Session == 0 {
+		response, err = toWriteResponse(a.evaluate(request))
+	} else {
+		response, err = a.evaluateOnce(state, request)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if response.Failure != nil {
+		a.writeSet.Truncate(a.current.firstWrite)
+	}
+	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
+		write := &a.writeSet.Writes[index]
+		sizeDelta += write.Annotation
+		state.recordChange(write.Key, write.Value, timestamp)
+		word, bit := state.getRunKeyBit(write.Key)
+		*word |= bit
+		a.uncommittedWrites = append(a.uncommittedWrites, state.rows.recordWrite(partition.Layout, write.Key, write.Value))
+	}
+	a.releaseSupersededRows()
+	if hasExpired && request.GetDropTableId() == 0 {
+		state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool { return transaction.StartedAt < state.expiryFloor })
+	}
+	return response, sizeDelta, nil
+}
+
+// releaseSupersededRows frees the run's rows that the current request has overwritten for good.
+func (a *Applier) releaseSupersededRows() {
+	writes := a.writeSet.Writes
+	for index := a.current.firstWrite; index < len(writes); index++ {
+		a.runBytes += len(writes[index].Key) + len(writes[index].Value)
+		if previous := writes[index].Previous; previous >= 0 {
+			a.runBytes -= len(writes[previous].Value)
+			writes[previous].Value = nil
+		}
+	}
+}
+
+// IsCleanup reports whether request only ends a transaction or serves a backup:
+// it is exempt from admission control and the disk-full refusal.
+func IsCleanup(request *protocol.WriteRequest) bool {
+	return request.GetStep().GetAction() >= protocol.TransactionStep_ABORT || request.GetBarrier() != nil
+}
+
+// IsValidation reports whether request only checks reads. It is exempt from the
+// disk-full refusal, so that queries keep working.
+func IsValidation(request *protocol.WriteRequest) bool {
+	return len(request.Mutations) == 0 && len(request.RowChecks)+len(request.RangeChecks) > 0
+}
+
+// toWriteResponse turns a refusal into a response.
+func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.WriteResponse, error) {
+	if refused := toRefusal(err); refused != nil {
+		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail}, nil //nolint:nilerr // A refusal is a response.
+	}
+	return response, err
+}
+
+// evaluate changes the State only if it succeeds.
+func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.WriteResponse, err error) {
+	response = &protocol.WriteResponse{}
+	switch command := request.Command.(type) {
+	case nil:
+		err = a.evaluateMutations(request, response)
+	case *protocol.WriteRequest_Step:
+		err = a.evaluateStep(request, response)
+	case *protocol.WriteRequest_SetSchema:
+		response.ResumeKey, err = a.current.partition.End, a.setSchema(a.current.state, command.SetSchema)
+	case *protocol.WriteRequest_DropTableId:
+		err = a.dropTable(command.DropTableId, response)
+	case *protocol.WriteRequest_Barrier:
+		response.Barrier = a.evaluateBarrier(command.Barrier)
+	case *protocol.WriteRequest_Backfill:
+		response.ResumeKey, err = a.backfillPage(request.Key, command.Backfill)
+	case *protocol.WriteRequest_Purge:
+		response.ResumeKey, err = a.purgePage(request.Key, command.Purge)
+	default:
+		err = fmt.Errorf("%w: %T", protocol.ErrUnknownCommand, command)
+	}
+	return response, err
+}
+
+// evaluateMutations verifies the request's checks and applies its mutations to the write set.
+func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
+	if err := checkOwnership(a.current.partition, request); err != nil {
+		return err
+	}
+	if err := a.verifyReads(request, response); err != nil {
+		return err
+	}
+	for index, encoded := range request.Mutations {
+		result, err := a.applyMutation(encoded)
+		if encoded.MustChange && result.AffectedRows == 0 && (err == nil || toRefusal(err).isSQLError()) {
+			return newRefusal(protocol.FailureCode_CONFLICT, "the update of row %x no longer changes it; not applied", encoded.Key)
+		}
+		if err != nil {
+			if refused := toRefusal(err); refused != nil {
+				refused.detail.MutationIndex = uint32(index)
+				return refused
+			}
+			return err
+		}
+		response.AffectedRows += result.AffectedRows
+		response.FoundRows += result.FoundRows
+	}
+	return nil
+}
+
+// Invariant: a request is evaluated only if the partition owns all its keys at
+// this log index. A split can commit after the request was proposed.
+func checkOwnership(partition *protocol.Descriptor, request *protocol.WriteRequest) error {
+	for _, encoded := range request.Mutations {
+		if !partition.ContainsKey(encoded.Key) {
+			return newSpansPartitions(partition, encoded.Key)
+		}
+	}
+	for _, check := range request.RowChecks {
+		if !partition.ContainsKey(check.Key) {
+			return newSpansPartitions(partition, check.Key)
+		}
+	}
+	for _, check := range request.RangeChecks {
+		if start := check.Selection.GetStart(); !partition.ContainsKey(start) {
+			return newSpansPartitions(partition, start)
+		}
+		if end := check.Selection.GetEnd(); string(end) > string(partition.End) {
+			return newSpansPartitions(partition, end)
+		}
+	}
+	return nil
+}
+
+func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, error) {
+	schema, err := a.current.state.getSchemaForKey(encoded.TableId, encoded.TableVersion, encoded.Key)
+	if err != nil {
+		return mutation.Result{}, err
+	}
+	if schema == nil {
+		return mutation.Result{}, a.applyRawMutation(encoded)
+	}
+	id, _ := rowcodec.GetIndexID(schema.Table.Layout, encoded.Key)
+	needsRow := encoded.Kind != protocol.MutationKind_MUTATION_UPDATE && encoded.Kind != protocol.MutationKind_MUTATION_DELETE
+	if id != encoded.TableId || needsRow != (len(encoded.Row) > 0) {
+		return mutation.Result{}, newInvalidRequest("%v of key %x in table %d has a row of %d bytes", encoded.Kind, encoded.Key, encoded.TableId, len(encoded.Row))
+	}
+	if encoded.Kind == protocol.MutationKind_MUTATION_INSERT {
+		a.current.inserter = a
+		defer func() { a.current.inserter = nil }()
+	}
+	return a.evaluator.Apply(&a.current, &mutation.Mutation{
+		Kind: encoded.Kind, Schema: schema, Key: encoded.Key, Row: encoded.Row, Filter: encoded.Filter, Assignments: encoded.Assignments,
+	})
+}
+
+func (a *Applier) applyRawMutation(encoded *protocol.Mutation) error {
+	var value []byte
+	switch encoded.Kind {
+	case protocol.MutationKind_MUTATION_PUT:
+		value = append([]byte{}, encoded.Row...)
+	case protocol.MutationKind_MUTATION_DELETE:
+	default:
+		return newInvalidRequest("%v is not valid for raw key %x", encoded.Kind, encoded.Key)
+	}
+	oldValue, err := a.current.Get(nil, encoded.Key)
+	if err != nil {
+		return err
+	}
+	return a.current.Set(nil, encoded.Key, oldValue, value)
+}
+
+// Get implements mutation.Storage.
+func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
+	if err := e.checkLocks(key, writesKey); err != nil {
+		return nil, err
+	}
+	if e.isPreparing {
+		e.readKeys = append(e.readKeys, key)
+	}
+	if e.inserter != nil && e.inserter.SkipsDuplicateChecks {
+		return nil, nil
+	}
+	value, err := e.writeSet.get(e.state, key)
+	if e.inserter != nil && value != nil {
+		e.inserter.FoundDuplicate = true
+	}
+	return value, err
+}
+
+// Set implements mutation.Storage.
+func (e *evaluation) Set(_ *rowcodec.Schema, key, oldValue, value []byte) error {
+	if !e.partition.ContainsKey(key) {
+		return newInvalidRequest("index entry %x has a different hash vector from its row", key)
+	}
+	if err := e.checkLocks(key, locksKey); err != nil {
+		return err
+	}
+	if e.writtenBytes += len(key) + len(value); e.writtenBytes > maxWrittenBytes {
+		return sqlerror.New(sqlerror.TransactionTooLarge, "statement writes more than %d bytes of rows and index entries; not applied", maxWrittenBytes)
+	}
+	e.writeSet.Add(key, value, getStoredSize(key, value)-getStoredSize(key, oldValue))
+	return nil
+}
+
+func getStoredSize(key, value []byte) int64 {
+	if value == nil {
+		return 0
+	}
+	return int64(len(key) + len(value))
+}

@@ -1,0 +1,90 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// Limits on one page of a backfill or a purge, which delays other requests.
+const (
+	maxStepKeys  = 1024
+	maxStepBytes = 1 << 20
+)
+
+// backfillPage adds the missing index entries of one page of rows.
+//
+// Invariant: the backfill passes a row only while no prepared transaction
+// writes it. One that was prepared before the index existed has no entry for
+// the index, and would commit a row that the index misses.
+func (a *Applier) backfillPage(start []byte, step *protocol.IndexStep) (resumeKey []byte, err error) {
+	schema, err := a.current.state.getSchema(step.TableId, step.TableVersion)
+	if err != nil {
+		return nil, err
+	}
+	index := schema.FindIndex(step.IndexId)
+	if index == nil || index == schema.Primary {
+		return nil, newInvalidRequest("table %d has no secondary index %d", step.TableId, step.IndexId)
+	}
+	return a.visitPage(start, step.TableId, schema.Table.Layout, func(key, row []byte) error {
+		return a.evaluator.FillIndex(&a.current, schema, index, key, row)
+	})
+}
+
+// purgePage deletes one page of the keys of a dropped table or index.
+func (a *Applier) purgePage(start []byte, step *protocol.IndexStep) (resumeKey []byte, err error) {
+	current := a.current.state.tables[step.TableId]
+	if current.definition.GetVersion() < step.TableVersion {
+		_, err := a.current.state.getSchema(step.TableId, step.TableVersion)
+		return nil, err
+	}
+	for _, t := range a.current.state.tables {
+		if t.schema != nil && t.schema.FindIndex(step.IndexId) != nil {
+			return nil, newInvalidRequest("table or index %d is not dropped", step.IndexId)
+		}
+	}
+	if current.definition == nil || step.IndexId == 0 || a.current.partition.Layout == nil {
+		return nil, newInvalidRequest("purge of table %d, index %d needs a known table and a key layout", step.TableId, step.IndexId)
+	}
+	return a.visitPage(start, step.IndexId, a.current.partition.Layout, func(key, value []byte) error {
+		return a.current.Set(nil, key, value, nil)
+	})
+}
+
+// visitPage calls visit for one page of the keys of a table or index from
+// start. visit may retain the key, but not the value.
+func (a *Applier) visitPage(start []byte, id uint32, layout *protocol.KeyLayout, visit func(key, value []byte) error) (resumeKey []byte, err error) {
+	lower := binary.BigEndian.AppendUint32(nil, id)
+	selection := &protocol.Selection{
+		TableId: id, Start: start, End: a.current.partition.End,
+		Lower: lower, Upper: hashvector.GetPrefixEnd(lower), VectorLength: uint32(hashvector.GetVectorLength(layout)),
+	}
+	iterator, err := a.writeSet.newIterator()
+	if err != nil {
+		return nil, err
+	}
+	c, err := newCursor(iterator, selection, maxStepKeys)
+	if err != nil {
+		return nil, errors.Join(err, iterator.Close())
+	}
+	isAtMatch := c.moveToFirst()
+	for byteCount, isFull := 0, false; isAtMatch && !isFull && err == nil; isAtMatch = c.moveToNext() {
+		var value []byte
+		if value, err = getValue(c.iterator); err == nil {
+			err = visit(bytes.Clone(c.iterator.Key()), value)
+		}
+		byteCount += len(value)
+		isFull = byteCount >= maxStepBytes || c.isBudgetSpent()
+	}
+	selection.End = c.getResumeKey(isAtMatch)
+	if closeErr := errors.Join(c.close(), iterator.Close()); closeErr != nil {
+		return nil, closeErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	return selection.End, a.current.checkSelectionLocks(selection)
+}

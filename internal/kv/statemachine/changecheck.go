@@ -1,0 +1,85 @@
+package statemachine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+const (
+	// maxChangeComparisons limits the keys times the selections of one check.
+	maxChangeComparisons = 1 << 20
+	// maxInlineComparisons is that limit for a check under the replica's lock.
+	maxInlineComparisons = 16384
+)
+
+// changePlan is a ChangeCheck and the keys that it must examine.
+type changePlan struct {
+	isKnown    bool
+	keys       [][]byte
+	selections []*protocol.Selection
+	schemas    []*rowcodec.Schema // For each selection.
+}
+
+// planChangeCheck counts prepared writes as changes: their transactions may be
+// committed and visible in other partitions.
+func (s *State) planChangeCheck(check *protocol.ChangeCheck) *changePlan {
+	plan := &changePlan{selections: check.Selections}
+	addKey := func(changed change) { plan.keys = append(plan.keys, changed.key) }
+	plan.isKnown = s.changes.visitChanges(check.Cursor.GetLogId(), check.Cursor.GetPosition(), addKey)
+	s.visitPreparedWrites(addKey)
+	for _, selection := range check.Selections {
+		schema, _ := s.getSchemaForSelection(selection)
+		plan.schemas, plan.isKnown = append(plan.schemas, schema), plan.isKnown && schema != nil
+	}
+	return plan
+}
+
+// answerFromMemory returns nil if the check is large or may have to read rows.
+func (p *changePlan) answerFromMemory() *protocol.ReadResponse {
+	isIndex := func(selection *protocol.Selection) bool { return getScannedID(selection) != selection.TableId }
+	if len(p.keys)*len(p.selections) > maxInlineComparisons || slices.ContainsFunc(p.selections, isIndex) {
+		return nil
+	}
+	isChanged, _ := p.findChange(nil)
+	return &protocol.ReadResponse{IsUnchanged: !isChanged}
+}
+
+// findChange reports whether a key may have changed the rows of a selection.
+func (p *changePlan) findChange(iterator *pebble.Iterator) (isChanged bool, err error) {
+	if !p.isKnown || len(p.keys)*len(p.selections) > maxChangeComparisons {
+		return true, nil
+	}
+	for index, selection := range p.selections {
+		if slices.ContainsFunc(p.keys, selection.ContainsKey) {
+			return true, nil
+		}
+		// No entry of a secondary index has changed, so a changed row matters only
+		// if its entry is in the selection now.
+		for _, key := range p.keys {
+			if affectsSelection(key, selection) {
+				if isChanged, err := isRowSelected(iterator, p.schemas[index], selection, key); isChanged || err != nil {
+					return true, err
+				}
+			}
+		}
+	}
+	return false, nil
+}
+
+func isRowSelected(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, key []byte) (bool, error) {
+	value, err := seekValue(iterator, key)
+	if value == nil {
+		return false, err
+	}
+	row, err := schema.DecodeRow(nil, bytes.Clone(value))
+	if err != nil {
+		return true, nil //nolint:nilerr // The query meets the malformed row when it reads again.
+	}
+	entryKey, _ := schema.AppendIndexKey(nil, schema.FindIndex(getScannedID(selection)), row)
+	return selection.ContainsKey(entryKey), nil
+}

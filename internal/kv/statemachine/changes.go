@@ -1,0 +1,155 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// A changeLog starts a new segment when the current one passes any of these limits.
+// The age only bounds the memory of all partitions together.
+const (
+	maxChangeSegmentKeyBytes = 64 << 10
+	maxChangeSegmentBytes    = 1 << 20
+	maxChangeSegmentAge      = 5 * time.Second
+)
+
+// An entry of a changeLog is: key length | key | tag | value. A tag from firstValueTag
+// up is that plus the length of the value.
+const (
+	deletionTag = iota
+	omittedValueTag
+	firstValueTag
+)
+
+// change is a write of one key.
+type change struct {
+	key       []byte
+	value     []byte // Nil if the key is deleted, or if the value is unknown.
+	isDeleted bool
+}
+
+// changeLog holds the keys that a replica has written lately, so that a query can
+// learn without a write or a lock that its rows have not changed. It is not
+// replicated, and stays empty until a read asks for a cursor.
+// See journal/consistent-queries.md.
+//
+// Invariant: the segments hold every key written since position start. Otherwise a
+// query could show part of a transaction.
+type changeLog struct {
+	id atomic.Uint64 // Random; zero until the first cursor.
+	// valueSegmentCount is the number of segments, from the current one on, that hold all
+	// values. The others hold only short ones, such as those of index entries.
+	valueSegmentCount atomic.Int32
+
+	end atomic.Uint64 // The position of the next entry. Written under mu.
+
+	// mu guards the rest. Segments are only appended to, so a read may keep their entries.
+	mu                sync.Mutex
+	previous, current []byte
+	start             uint64 // The position of previous.
+	segmentTime       int64  // When current began.
+	segmentKeyBytes   int
+}
+
+// recordChange must be called for each key that a request sets, or deletes with a nil value.
+func (s *State) recordChange(key, value []byte, timestamp int64) {
+	if s.changes.id.Load() != 0 {
+		s.changes.mu.Lock()
+		defer s.changes.mu.Unlock()
+		s.keys.recordChange(change{key: key, value: value, isDeleted: value == nil})
+		s.changes.addChange(key, value, timestamp)
+	}
+}
+
+// restartChangeLog must be called when the partition's span changes. Reads in progress then lose their cursors.
+func (s *State) restartChangeLog() {
+	s.changes.id.Store(0)
+	s.changes.end.Add(1)
+	s.keys, s.changes = &cachedKeys{}, &changeLog{}
+}
+
+// visitPreparedWrites calls visit for each write of a prepared transaction.
+func (s *State) visitPreparedWrites(visit func(change)) {
+	for _, fragment := range s.prepared {
+		for _, prepared := range fragment.Writes {
+			visit(change{key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted})
+		}
+	}
+}
+
+func (l *changeLog) addChange(key, value []byte, timestamp int64) {
+	isFull := l.segmentKeyBytes > maxChangeSegmentKeyBytes || len(l.current) > maxChangeSegmentBytes
+	if isFull || timestamp-l.segmentTime > int64(maxChangeSegmentAge) {
+		l.start += uint64(len(l.previous))
+		l.previous, l.current, l.segmentTime, l.segmentKeyBytes = l.current, nil, timestamp, 0
+		l.valueSegmentCount.Store(max(0, l.valueSegmentCount.Load()-1))
+	}
+	l.segmentKeyBytes += len(key)
+	l.current = append(binary.AppendUvarint(l.current, uint64(len(key))), key...)
+	switch {
+	case value == nil:
+		l.current = append(l.current, deletionTag)
+	case len(value) > len(key) && (l.valueSegmentCount.Load() == 0 || len(value) > maxChangeSegmentKeyBytes):
+		l.current = append(l.current, omittedValueTag)
+	default:
+		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
+	}
+	l.end.Store(l.start + uint64(len(l.previous)+len(l.current)))
+}
+
+// requestValues makes the log hold the values of the next writes.
+func (l *changeLog) requestValues() { l.valueSegmentCount.Store(2) }
+
+func (l *changeLog) getCursor() *protocol.ChangeCursor {
+	if l.id.Load() == 0 {
+		l.id.CompareAndSwap(0, rand.Uint64()|1)
+	}
+	return &protocol.ChangeCursor{LogId: l.id.Load(), Position: l.end.Load()}
+}
+
+// visitChanges calls visit for each write after a cursor, in order. It returns false if they are unknown.
+func (l *changeLog) visitChanges(logID, position uint64, visit func(change)) (isKnown bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.visitChangesLocked(logID, position, visit)
+}
+
+func (l *changeLog) visitChangesLocked(logID, position uint64, visit func(change)) (isKnown bool) {
+	if logID == 0 || logID != l.id.Load() || position < l.start {
+		return false
+	}
+	offset := position - l.start
+	for _, segment := range [][]byte{l.previous, l.current} {
+		skipped := min(offset, uint64(len(segment)))
+		for segment, offset = segment[skipped:], offset-skipped; len(segment) > 0; {
+			var changed change
+			if changed, segment, isKnown = decodeChange(segment); !isKnown {
+				return false
+			}
+			visit(changed)
+		}
+	}
+	return offset == 0
+}
+
+// decodeChange fails only if segment does not start at an entry.
+func decodeChange(segment []byte) (changed change, rest []byte, isValid bool) {
+	length, size := binary.Uvarint(segment)
+	if size <= 0 || length > uint64(len(segment)-size) {
+		return changed, nil, false
+	}
+	changed.key, rest = segment[size:size+int(length)], segment[size+int(length):]
+	tag, size := binary.Uvarint(rest)
+	if size <= 0 || tag > uint64(len(rest)-size+firstValueTag) {
+		return changed, nil, false
+	}
+	if changed.isDeleted, rest = tag == deletionTag, rest[size:]; tag >= firstValueTag {
+		changed.value, rest = rest[:tag-firstValueTag], rest[tag-firstValueTag:]
+	}
+	return changed, rest, true
+}

@@ -1,0 +1,72 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+func (l *changeLog) listChanges(cursor *protocol.ChangeCursor) (changes []change, isKnown bool) {
+	isKnown = l.visitChanges(
+		cursor.GetLogId(),
+		cursor.GetPosition(),
+		func(changed change) { changes = append(changes, changed) },
+	)
+	return changes, isKnown
+}
+
+func TestChangeLogListsAllChangesOrNone(t *testing.T) {
+	var log changeLog
+	var changes []change
+	var cursors []*protocol.ChangeCursor
+	for index := range uint64(20000) {
+		added := change{key: binary.BigEndian.AppendUint64(nil, index), isDeleted: true}
+		changes, cursors = append(changes, added), append(cursors, log.getCursor())
+		log.addChange(added.key, nil, 0)
+	}
+	for index := 0; index < len(changes); index += 997 {
+		listed, isKnown := log.listChanges(cursors[index])
+		if isRecent := (len(changes)-index)*8 <= maxChangeSegmentKeyBytes; isKnown || isRecent {
+			require.Equal(t, changes[index:], listed)
+		}
+	}
+	pastEnd := &protocol.ChangeCursor{LogId: cursors[0].LogId, Position: 1 << 40}
+	for _, cursor := range []*protocol.ChangeCursor{nil, cursors[0], new(changeLog).getCursor(), pastEnd} {
+		_, isKnown := log.listChanges(cursor)
+		require.False(t, isKnown, "cursor %v", cursor)
+	}
+}
+
+func TestChangeLogHoldsLongValuesOnlyOnRequest(t *testing.T) {
+	var log changeLog
+	key, value, timestamp := []byte("key"), []byte("a long value"), int64(0)
+	getLoggedValue := func() []byte {
+		cursor := log.getCursor()
+		timestamp += int64(maxChangeSegmentAge) + 1
+		log.addChange(key, value, timestamp)
+		changes, _ := log.listChanges(cursor)
+		return changes[0].value
+	}
+	require.Nil(t, getLoggedValue())
+	log.requestValues()
+	require.Equal(t, value, getLoggedValue())
+	require.Nil(t, getLoggedValue())
+}
+
+func FuzzChangeCursor(f *testing.F) {
+	f.Add([]byte{0xff, 0xff, 3}, []byte{0xff}, uint64(1))
+	f.Fuzz(func(t *testing.T, key, value []byte, position uint64) {
+		var log changeLog
+		cursor := log.getCursor()
+		log.addChange(key, value, 0)
+		cursor.Position = position
+		if listed, _ := log.listChanges(cursor); position == 0 {
+			require.Equal(t, string(key), string(listed[0].key))
+			require.True(t, listed[0].value == nil || bytes.Equal(value, listed[0].value))
+		}
+	})
+}

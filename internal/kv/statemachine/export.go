@@ -1,0 +1,97 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// DescribeTransactions returns what a backup needs to decide the prepared transactions, or nil.
+func (s *State) DescribeTransactions() *protocol.PartitionTransactions {
+	if len(s.prepared)+len(s.records) == 0 {
+		return nil
+	}
+	result := &protocol.PartitionTransactions{}
+	for _, fragment := range s.prepared {
+		if len(fragment.Writes) > 0 {
+			result.PreparedIds = append(result.PreparedIds, fragment.Transaction.Id)
+			result.PrimaryGroupIds = append(result.PrimaryGroupIds, hashvector.GetGroupID(fragment.Transaction.PrimaryKey))
+		}
+	}
+	for _, record := range s.records {
+		if record.Committed {
+			result.CommittedIds = append(result.CommittedIds, record.Transaction.Id)
+		}
+	}
+	slices.SortFunc(result.CommittedIds, bytes.Compare)
+	return result
+}
+
+// ExportPlan is the part of a pinned partition's state that is not in its rows. It is immutable.
+type ExportPlan struct {
+	partition *protocol.Descriptor
+	prepared  []*protocol.PreparedFragment
+}
+
+// PlanExport returns the plan that goes with a snapshot of the current rows.
+func (s *State) PlanExport(partition *protocol.Descriptor) ExportPlan {
+	return ExportPlan{partition: partition, prepared: slices.Clone(s.prepared)}
+}
+
+// ReadPage returns the next rows of the requested tables, as they are once the
+// committed transactions are resolved.
+func (p ExportPlan) ReadPage(snapshot pebble.Reader, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
+	if !p.partition.ContainsKey(request.Start) || p.partition.Layout == nil ||
+		bytes.Compare(request.Start, request.End) >= 0 || bytes.Compare(request.End, p.partition.End) > 0 {
+		return nil, newInvalidRequest("span [%x, %x) is not inside partition %d", request.Start, request.End, p.partition.PartitionId)
+	}
+	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: request.Start, UpperBound: request.End})
+	if err != nil {
+		return nil, err
+	}
+	writes := p.listCommittedWrites(request)
+	response := &protocol.ExportResponse{ResumeKey: request.End}
+	for valid, byteCount := iterator.First(), 0; (valid || len(writes) > 0) && err == nil; {
+		var row protocol.PackedRow
+		if len(writes) > 0 && (!valid || bytes.Compare(writes[0].Key, iterator.Key()) <= 0) {
+			if row.Key = writes[0].Key; !writes[0].Deleted {
+				row.Value = writes[0].Value
+			}
+			writes = writes[1:]
+		} else {
+			row.Key = iterator.Key()
+			row.Value, err = getValue(iterator)
+		}
+		if byteCount >= 4*maxPageBytes {
+			response.ResumeKey = bytes.Clone(row.Key)
+			break
+		}
+		byteCount += len(row.Key) + len(row.Value)
+		if id, _ := rowcodec.GetIndexID(p.partition.Layout, row.Key); row.Value != nil && slices.Contains(request.TableIds, id) {
+			response.Rows = protocol.AppendPackedRow(response.Rows, row)
+		}
+		if valid && bytes.Equal(row.Key, iterator.Key()) {
+			valid = iterator.NextPrefix()
+		}
+	}
+	return response, errors.Join(err, iterator.Close())
+}
+
+// listCommittedWrites returns the writes inside the request's span, sorted by key.
+func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes []*protocol.PreparedWrite) {
+	for _, fragment := range p.prepared {
+		if slices.ContainsFunc(request.CommittedIds, func(id []byte) bool { return bytes.Equal(id, fragment.Transaction.Id) }) {
+			first, _ := slices.BinarySearchFunc(fragment.Writes, request.Start, compareWriteKey)
+			last, _ := slices.BinarySearchFunc(fragment.Writes, request.End, compareWriteKey)
+			writes = append(writes, fragment.Writes[first:last]...)
+		}
+	}
+	slices.SortFunc(writes, func(left, right *protocol.PreparedWrite) int { return bytes.Compare(left.Key, right.Key) })
+	return writes
+}

@@ -1,0 +1,180 @@
+package statemachine
+
+import (
+	"bytes"
+	"container/list"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const (
+	// maxKeyRunBytes bounds the cost of an insertion, and is the unit of eviction.
+	maxKeyRunBytes = 32 << 10
+	// keyRunOverheadBytes covers the keyRun, its list element and its share of the map.
+	keyRunOverheadBytes = 384
+	runEntryBytes       = 12
+)
+
+// keyRun holds, in suffix order, the keys of one table or index under one hash prefix whose
+// suffixes are in [lower, upper). It has no pointer for each key that the collector would follow.
+type keyRun struct {
+	lower, upper []byte
+	vectorLength int
+	isIndex      bool // An entry then also has its value, which names the row.
+	// data is only appended to, so a read may keep its keys without a lock.
+	data    []byte
+	entries []runEntry
+
+	// Set while the run is cached. Guarded by keyCache.mu.
+	owner        *cachedKeys
+	id           string
+	element      *list.Element
+	chargedBytes int
+	isRead       bool
+}
+
+// runEntry locates a key and its value in keyRun.data.
+type runEntry struct{ start, keyEnd, end uint32 }
+
+// newKeyRun returns the keys that top has collected from all hash vectors of selection,
+// or nil if it lacks the value of an index entry.
+func newKeyRun(selection *protocol.Selection, top *topKeys) *keyRun {
+	covered := selection.WithSpan(nil, nil)
+	if len(top.candidates) == top.capacity {
+		covered.EndAtSuffix(top.order, top.getSuffix(top.candidates[top.capacity-1]))
+	}
+	run := &keyRun{
+		lower: bytes.Clone(covered.Lower), upper: bytes.Clone(covered.Upper),
+		vectorLength: int(selection.VectorLength), isIndex: getScannedID(selection) != selection.TableId,
+	}
+	for _, found := range top.candidates {
+		if run.isIndex && !found.hasValue {
+			return nil
+		}
+		run.entries = append(run.entries, run.storeEntry(found.getKey(), found.data[found.keyLength:]))
+	}
+	if top.order == protocol.ScanOrder_ORDER_DESCENDING {
+		slices.Reverse(run.entries)
+	}
+	return run
+}
+
+func (r *keyRun) storeEntry(key, value []byte) runEntry {
+	start := len(r.data)
+	if r.data = append(r.data, key...); r.isIndex {
+		r.data = append(r.data, value...)
+	}
+	return runEntry{uint32(start), uint32(start + len(key)), uint32(len(r.data))}
+}
+
+func (e runEntry) decode(data []byte) (key, value []byte) {
+	return data[e.start:e.keyEnd:e.keyEnd], data[e.keyEnd:e.end:e.end]
+}
+
+// keySlice is some keys of a keyRun, in the order of a scan.
+type keySlice struct {
+	data         []byte
+	entries      []runEntry
+	isDescending bool
+}
+
+func (s *keySlice) getFirst() (key, value []byte) {
+	if s.isDescending {
+		return s.entries[len(s.entries)-1].decode(s.data)
+	}
+	return s.entries[0].decode(s.data)
+}
+
+func (s *keySlice) dropFirst() {
+	if s.isDescending {
+		s.entries = s.entries[:len(s.entries)-1]
+	} else {
+		s.entries = s.entries[1:]
+	}
+}
+
+// takeKeys returns the keys of a selection that starts in r, and narrows it to what follows them.
+func (r *keyRun) takeKeys(order protocol.ScanOrder, selection *protocol.Selection) keySlice {
+	keys := keySlice{
+		r.data,
+		r.getEntries(selection.Lower, selection.Upper),
+		order == protocol.ScanOrder_ORDER_DESCENDING,
+	}
+	if keys.isDescending {
+		selection.Upper = r.lower
+	} else {
+		selection.Lower = r.upper
+	}
+	return keys
+}
+
+func (r *keyRun) getSuffix(entry runEntry) []byte {
+	return r.data[int(entry.start)+r.vectorLength : entry.keyEnd]
+}
+
+func (r *keyRun) search(suffix []byte) (index int, found bool) {
+	return slices.BinarySearchFunc(r.entries, suffix, func(entry runEntry, suffix []byte) int {
+		return bytes.Compare(r.getSuffix(entry), suffix)
+	})
+}
+
+// getEntries returns the entries whose suffixes are in [lower, upper).
+func (r *keyRun) getEntries(lower, upper []byte) []runEntry {
+	first, _ := r.search(lower)
+	end, _ := r.search(upper)
+	return r.entries[first:max(first, end)]
+}
+
+func (r *keyRun) getSizeBytes() int {
+	return keyRunOverheadBytes + len(r.lower) + len(r.upper) + cap(r.data) + runEntryBytes*cap(r.entries)
+}
+
+// applyChange takes a write under the run's hash prefix. It returns false if the write
+// lacks a value that the run needs, which makes the run invalid.
+func (r *keyRun) applyChange(changed change) (isValid bool) {
+	suffix := changed.key[r.vectorLength:]
+	if bytes.Compare(suffix, r.lower) < 0 || bytes.Compare(suffix, r.upper) >= 0 {
+		return true
+	}
+	switch index, found := r.search(suffix); {
+	case changed.isDeleted && found:
+		r.entries = slices.Delete(r.entries, index, index+1)
+	case changed.isDeleted:
+	case r.isIndex && changed.value == nil:
+		return false
+	case !found:
+		r.entries = slices.Insert(r.entries, index, r.storeEntry(changed.key, changed.value))
+	case r.isIndex:
+		r.entries[index] = r.storeEntry(changed.key, changed.value)
+	}
+	return true
+}
+
+// copyRange returns a compact copy of the part [lower, upper) of r.
+func (r *keyRun) copyRange(lower, upper []byte) *keyRun {
+	entries, dataBytes := r.getEntries(lower, upper), uint32(0)
+	for _, entry := range entries {
+		dataBytes += entry.end - entry.start
+	}
+	part := &keyRun{
+		lower: bytes.Clone(lower), upper: bytes.Clone(upper), vectorLength: r.vectorLength, isIndex: r.isIndex,
+		data: make([]byte, 0, dataBytes), entries: make([]runEntry, len(entries)),
+	}
+	for index, entry := range entries {
+		part.entries[index] = part.storeEntry(entry.decode(r.data))
+	}
+	return part
+}
+
+// appendParts appends copies of [lower, upper) that have room to grow to twice their size.
+func (r *keyRun) appendParts(parts []*keyRun, lower, upper []byte) []*keyRun {
+	dataBytes := uint32(0)
+	for _, entry := range r.getEntries(lower, upper) {
+		if dataBytes >= maxKeyRunBytes/2 {
+			parts, lower, dataBytes = append(parts, r.copyRange(lower, r.getSuffix(entry))), r.getSuffix(entry), 0
+		}
+		dataBytes += entry.end - entry.start
+	}
+	return append(parts, r.copyRange(lower, upper))
+}

@@ -1,0 +1,259 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// maxListRowBytes limits the rows of one ListResult. The router asks again for the others.
+const maxListRowBytes = 4 * maxPageBytes
+
+// listPlan answers a ListStep. See docs/queries.md.
+type listPlan struct {
+	schema   *rowcodec.Schema
+	step     *protocol.ListStep
+	scans    []*orderedScan // Nil for one that is refused.
+	missing  []missingRow
+	response *protocol.ReadResponse
+}
+
+// missingRow is a requested row that the row cache missed.
+type missingRow struct {
+	keyIndex int
+	offset   int // Where it belongs in ListResult.Rows.
+	miss     CacheMiss
+}
+
+// planList answers as much of step as it can from memory.
+func (s *State) planList(
+	partition *protocol.Descriptor, schema *rowcodec.Schema, span *protocol.Selection, step *protocol.ListStep,
+) (*listPlan, error) {
+	if err := s.checkListStep(partition, span, step); err != nil {
+		return nil, err
+	}
+	p := &listPlan{schema: schema, step: step, response: &protocol.ReadResponse{List: &protocol.ListResult{}}}
+	result := p.response.List
+
+	// The writes of the table's rows in the span: first those that are prepared, then those since the cursor.
+	var changes []change
+	addChange := func(changed change) {
+		id, _ := rowcodec.GetIndexID(schema.Table.Layout, changed.key)
+		if id == span.TableId && isInSpan(span, changed.key) {
+			changes = append(changes, changed)
+		}
+	}
+	s.visitPreparedWrites(addChange)
+	preparedCount := len(changes)
+	if len(step.Keys)+len(step.PhantomChecks) > 0 {
+		result.IsCursorLost = !s.changes.visitChanges(step.LogId, step.Position, addChange)
+	}
+
+	for _, listRange := range step.Scans {
+		// A prepared row may have been acknowledged before the list began.
+		result.Scans = append(result.Scans, p.findEnteringRows(span.WithRange(listRange), changes[:preparedCount]))
+		request := &protocol.ScanRequest{Order: protocol.ScanOrder_ORDER_DESCENDING, RowLimit: listRange.RowLimit}
+		scan := newOrderedScan(schema, span.WithRange(listRange), request)
+		if scan.omitsValues = true; scan.readCaches(s, partition) != nil {
+			scan = nil
+		}
+		p.scans = append(p.scans, scan)
+	}
+	for _, listRange := range step.PhantomChecks {
+		s.changes.requestValues()
+		result.Phantoms = append(result.Phantoms, p.findEnteringRows(span.WithRange(listRange), changes))
+	}
+	p.checkKeys(s, changes[preparedCount:])
+	return p, nil
+}
+
+func isInSpan(span *protocol.Selection, key []byte) bool {
+	return bytes.Compare(span.Start, key) <= 0 && bytes.Compare(key, span.End) < 0
+}
+
+func (s *State) checkListStep(partition *protocol.Descriptor, span *protocol.Selection, step *protocol.ListStep) error {
+	if bytes.Compare(span.End, partition.End) > 0 {
+		return newSpansPartitions(partition, span.End)
+	}
+	for _, key := range step.Keys {
+		if !isInSpan(span, key) {
+			return newInvalidRequest("key %x of a list is outside its span [%x, %x)", key, span.Start, span.End)
+		}
+	}
+	for _, listRange := range slices.Concat(step.Scans, step.PhantomChecks) {
+		if _, err := s.getSchemaForSelection(span.WithRange(listRange)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findEnteringRows returns the keys of the changes whose rows may be in selection. If the
+// value of one is unknown, its index key is the highest of the selection.
+func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []change) *protocol.ListKeys {
+	found := &protocol.ListKeys{}
+	if len(changes) == 0 {
+		return found
+	}
+	var evaluator expression.Evaluator
+	var values []rowcodec.Value
+	index := p.schema.FindIndex(getScannedID(selection))
+	for _, changed := range changes {
+		if changed.isDeleted {
+			continue
+		}
+		// The router meets an error of the filter or of the row when it has read the row.
+		if changed.value != nil {
+			if isMatch, err := evaluator.Match(p.schema, selection.Filter, changed.value); err == nil && !isMatch {
+				continue
+			}
+		}
+		row, isInRange := protocol.PackedRow{Key: changed.key}, selection.ContainsKey(changed.key)
+		if index != p.schema.Primary {
+			var err error
+			if values, err = p.schema.DecodeRow(values[:0], changed.value); err == nil && changed.value != nil {
+				row.IndexKey, _ = p.schema.AppendIndexKey(nil, index, values)
+				isInRange = selection.ContainsKey(row.IndexKey)
+			} else {
+				row.IndexKey, isInRange = slices.Concat(changed.key[:selection.VectorLength], selection.Upper), true
+			}
+		}
+		if isInRange {
+			found.Rows = protocol.AppendPackedRow(found.Rows, row)
+		}
+	}
+	return found
+}
+
+// checkKeys sets the state of each key, and adds the cached rows that the router lacks.
+func (p *listPlan) checkKeys(s *State, changes []change) {
+	hashes := make([]uint64, len(changes)) // A collision only reports a change that did not happen.
+	for index, changed := range changes {
+		hashes[index] = xxh3.Hash(changed.key)
+	}
+	slices.Sort(hashes)
+	result := p.response.List
+	result.KeyStates = make([]byte, len(p.step.Keys))
+	for index, key := range p.step.Keys {
+		if holder := s.findWriteLock(key); holder != nil {
+			result.KeyStates[index] |= protocol.KeyIsLocked
+			p.addHolder(holder)
+		}
+		if _, isChanged := slices.BinarySearch(hashes, xxh3.Hash(key)); isChanged || result.IsCursorLost {
+			result.KeyStates[index] |= protocol.KeyIsChanged
+		} else if index < int(p.step.KnownKeyCount) {
+			continue
+		}
+		if miss, isHit := s.rows.get(key, func(value []byte) { p.addValue(index, value) }); !isHit {
+			p.missing = append(p.missing, missingRow{keyIndex: index, offset: len(result.Rows), miss: miss})
+		}
+	}
+}
+
+// findWriteLock returns the transaction that has prepared a write of key, or nil.
+func (s *State) findWriteLock(key []byte) *protocol.LockHolder {
+	if s.locks.mayLock(key) {
+		for _, fragment := range s.prepared {
+			if writesKey(fragment, key) {
+				return newLockHolder(fragment, key)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *listPlan) addHolder(holder *protocol.LockHolder) {
+	if p.response.Detail == nil {
+		p.response.Detail = &protocol.FailureDetail{}
+	}
+	holders := p.response.Detail.Holders
+	isSame := func(other *protocol.LockHolder) bool { return other.Transaction == holder.Transaction }
+	if len(holders) < maxReportedTransactions && !slices.ContainsFunc(holders, isSame) {
+		p.response.Detail.Holders = append(holders, holder)
+	}
+}
+
+func (p *listPlan) addValue(keyIndex int, value []byte) {
+	result := p.response.List
+	if len(result.Rows) >= maxListRowBytes {
+		return
+	}
+	if newCount := len(p.step.Keys) - int(p.step.KnownKeyCount); result.Rows == nil && newCount > 0 {
+		result.Rows = make([]byte, 0, min(newCount*(len(value)*9/8+4), maxPageBytes))
+	}
+	result.Rows = protocol.AppendPackedRow(result.Rows, protocol.PackedRow{Value: value})
+	result.KeyStates[keyIndex] |= protocol.KeyHasValue
+}
+
+func (p *listPlan) isDone() bool {
+	isUnfinished := func(scan *orderedScan) bool { return scan != nil && !scan.isDone() }
+	return len(p.missing) == 0 && !slices.ContainsFunc(p.scans, isUnfinished)
+}
+
+// readStorage completes the response. All scans together visit about as many keys as one page,
+// because the other lists of the round wait for them.
+func (p *listPlan) readStorage(iterator *pebble.Iterator, onKey func()) (*protocol.ReadResponse, error) {
+	visitedCount := 0
+	countKey := func() {
+		if visitedCount++; onKey != nil {
+			onKey()
+		}
+	}
+	for index, scan := range p.scans {
+		if scan == nil || scan.isDone() {
+			continue
+		}
+		end := scan.response.ResumeKey
+		if p.scans[index] = nil; visitedCount > maxPageVisitedKeys {
+			continue
+		}
+		if err := scan.readStorage(iterator, countKey); err == nil && bytes.Equal(scan.response.ResumeKey, end) {
+			p.scans[index] = scan
+		} else if err != nil && toRefusal(err) == nil {
+			return nil, err
+		}
+	}
+	return p.finish(), p.readMissingRows(iterator, countKey)
+}
+
+// readMissingRows merges the missing rows into the cached ones.
+func (p *listPlan) readMissingRows(iterator *pebble.Iterator, onKey func()) (err error) {
+	if len(p.missing) == 0 {
+		return nil
+	}
+	result, offset := p.response.List, 0
+	reader := &keyReader{source: iterator}
+	defer func() { err = errors.Join(err, reader.close()) }()
+	cached := result.Rows
+	result.Rows = nil
+	for _, row := range p.missing {
+		onKey()
+		value, err := reader.getValue(p.step.Keys[row.keyIndex])
+		if err != nil {
+			return err
+		}
+		row.miss.fill(p.schema.Table.Layout, value)
+		result.Rows, offset = append(result.Rows, cached[offset:row.offset]...), row.offset
+		p.addValue(row.keyIndex, value)
+	}
+	result.Rows = append(result.Rows, cached[offset:]...)
+	return nil
+}
+
+func (p *listPlan) finish() *protocol.ReadResponse {
+	for index, scan := range p.scans {
+		found := p.response.List.Scans[index]
+		if found.IsRefused = scan == nil; scan != nil {
+			found.Rows, found.LastSuffix = append(scan.response.Rows, found.Rows...), scan.response.LastSuffix
+			found.ExaminedCount = uint32(scan.response.ExaminedCount)
+		}
+	}
+	return p.response
+}

@@ -1,0 +1,193 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// Locks are the keys and selections of the prepared fragments: exclusive for
+// writes, shared for reads. Nothing waits for a lock in a store; the request is
+// refused and the router retries it.
+
+// lockFilter rules out most conflicts with one map lookup, instead of a search
+// in each fragment.
+type lockFilter struct {
+	keyCounts  map[uint64]int // The number of locks, by the hash of their key.
+	rangeCount int
+}
+
+// countFragment adds delta, 1 or -1, for each lock of fragment.
+func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta int) {
+	if f.keyCounts == nil {
+		f.keyCounts = map[uint64]int{}
+	}
+	countKey := func(key []byte) {
+		hash := xxh3.Hash(key)
+		if f.keyCounts[hash] += delta; f.keyCounts[hash] == 0 {
+			delete(f.keyCounts, hash)
+		}
+	}
+	for _, prepared := range fragment.Writes {
+		countKey(prepared.Key)
+	}
+	for _, key := range fragment.ReadKeys {
+		countKey(key)
+	}
+	if f.rangeCount += delta * len(fragment.ReadRanges); len(f.keyCounts) == 0 {
+		f.keyCounts = nil // A map never shrinks.
+	}
+}
+
+func (f *lockFilter) mayLock(key []byte) bool {
+	return f.rangeCount > 0 || f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > 0
+}
+
+func compareWriteKey(prepared *protocol.PreparedWrite, key []byte) int {
+	return bytes.Compare(prepared.Key, key)
+}
+
+// writesKey reports whether fragment has an exclusive lock on key.
+func writesKey(fragment *protocol.PreparedFragment, key []byte) bool {
+	_, found := slices.BinarySearchFunc(fragment.Writes, key, compareWriteKey)
+	return found
+}
+
+// locksKey reports whether fragment has any lock on key.
+func locksKey(fragment *protocol.PreparedFragment, key []byte) bool {
+	if _, found := slices.BinarySearchFunc(fragment.ReadKeys, key, bytes.Compare); found || writesKey(fragment, key) {
+		return true
+	}
+	return slices.ContainsFunc(fragment.ReadRanges, func(selection *protocol.Selection) bool { return affectsSelection(key, selection) })
+}
+
+// affectsSelection reports whether a write of key may change the rows of
+// selection. For a secondary index that is also any row of the table under the
+// same hash vectors, because a row can change while its entry does not.
+func affectsSelection(key []byte, selection *protocol.Selection) bool {
+	if selection.ContainsKey(key) {
+		return true
+	}
+	return getScannedID(selection) != selection.TableId && len(key) >= int(selection.VectorLength)+4 &&
+		binary.BigEndian.Uint32(key[selection.VectorLength:]) == selection.TableId &&
+		bytes.Compare(key, getFirstVector(selection)) >= 0 && bytes.Compare(key, selection.End) < 0
+}
+
+// getScannedID returns the id of the table or index whose keys selection holds.
+func getScannedID(selection *protocol.Selection) uint32 {
+	if len(selection.Lower) < 4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(selection.Lower)
+}
+
+func getFirstVector(selection *protocol.Selection) []byte {
+	return selection.Start[:min(len(selection.Start), int(selection.VectorLength))]
+}
+
+// findWriteInSelection returns a key that fragment writes and that affects selection, or nil.
+func findWriteInSelection(fragment *protocol.PreparedFragment, selection *protocol.Selection) []byte {
+	first, _ := slices.BinarySearchFunc(fragment.Writes, getFirstVector(selection), compareWriteKey)
+	for _, prepared := range fragment.Writes[first:] {
+		if bytes.Compare(prepared.Key, selection.End) >= 0 {
+			break
+		}
+		if affectsSelection(prepared.Key, selection) {
+			return prepared.Key
+		}
+	}
+	return nil
+}
+
+func (e *evaluation) checkLocks(key []byte, conflicts func(*protocol.PreparedFragment, []byte) bool) error {
+	if !e.state.locks.mayLock(key) {
+		return nil
+	}
+	for _, fragment := range e.state.prepared {
+		if conflicts(fragment, key) && !bytes.Equal(fragment.Transaction.Id, e.transactionID) {
+			return newLocked(newLockHolder(fragment, key))
+		}
+	}
+	return nil
+}
+
+func (e *evaluation) checkSelectionLocks(selection *protocol.Selection) error {
+	for _, fragment := range e.state.prepared {
+		if key := findWriteInSelection(fragment, selection); key != nil && !bytes.Equal(fragment.Transaction.Id, e.transactionID) {
+			return newLocked(newLockHolder(fragment, key))
+		}
+	}
+	return nil
+}
+
+// checkReadLocks refuses a read that a prepared write may affect: the
+// transaction may already be committed and acknowledged.
+func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol.ReadRequest) error {
+	if request.Scan == nil && len(request.MoreKeys) == 0 && !s.locks.mayLock(request.Key) {
+		return nil
+	}
+	horizon := request.Horizon
+	if horizon == nil || horizon.Generation != partition.Generation {
+		horizon = &protocol.LockHorizon{Generation: partition.Generation, PreparedAt: s.prepared[0].PreparedAt}
+		for _, fragment := range s.prepared {
+			horizon.PreparedAt = max(horizon.PreparedAt, fragment.PreparedAt)
+		}
+	}
+	var holders []*protocol.LockHolder
+	for _, fragment := range s.prepared {
+		if fragment.PreparedAt > horizon.PreparedAt || len(holders) == maxReportedTransactions {
+			continue
+		}
+		if key := findWriteInRead(fragment, request); key != nil {
+			holders = append(holders, newLockHolder(fragment, key))
+		}
+	}
+	if holders == nil {
+		return nil
+	}
+	refused := newLocked(holders...)
+	refused.detail.Horizon = horizon
+	return refused
+}
+
+func findWriteInRead(fragment *protocol.PreparedFragment, request *protocol.ReadRequest) []byte {
+	if request.Scan != nil {
+		return findWriteInSelection(fragment, request.Scan.Selection)
+	}
+	if writesKey(fragment, request.Key) {
+		return request.Key
+	}
+	for _, key := range request.MoreKeys {
+		if writesKey(fragment, key) {
+			return key
+		}
+	}
+	return nil
+}
+
+func newLockHolder(fragment *protocol.PreparedFragment, key []byte) *protocol.LockHolder {
+	return &protocol.LockHolder{Transaction: fragment.Transaction, Key: key, PreparedAt: fragment.PreparedAt}
+}
+
+func newLocked(holders ...*protocol.LockHolder) *refusal {
+	refused := newRefusal(protocol.FailureCode_LOCKED, "key %x is locked by transaction %x; not applied", holders[0].Key, holders[0].Transaction.Id)
+	refused.detail.Holders = holders
+	return refused
+}
+
+// getAnyKey returns a key that fragment locks, or nil if it is empty.
+func getAnyKey(fragment *protocol.PreparedFragment) []byte {
+	switch {
+	case len(fragment.Writes) > 0:
+		return fragment.Writes[0].Key
+	case len(fragment.ReadKeys) > 0:
+		return fragment.ReadKeys[0]
+	case len(fragment.ReadRanges) > 0:
+		return fragment.ReadRanges[0].Start
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package statemachine
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// Limits on the work of one read.
+const (
+	maxPageBytes       = 256 << 10 // A page ends with the row that passes this size.
+	maxPageVisitedKeys = 16384
+	maxPointReadKeys   = 8
+)
+
+// ReadPlan is a read that has passed the checks against a State.
+type ReadPlan struct {
+	// OnScannedKey, if the caller sets it, is called for each key that a scan visits.
+	OnScannedKey func()
+
+	partition *protocol.Descriptor
+	request   *protocol.ReadRequest
+	schema    *rowcodec.Schema       // Nil for raw keys.
+	selection *protocol.Selection    // The part of a scan that the partition owns.
+	ordered   *orderedScan           // Nil unless the request is an ordered scan.
+	list      *listPlan              // Nil unless the request is a ListStep.
+	cursor    *protocol.ChangeCursor // Nil unless the request tracks changes.
+	changes   *changePlan            // Nil unless the request is a ChangeCheck.
+	cacheMiss CacheMiss              // Receives the row of a point read of one key.
+}
+
+// IsPointRead reports whether request is cheap enough to run in line with others.
+func IsPointRead(request *protocol.ReadRequest) bool {
+	return request.Scan == nil && len(request.MoreKeys) < maxPointReadKeys
+}
+
+// PlanRead checks request, whose key the partition must own, against the
+// schemas and locks. A non-nil response is the answer to the request: a refusal,
+// or a cached row.
+func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
+	plan := ReadPlan{partition: partition, request: request}
+	var err error
+	switch {
+	case request.Scan == nil:
+		plan.schema, err = s.getSchemaForKey(request.TableId, request.TableVersion, request.Key)
+	case !bytes.Equal(request.Key, request.Scan.Selection.GetStart()):
+		err = newInvalidRequest("scan starts at %x, not at the request's key %x", request.Scan.Selection.GetStart(), request.Key)
+	default:
+		plan.schema, err = s.getSchemaForSelection(request.Scan.Selection)
+	}
+	if err == nil && request.ChangeCheck != nil {
+		plan.changes = s.planChangeCheck(request.ChangeCheck)
+		return plan, plan.changes.answerFromMemory()
+	}
+	if request.TracksChanges || request.List != nil {
+		plan.cursor = s.changes.getCursor()
+	}
+	// A ListStep reports the prepared writes instead.
+	if err == nil && len(s.prepared) > 0 && (request.List == nil || request.Scan == nil) {
+		err = s.checkReadLocks(partition, request)
+	}
+	if err == nil && request.Scan != nil {
+		plan.selection = request.Scan.Selection.Clip(partition.Start, partition.End)
+		var page *protocol.ReadResponse
+		if page, err = s.planScan(&plan); page != nil {
+			page.ChangeCursor = plan.cursor
+			return plan, page
+		}
+	}
+	response, _ := toReadResponse(nil, err)
+	if err == nil && request.Scan == nil && len(request.MoreKeys) == 0 {
+		plan.cacheMiss, _ = s.rows.get(request.Key, func(value []byte) {
+			response = &protocol.ReadResponse{ChangeCursor: plan.cursor}
+			appendRow(response, value)
+		})
+	}
+	return plan, response
+}
+
+// planScan returns the response to a scan if the caches hold all of it.
+func (s *State) planScan(plan *ReadPlan) (_ *protocol.ReadResponse, err error) {
+	scan, step := plan.request.Scan, plan.request.List
+	switch {
+	case step == nil && scan.Order == protocol.ScanOrder_ORDER_STORAGE:
+	case plan.schema == nil || scan.CountOnly:
+		err = newInvalidRequest("an ordered scan requires a table and rows")
+	case step != nil:
+		if plan.list, err = s.planList(plan.partition, plan.schema, scan.Selection, step); err == nil && plan.list.isDone() {
+			return plan.list.finish(), nil
+		}
+	default:
+		plan.ordered = newOrderedScan(plan.schema, plan.selection, scan)
+		if err = plan.ordered.readCaches(s, plan.partition); err == nil && plan.ordered.isDone() {
+			return plan.ordered.response, nil
+		}
+	}
+	return nil, err
+}
+
+// MayReadLastRun reports whether the plan of request may read a key that the last run
+// wrote. If not, its iterator may be opened while that run is being committed.
+func (s *State) MayReadLastRun(request *protocol.ReadRequest) bool {
+	word, bit := s.getRunKeyBit(request.Key)
+	return *word&bit != 0 || request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0
+}
+
+func (s *State) getRunKeyBit(key []byte) (word *uint64, bit uint64) {
+	hash := xxh3.Hash(key)
+	return &s.lastRunKeys[hash/64%uint64(len(s.lastRunKeys))], 1 << (hash % 64)
+}
+
+func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.Schema, error) {
+	if bytes.Compare(selection.GetStart(), selection.GetEnd()) >= 0 {
+		return nil, newInvalidRequest("selection [%x, %x) is empty", selection.GetStart(), selection.GetEnd())
+	}
+	if selection.TableId == 0 {
+		return s.getSchemaForKey(0, 0, selection.Start)
+	}
+	schema, err := s.getSchema(selection.TableId, selection.TableVersion)
+	if err != nil {
+		return nil, err
+	}
+	if int(selection.VectorLength) != hashvector.GetVectorLength(schema.Table.Layout) || schema.FindIndex(getScannedID(selection)) == nil ||
+		bytes.Compare(selection.Upper, hashvector.GetPrefixEnd(selection.Lower[:4])) > 0 {
+		return nil, newInvalidRequest("suffixes [%x, %x) are not inside one index of table %d", selection.Lower, selection.Upper, selection.TableId)
+	}
+	return schema, nil
+}
+
+// Execute reads from iterator, which must be unbounded or from Seeker.NewIterator, and
+// opened on the applied state that PlanRead checked. An error is a storage error.
+func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadResponse, err error) {
+	switch scan := p.request.Scan; {
+	case p.changes != nil:
+		isChanged, err := p.changes.findChange(iterator)
+		return &protocol.ReadResponse{IsUnchanged: !isChanged}, err
+	case scan == nil:
+		if response, err = p.readKeys(iterator); err == nil && p.request.ProbedPrefix != nil {
+			iterator.SetBounds(p.request.ProbedPrefix, hashvector.GetPrefixEnd(p.request.ProbedPrefix))
+			response.IsPrefixEmpty, err = !iterator.First(), iterator.Error()
+		}
+	case p.list != nil:
+		response, err = p.list.readStorage(iterator, p.OnScannedKey)
+	case p.ordered != nil:
+		response, err = toReadResponse(p.ordered.response, p.ordered.readStorage(iterator, p.OnScannedKey))
+	default:
+		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, maxPageVisitedKeys, p.OnScannedKey))
+	}
+	if err == nil {
+		response.ChangeCursor = p.cursor
+	}
+	return response, err
+}
+
+func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {
+	response := &protocol.ReadResponse{}
+	for key, rest := p.request.Key, p.request.MoreKeys; ; key, rest = rest[0], rest[1:] {
+		value, err := seekValue(iterator, key)
+		if err != nil {
+			return nil, err
+		}
+		p.cacheMiss.fill(p.partition.Layout, value)
+		appendRow(response, value)
+		if len(rest) == 0 || len(response.Rows) >= maxPageBytes || response.RowCount == maxPageVisitedKeys || !p.partition.ContainsKey(rest[0]) {
+			return response, nil
+		}
+	}
+}
+
+// appendRow adds the result of one key of a point read to response.
+func appendRow(response *protocol.ReadResponse, value []byte) {
+	if response.Rows == nil {
+		response.Rows = make([]byte, 0, len(value)+8)
+	}
+	response.Rows = protocol.AppendPackedRow(response.Rows, protocol.PackedRow{Value: value})
+	response.RowCount++
+}
+
+// toReadResponse turns a refusal into a response.
+func toReadResponse(response *protocol.ReadResponse, err error) (*protocol.ReadResponse, error) {
+	if refused := toRefusal(err); refused != nil {
+		return &protocol.ReadResponse{Failure: refused.failure, Detail: refused.detail}, nil //nolint:nilerr // A refusal is a response.
+	}
+	return response, err
+}

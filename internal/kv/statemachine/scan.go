@@ -1,0 +1,157 @@
+package statemachine
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// stepsPerLookup is what the lookup of an index entry's row counts against a page's key budget.
+const stepsPerLookup = 4
+
+// pageBuilder turns the keys of a selection into a ReadResponse.
+type pageBuilder struct {
+	rowReader   keyReader // For rows that an index entry or a cached key refers to.
+	schema      *rowcodec.Schema
+	scan        *protocol.ScanRequest
+	filter      []byte
+	isIndex     bool
+	omitsValues bool
+	evaluator   expression.Evaluator
+	rowKey      []byte // Reused buffer.
+	response    *protocol.ReadResponse
+}
+
+func newPageBuilder(schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest) pageBuilder {
+	page := pageBuilder{schema: schema, scan: scan, response: &protocol.ReadResponse{}}
+	if schema != nil {
+		page.filter, page.isIndex = selection.Filter, getScannedID(selection) != selection.TableId
+	}
+	if scan.ComputeDigest {
+		page.response.Digest = &protocol.Digest{}
+	}
+	return page
+}
+
+// scanPage reads one page of selection, which replaces scan.Selection, in storage order.
+// It visits about keyBudget keys at most, and calls onKey, which may be nil, for each.
+func scanPage(
+	iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest,
+	keyBudget int, onKey func(),
+) (*protocol.ReadResponse, error) {
+	c, err := newCursor(iterator, selection, keyBudget)
+	if err != nil {
+		return nil, err
+	}
+	page := newPageBuilder(schema, selection, scan)
+	page.rowReader.source, c.onKey = iterator, onKey
+	c.visitsFirstKeys = scan.ComputeDigest && scan.Selection != nil // A commit's validation has none.
+	err = page.addInStorageOrder(c)
+	if closeErr := errors.Join(c.close(), page.rowReader.close()); closeErr != nil {
+		return nil, closeErr
+	}
+	page.response.ExaminedCount = uint64(c.visitedCount)
+	page.response.ValidationCost += uint64(protocol.SkippedVectorCost * c.skippedVectorCount)
+	return page.response, err
+}
+
+func (p *pageBuilder) addInStorageOrder(c *cursor) error {
+	for isAtMatch := c.moveToFirst(); isAtMatch; isAtMatch = c.moveToNext() {
+		p.response.ValidationCost++
+		row, err := p.readCurrentRow(c)
+		if err == nil {
+			err = p.addRow(row)
+		}
+		if err != nil {
+			return err
+		}
+		if p.isFull() || c.isBudgetSpent() {
+			// A page ends right after its last row, so that a validated read covers no more than it must.
+			p.response.ResumeKey = protocol.GetNextKey(c.iterator.Key())
+			return nil
+		}
+	}
+	p.response.ResumeKey = c.getResumeKey(false)
+	return nil
+}
+
+func (p *pageBuilder) isFull() bool {
+	return len(p.response.Rows) >= maxPageBytes || p.scan.RowLimit > 0 && p.response.RowCount >= uint64(p.scan.RowLimit)
+}
+
+// needsValues reports whether the page depends on more than the scanned keys.
+func (p *pageBuilder) needsValues() bool {
+	return len(p.filter) > 0 || p.scan.ComputeDigest || !p.scan.CountOnly && !p.omitsValues
+}
+
+// readCurrentRow is readRow for the key of c.
+func (p *pageBuilder) readCurrentRow(c *cursor) (protocol.PackedRow, error) {
+	value, err := getValue(c.iterator)
+	if err != nil {
+		return protocol.PackedRow{}, err
+	}
+	if p.isIndex {
+		c.keyBudget -= stepsPerLookup
+	}
+	return p.readRow(c.iterator.Key(), value)
+}
+
+// locateRow returns the keys of the row of a scanned key. value is read only for an index
+// entry. The result is valid until the next call.
+func (p *pageBuilder) locateRow(key, value []byte) protocol.PackedRow {
+	if !p.isIndex {
+		return protocol.PackedRow{Key: key}
+	}
+	p.rowKey = p.schema.AppendRowKey(p.rowKey[:0], key, value)
+	return protocol.PackedRow{Key: p.rowKey, IndexKey: key}
+}
+
+// readRow is locateRow with the row's value, if the page needs it. value may be nil for a primary key.
+func (p *pageBuilder) readRow(key, value []byte) (row protocol.PackedRow, err error) {
+	if row = p.locateRow(key, value); !p.isIndex {
+		row.Value = value
+	}
+	if row.Value == nil && p.needsValues() {
+		row.Value, err = p.seekRow(row.Key)
+	}
+	return row, err
+}
+
+func (p *pageBuilder) seekRow(key []byte) ([]byte, error) {
+	value, err := p.rowReader.getValue(key)
+	if value == nil && err == nil {
+		err = newInvalidRequest("an index refers to the missing row %x", key)
+	}
+	return value, err
+}
+
+func (p *pageBuilder) matchRow(value []byte) (bool, error) {
+	return p.evaluator.Match(p.schema, p.filter, value)
+}
+
+// addRow adds row if it matches the filter.
+func (p *pageBuilder) addRow(row protocol.PackedRow) error {
+	isMatch, err := p.matchRow(row.Value)
+	if isMatch {
+		p.addMatchingRow(row)
+	}
+	return err
+}
+
+func (p *pageBuilder) addMatchingRow(row protocol.PackedRow) {
+	p.response.RowCount++
+	if p.scan.ComputeDigest {
+		p.response.Digest.AddRow(row.Key, row.Value)
+	}
+	if p.scan.CountOnly {
+		return
+	}
+	if p.omitsValues {
+		row.Value = nil
+	}
+	p.response.Rows = protocol.AppendPackedRow(p.response.Rows, row)
+}

@@ -1,0 +1,266 @@
+package statemachine
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+const (
+	// A filtered page may examine filteredKeysPerRow keys for each requested row, and keysPerMatch more
+	// after each match. So it ends early if the filter rarely matches, and the router sets FiltersFirst.
+	filteredKeysPerRow = 32
+	keysPerMatch       = 256
+	// maxInlineRows limits the rows that a page reads while it is planned, which delays point reads.
+	maxInlineRows = 256
+	// A scan of the tables collects readAheadFactor times the keys that are requested or have been
+	// examined, up to maxReadAheadKeys: its cost is mostly the seeks, and the next page then needs none.
+	readAheadFactor  = 4
+	maxReadAheadKeys = 1024
+	// stepsPerSeek is about what a seek costs.
+	stepsPerSeek = 10
+)
+
+// orderedScan builds one page in suffix order: from the keys that are cached, and then from the tables.
+type orderedScan struct {
+	pageBuilder
+	selection    *protocol.Selection // What follows the cached keys.
+	keyBudget    int                 // The keys that may still be examined.
+	lastKey      []byte              // The last one that was.
+	isEnded      bool
+	hasTriedTail bool // See newTailCursor.
+
+	keys    *cachedKeys // Nil if the cache cannot hold the selection.
+	indexID string
+	cached  []keySlice // Not yet examined.
+	rows    snapshotRows
+}
+
+// newOrderedScan takes ownership of selection, which replaces scan.Selection.
+func newOrderedScan(schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest) *orderedScan {
+	o := &orderedScan{pageBuilder: newPageBuilder(schema, selection, scan), selection: selection}
+	o.response.ResumeKey = selection.End
+	if o.keyBudget = o.getRowLimit(); o.skipsKeys() {
+		o.keyBudget = min(max(filteredKeysPerRow*o.keyBudget, keysPerMatch), maxCandidateCount)
+	}
+	return o
+}
+
+func (o *orderedScan) getRowLimit() int {
+	return int(min(cmp.Or(o.scan.RowLimit, maxCandidateCount), maxCandidateCount))
+}
+
+// skipsKeys reports whether the page may examine more keys than it returns.
+func (o *orderedScan) skipsKeys() bool { return len(o.filter) > 0 && !o.scan.FiltersFirst }
+
+func (o *orderedScan) hasUncachedRange() bool {
+	return bytes.Compare(o.selection.Lower, o.selection.Upper) < 0
+}
+
+func (o *orderedScan) isDone() bool { return o.isEnded || len(o.cached) == 0 && !o.hasUncachedRange() }
+
+// endPage ends the page after lastKey.
+func (o *orderedScan) endPage() {
+	o.response.LastSuffix, o.isEnded = o.lastKey[o.selection.VectorLength:], true
+}
+
+// countKey follows the examination of key.
+func (o *orderedScan) countKey(key []byte) {
+	o.lastKey = key
+	o.keyBudget--
+	o.response.ExaminedCount++
+	isSpent := o.keyBudget <= 0
+	if isSpent && o.skipsKeys() {
+		isSpent = -o.keyBudget >= min(keysPerMatch*int(o.response.RowCount), maxPageVisitedKeys)
+	}
+	if isSpent || o.isFull() {
+		o.endPage()
+	}
+}
+
+// readCaches takes the cached keys from the state that the request is planned against,
+// and adds their rows for as long as that is quick.
+func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) error {
+	if o.indexID = getKeyIndexID(
+		partition,
+		o.selection,
+	); o.scan.FiltersFirst || state.rows.cache == nil ||
+		o.indexID == "" {
+		return nil
+	}
+	o.keys, o.rows = state.keys, state.newSnapshotRows()
+	maxKeyCount := o.keyBudget
+	if o.skipsKeys() {
+		maxKeyCount += min(keysPerMatch*o.getRowLimit(), maxPageVisitedKeys)
+	}
+	for maxKeyCount > 0 && !o.isEnded && o.hasUncachedRange() {
+		run := o.keys.findRun(o.indexID, o.scan.Order, o.selection)
+		if run == nil {
+			break
+		}
+		keys := run.takeKeys(o.scan.Order, o.selection)
+		if maxKeyCount -= len(keys.entries); len(o.cached) == 0 {
+			if err := o.addCachedKeys(&keys, nil); err != nil {
+				return err
+			}
+		}
+		if len(keys.entries) > 0 && !o.isEnded {
+			keys.entries = slices.Clone(keys.entries) // Apply moves those of the run.
+			o.cached = append(o.cached, keys)
+		}
+	}
+	return nil
+}
+
+// addCachedKeys consumes keys. Without an iterator, it stops at a row that is not cached, or after maxInlineRows.
+func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
+	var row protocol.PackedRow
+	addValue := func(value []byte) {
+		row.Value = value
+		o.reserveRows(row, len(keys.entries))
+		err = o.addRow(row)
+	}
+	for needsValues := o.needsValues(); len(keys.entries) > 0 && !o.isEnded; keys.dropFirst() {
+		key, indexValue := keys.getFirst()
+		if row = o.locateRow(key, indexValue); !needsValues {
+			addValue(nil)
+		} else if o.rowReader.source == nil && o.response.ExaminedCount == maxInlineRows {
+			return nil
+		} else if miss, isHit := o.rows.get(row.Key, addValue); !isHit {
+			if o.rowReader.source == nil {
+				return nil
+			}
+			if row.Value, err = o.seekRow(row.Key); err == nil {
+				miss.fill(o.schema.Table.Layout, row.Value)
+				addValue(row.Value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if o.countKey(key); onKey != nil {
+			onKey()
+		}
+	}
+	return nil
+}
+
+// reserveRows sizes an empty page for at most keyCount rows like first.
+func (o *orderedScan) reserveRows(first protocol.PackedRow, keyCount int) {
+	if o.response.Rows != nil {
+		return
+	}
+	size := len(first.Key) + len(first.IndexKey) + 4
+	if !o.omitsValues {
+		size += len(first.Value) * 9 / 8
+	}
+	o.response.Rows = make([]byte, 0, min(size*min(keyCount, o.getRowLimit()), maxPageBytes))
+}
+
+// readStorage completes the page. It calls onKey, which may be nil, for each key that it visits.
+func (o *orderedScan) readStorage(iterator *pebble.Iterator, onKey func()) (err error) {
+	o.rowReader.source = iterator
+	defer func() { err = cmp.Or(o.rowReader.close(), err) }()
+	for !o.isDone() && err == nil {
+		if len(o.cached) > 0 {
+			err, o.cached = o.addCachedKeys(&o.cached[0], onKey), o.cached[1:]
+		} else {
+			err = o.scanKeys(onKey)
+		}
+	}
+	return err
+}
+
+// getCandidateCount returns how many keys the next scan of the tables collects.
+func (o *orderedScan) getCandidateCount() int {
+	neededCount := max(1, o.getRowLimit()-int(o.response.RowCount))
+	if o.keys == nil && !o.skipsKeys() {
+		return neededCount
+	}
+	return max(neededCount, min(readAheadFactor*max(o.getRowLimit(), int(o.response.ExaminedCount)), maxReadAheadKeys))
+}
+
+// openCursor returns the cursor of the next scan, and the part of o.selection that it covers.
+func (o *orderedScan) openCursor() (*cursor, *protocol.Selection, error) {
+	if !o.hasTriedTail && o.schema != nil && o.scan.Order == protocol.ScanOrder_ORDER_DESCENDING && len(o.filter) == 0 {
+		o.hasTriedTail = true
+		// The surplus covers a few deleted rows.
+		return newTailCursor(o.rowReader.source, o.selection, o.getRowLimit()*9/8+1)
+	}
+	c, err := newCursor(o.rowReader.source, o.selection, maxPageVisitedKeys)
+	return c, o.selection, err
+}
+
+// scanKeys adds the next keys from the tables.
+func (o *orderedScan) scanKeys(onKey func()) error {
+	c, scanned, err := o.openCursor()
+	if err != nil {
+		return err
+	}
+	top := &topKeys{cursor: c, order: o.scan.Order, capacity: o.getCandidateCount()}
+	top.candidates, c.onKey = slices.Grow(top.candidates, min(top.capacity, 64)), onKey
+	if o.scan.FiltersFirst {
+		err = top.collectMatches(&o.pageBuilder)
+		o.response.ExaminedCount += uint64(c.visitedCount)
+	} else {
+		err = top.collect()
+		o.response.ExaminedCount += uint64(c.vectorCount)
+	}
+	if err = cmp.Or(c.close(), err); err != nil {
+		return err
+	}
+	if c.resumeKey != nil && scanned != o.selection {
+		return nil // The next scan covers the whole selection.
+	}
+	if c.resumeKey != nil && o.lastKey != nil {
+		o.endPage() // The earlier keys come from all hash vectors, and these from only some.
+		return nil
+	}
+	// A page from cached keys can cost a seek for each row, which the scan of a small seller does not.
+	isExpensive := c.visitedCount+stepsPerSeek*c.seekCount > stepsPerSeek*min(o.keyBudget, len(top.candidates))
+	if o.keys != nil && c.resumeKey == nil &&
+		(isExpensive || scanned != o.selection || o.omitsValues || o.lastKey != nil) {
+		o.keys.addRun(&o.rows, o.indexID, newKeyRun(scanned, top))
+	}
+	o.response.ResumeKey = c.getResumeKey(false)
+	switch err := o.addCandidates(top.candidates); {
+	case err != nil || o.isEnded:
+		return err
+	case len(top.candidates) < top.capacity && scanned != o.selection:
+		o.selection.Upper = scanned.Lower
+	case len(top.candidates) < top.capacity:
+		o.isEnded = true
+	case c.resumeKey != nil:
+		o.endPage()
+	default:
+		o.selection.StartAfterSuffix(o.scan.Order, o.lastKey[o.selection.VectorLength:])
+	}
+	return nil
+}
+
+func (o *orderedScan) addCandidates(candidates []candidate) error {
+	for _, next := range candidates {
+		var value []byte
+		var err error
+		if next.hasValue {
+			value = next.data[next.keyLength:]
+		} else if o.isIndex {
+			if value, err = o.seekRow(next.getKey()); err != nil {
+				return err
+			}
+		}
+		row, err := o.readRow(next.getKey(), value)
+		if err == nil {
+			err = o.addRow(row)
+		}
+		if o.countKey(next.getKey()); err != nil || o.isEnded {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package statemachine
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// Split returns one State for each piece; pieces[0] keeps the partition id, and
+// its State is state itself. Schemas, the barrier, deduplication
+// records and abort records are copied. Locks and commit records follow their keys.
+func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
+	states := []*State{state}
+	state.restartChangeLog()
+	// Every child gets every outcome, and requests wait meanwhile. In key order, a
+	// memtable insert starts where the previous one ended.
+	ids := slices.SortedFunc(maps.Keys(state.outcomes), func(a, b slotID) int { return bytes.Compare(a[:], b[:]) })
+	for _, piece := range pieces[1:] {
+		child := newState(piece.PartitionId)
+		child.outcomes = make(map[slotID]*outcome, len(ids))
+		outcomes := make([]outcome, len(ids))
+		for index, id := range ids {
+			outcomes[index] = *state.outcomes[id]
+			outcomes[index].response = slices.Clone(outcomes[index].response)
+			child.outcomes[id] = &outcomes[index]
+			a.saveOutcome(child, id, &outcomes[index])
+		}
+		child.rows.shareEpoch(&state.rows)
+		a.copyMetadata(child, state, piece)
+		a.putBarrier(child, state.barrier)
+		states = append(states, child)
+	}
+	for _, record := range state.records {
+		if !belongsTo(record, pieces[0]) {
+			a.deleteRecord(state, record.Transaction.Id)
+		}
+	}
+	for _, fragment := range slices.Clone(state.prepared) {
+		a.removeFragment(state, fragment.Transaction.Id)
+		a.addFragment(state, clipFragment(fragment, pieces[0]))
+	}
+	return states, nil
+}
+
+// Merge makes left the State of merged, which keeps its partition id, and returns it.
+// It deletes the metadata of right, which must not be used afterwards.
+func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
+	left.restartChangeLog()
+	for id, recorded := range right.outcomes {
+		united := *recorded
+		if existing := left.outcomes[id]; existing != nil {
+			if existing.sequence > recorded.sequence {
+				united = *existing
+			}
+			united.issuedAt = max(existing.issuedAt, recorded.issuedAt)
+		}
+		left.outcomes[id] = &united
+		a.saveOutcome(left, id, &united)
+	}
+	left.rows.startEpoch()
+	a.copyMetadata(left, right, merged)
+	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
+	// Every kind byte is below 0xff.
+	return left, a.metadata.batch.DeleteRange(right.prefix, append(slices.Clone(right.prefix), 0xff), nil)
+}
+
+// copyMetadata unites target with the part of source that belongs to partition,
+// except for the outcomes.
+func (a *Applier) copyMetadata(target, source *State, partition *protocol.Descriptor) {
+	a.raiseExpiryFloor(target, source.expiryFloor)
+	for _, t := range source.tables {
+		a.putTable(target, t)
+	}
+	for id, record := range source.records {
+		if belongsTo(record, partition) && !target.records[id].GetCommitted() {
+			a.putRecord(target, record)
+		}
+	}
+	for _, fragment := range source.prepared {
+		a.addFragment(target, clipFragment(fragment, partition))
+	}
+}
+
+func belongsTo(record *protocol.TransactionRecord, partition *protocol.Descriptor) bool {
+	return !record.Committed || partition.ContainsKey(record.Transaction.PrimaryKey)
+}
+
+// clipFragment returns the part of fragment that partition owns.
+func clipFragment(fragment *protocol.PreparedFragment, partition *protocol.Descriptor) *protocol.PreparedFragment {
+	clipped := &protocol.PreparedFragment{Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt}
+	for _, prepared := range fragment.Writes {
+		if partition.ContainsKey(prepared.Key) {
+			clipped.Writes = append(clipped.Writes, prepared)
+		}
+	}
+	for _, key := range fragment.ReadKeys {
+		if partition.ContainsKey(key) {
+			clipped.ReadKeys = append(clipped.ReadKeys, key)
+		}
+	}
+	for _, selection := range fragment.ReadRanges {
+		if part := selection.Clip(partition.Start, partition.End); part != nil {
+			clipped.ReadRanges = append(clipped.ReadRanges, part)
+		}
+	}
+	return clipped
+}

@@ -1,0 +1,155 @@
+// Package statemachine evaluates the requests of one partition: mutations,
+// reads, scans, two-phase commit steps and schema changes.
+//
+// Apply is deterministic: replicas that apply the same requests with the same
+// timestamps hold the same keys, metadata included. The store serializes access to a State:
+// exclusively from Apply, Split or Merge through Commit, shared for PlanRead. A read
+// may be planned during the Commit of writes; see MayReadLastRun.
+package statemachine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// A metadata key is: group 0 | 'm' | partition id | kind | identifier.
+const (
+	kindBarrier       = 'b' // No identifier.
+	kindDeduplication = 'd' // Session and slot.
+	kindExpiryFloor   = 'e' // No identifier.
+	kindPrepared      = 'p' // Transaction id.
+	kindRecord        = 'r' // Transaction id.
+	kindTable         = 't' // Table id.
+)
+
+// State is the in-memory copy of a partition's metadata span.
+type State struct {
+	prefix []byte // The start of the metadata span.
+	tables map[uint32]table
+
+	// Invariant: a request issued below expiryFloor, or the commit of a
+	// transaction started below it, is never applied, and the floor of a key
+	// never falls: splits copy it and merges take the maximum.
+	//
+	// That is what allows deduplication records and abort records below the
+	// floor to be deleted. Otherwise a delayed retry would be applied twice.
+	expiryFloor int64
+	outcomes    map[slotID]*outcome
+	records     map[string]*protocol.TransactionRecord // By transaction id.
+	prepared    []*protocol.PreparedFragment           // One for each transaction, sorted by id.
+	locks       lockFilter                             // Summarizes prepared.
+
+	barrier *protocol.BarrierState // Of the newest backup, or nil.
+	keys    *cachedKeys            // Replaced whenever the partition's span changes.
+	changes *changeLog             // Replaced whenever the partition's span changes.
+	rows    cachedRows
+	// lastRunKeys has the bit of each key that the last run wrote; see getRunKeyBit.
+	lastRunKeys [32]uint64
+}
+
+// GetMetadataSpan returns the span of all persisted state of a partition other
+// than its rows.
+func GetMetadataSpan(partitionID uint64) (start, end []byte) {
+	start = append(hashvector.AppendGroupPrefix(nil, hashvector.LocalGroupID), 'm')
+	start = binary.BigEndian.AppendUint64(start, partitionID)
+	return start, hashvector.GetPrefixEnd(start)
+}
+
+func newState(partitionID uint64) *State {
+	prefix, _ := GetMetadataSpan(partitionID)
+	return &State{
+		prefix:   prefix,
+		keys:     &cachedKeys{},
+		changes:  &changeLog{},
+		tables:   map[uint32]table{},
+		outcomes: map[slotID]*outcome{},
+		records:  map[string]*protocol.TransactionRecord{},
+	}
+}
+
+// Load reads the state of a partition, which may be new and empty.
+func Load(reader pebble.Reader, partition *protocol.Descriptor) (*State, error) {
+	state := newState(partition.PartitionId)
+	start, end := GetMetadataSpan(partition.PartitionId)
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return nil, err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		if err = state.loadEntry(iterator.Key()[len(start):], iterator.Value()); err != nil {
+			err = fmt.Errorf("load metadata key %x of partition %d: %w", iterator.Key(), partition.PartitionId, err)
+		}
+	}
+	return state, errors.Join(err, iterator.Close())
+}
+
+var errMalformedMetadata = errors.New("malformed entry")
+
+func (s *State) loadEntry(key, value []byte) error {
+	if len(key) == 0 {
+		return errMalformedMetadata
+	}
+	switch kind, identifier := key[0], key[1:]; {
+	case kind == kindDeduplication:
+		return s.loadOutcome(identifier, value)
+	case kind == kindExpiryFloor && len(value) == 8:
+		s.expiryFloor = int64(binary.BigEndian.Uint64(value))
+		return nil
+	case kind == kindPrepared:
+		fragment := &protocol.PreparedFragment{}
+		s.prepared = append(s.prepared, fragment)
+		err := fragment.UnmarshalVT(value)
+		s.locks.countFragment(fragment, 1)
+		return err
+	case kind == kindBarrier:
+		s.barrier = &protocol.BarrierState{}
+		return s.barrier.UnmarshalVT(value)
+	case kind == kindRecord:
+		record := &protocol.TransactionRecord{}
+		s.records[string(identifier)] = record
+		return record.UnmarshalVT(value)
+	case kind == kindTable:
+		return s.loadTable(value)
+	}
+	return errMalformedMetadata
+}
+
+// metadataWriter adds changes of a State's metadata to a batch.
+type metadataWriter struct {
+	batch      *pebble.Batch
+	key, value []byte // Reused buffers.
+}
+
+func (w *metadataWriter) buildKey(state *State, kind byte, identifier []byte) []byte {
+	w.key = append(append(append(w.key[:0], state.prefix...), kind), identifier...)
+	return w.key
+}
+
+// Writes to a batch that is not indexed cannot fail.
+
+func (w *metadataWriter) set(state *State, kind byte, identifier, value []byte) {
+	_ = w.batch.Set(w.buildKey(state, kind, identifier), value, nil)
+}
+
+func (w *metadataWriter) delete(state *State, kind byte, identifier []byte) {
+	_ = w.batch.Delete(w.buildKey(state, kind, identifier), nil)
+}
+
+type message interface {
+	MarshalVT() ([]byte, error)
+}
+
+// encodeMessage encodes m. Generated encoders fail only on foreign message types.
+func encodeMessage(m message) []byte {
+	encoded, err := m.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", m, err))
+	}
+	return encoded
+}

@@ -1,0 +1,228 @@
+package statemachine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// TransactionIDLength is the length of TransactionRef.Id.
+const TransactionIDLength = 16
+
+// maxValidatedKeys limits the keys that one request's range checks visit,
+// because they delay every partition of the store. Routers enforce a lower
+// limit; this one matters only if the ranges have grown since they were read.
+const maxValidatedKeys = 1_000_000
+
+// verifyReads compares the request's checks with the current rows. A prepare
+// returns its range digests instead, because a range may span partitions.
+func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
+	for _, check := range request.RowChecks {
+		schema, err := a.current.state.getSchemaForKey(check.TableId, check.TableVersion, check.Key)
+		if err != nil {
+			return err
+		}
+		value, err := a.current.Get(nil, check.Key)
+		if err != nil {
+			return err
+		}
+		if schema != nil {
+			value = schema.ProjectRow(value, ^rowcodec.ColumnSet(check.UnusedColumns))
+		}
+		var digest protocol.Digest
+		if digest.AddRow(check.Key, value); !digest.Equals(check.Digest) {
+			return newRefusal(protocol.FailureCode_CONFLICT, "row %x changed after it was read; not applied", check.Key)
+		}
+	}
+	keyBudget := maxValidatedKeys
+	for _, check := range request.RangeChecks {
+		page, err := a.computeRangeDigest(check.Selection, keyBudget)
+		if err != nil {
+			return err
+		}
+		keyBudget -= int(page.ExaminedCount)
+		if a.current.isPreparing {
+			response.RangeDigests = append(response.RangeDigests, page.Digest)
+		} else if !page.Digest.Equals(check.Digest) {
+			return newRefusal(protocol.FailureCode_CONFLICT, "rows in [%x, %x) changed after they were read; not applied", check.Selection.Start, check.Selection.End)
+		}
+	}
+	return nil
+}
+
+func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget int) (*protocol.ReadResponse, error) {
+	schema, err := a.current.state.getSchemaForSelection(selection)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.current.checkSelectionLocks(selection); err != nil {
+		return nil, err
+	}
+	iterator, err := a.writeSet.newIterator()
+	if err != nil {
+		return nil, err
+	}
+	page, err := scanPage(iterator, schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true}, keyBudget, nil)
+	if closeErr := iterator.Close(); closeErr != nil {
+		return nil, closeErr
+	}
+	if toRefusal(err).isSQLError() {
+		// The filter did not fail when the transaction read these rows.
+		return nil, newRefusal(protocol.FailureCode_CONFLICT, "rows changed after they were read (%v); not applied", err)
+	}
+	if err == nil && !bytes.Equal(page.ResumeKey, selection.End) {
+		err = sqlerror.New(sqlerror.TransactionTooLarge, "validating the transaction's reads visits more than %d keys; not applied", maxValidatedKeys)
+	}
+	return page, err
+}
+
+func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
+	state, action, transaction := a.current.state, request.GetStep().Action, request.GetStep().Transaction
+	if len(transaction.GetId()) != TransactionIDLength || len(transaction.PrimaryKey) < hashvector.GroupPrefixLength {
+		return newInvalidRequest("transaction has id %x and primary key %x, expected %d bytes and a table group id", transaction.GetId(), transaction.GetPrimaryKey(), TransactionIDLength)
+	}
+	isDecision := action == protocol.TransactionStep_COMMIT || action == protocol.TransactionStep_ABORT
+	if isDecision && !a.current.partition.ContainsKey(transaction.PrimaryKey) {
+		return newSpansPartitions(a.current.partition, transaction.PrimaryKey)
+	}
+	a.current.transactionID = transaction.Id
+	record := state.records[string(transaction.Id)]
+	switch action {
+	case protocol.TransactionStep_PREPARE, protocol.TransactionStep_COMMIT:
+		// Invariant: nothing is prepared or committed after an abort record.
+		// The expiry floor takes the place of the record once that is deleted.
+		if record != nil || isDecision && transaction.StartedAt < state.expiryFloor {
+			refused := newRefusal(protocol.FailureCode_ABORTED, "transaction %x is aborted; not applied", transaction.Id)
+			refused.detail.PartitionTime = state.expiryFloor + int64(RetentionPeriod)
+			return refused
+		}
+		a.current.isPreparing = !isDecision
+		if err := a.evaluateMutations(request, response); err != nil {
+			return err
+		}
+		if isDecision {
+			a.putRecord(state, (&protocol.TransactionRecord{Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans}).CloneVT())
+		} else {
+			a.prepareWrites(request)
+		}
+	case protocol.TransactionStep_ABORT:
+		response.Committed = record.GetCommitted()
+		if record == nil {
+			a.putAbortRecord(state, transaction)
+		}
+	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED, protocol.TransactionStep_RESOLVE_AND_FENCE:
+		response.ResumeKey = a.current.partition.End
+		fragment := a.removeFragment(state, transaction.Id)
+		if action == protocol.TransactionStep_RESOLVE_COMMITTED {
+			a.applyFragment(fragment)
+		} else if action == protocol.TransactionStep_RESOLVE_AND_FENCE && record == nil {
+			a.putAbortRecord(state, transaction)
+		}
+	case protocol.TransactionStep_FORGET:
+		if record.GetCommitted() {
+			a.deleteRecord(state, transaction.Id)
+		}
+	default:
+		return newInvalidRequest("transaction action %d is unknown", action)
+	}
+	return nil
+}
+
+// prepareWrites moves the request's writes from the write set to a fragment.
+func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
+	fragment := &protocol.PreparedFragment{Transaction: request.GetStep().Transaction, PreparedAt: a.current.timestamp}
+	for _, pending := range a.writeSet.Writes[a.current.firstWrite:] {
+		if pending.IsSuperseded {
+			continue
+		}
+		prepared := &protocol.PreparedWrite{Key: pending.Key, Value: pending.Value, Deleted: pending.Value == nil, SizeDelta: pending.Annotation}
+		for index := pending.Previous; index >= a.current.firstWrite; index = a.writeSet.Writes[index].Previous {
+			prepared.SizeDelta += a.writeSet.Writes[index].Annotation
+		}
+		fragment.Writes = append(fragment.Writes, prepared)
+	}
+	for _, key := range a.current.readKeys {
+		if a.writeSet.Find(key) < a.current.firstWrite {
+			fragment.ReadKeys = append(fragment.ReadKeys, key)
+		}
+	}
+	for _, check := range request.RangeChecks {
+		fragment.ReadRanges = append(fragment.ReadRanges, check.Selection)
+	}
+	a.writeSet.Truncate(a.current.firstWrite)
+	a.addFragment(a.current.state, fragment.CloneVT())
+}
+
+// applyFragment writes what a committed transaction prepared. fragment may be nil.
+func (a *Applier) applyFragment(fragment *protocol.PreparedFragment) {
+	for _, prepared := range fragment.GetWrites() {
+		value := prepared.Value
+		if prepared.Deleted {
+			value = nil
+		} else if value == nil {
+			value = []byte{}
+		}
+		a.writeSet.Add(prepared.Key, value, prepared.SizeDelta)
+	}
+}
+
+func (s *State) findFragment(transactionID []byte) (index int, found bool) {
+	return slices.BinarySearchFunc(s.prepared, transactionID, func(fragment *protocol.PreparedFragment, id []byte) int {
+		return bytes.Compare(fragment.Transaction.GetId(), id)
+	})
+}
+
+// addFragment takes ownership of fragment and unites it with the one that its
+// transaction already has here, whose keys are disjoint from it.
+func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment) {
+	if getAnyKey(fragment) == nil {
+		return
+	}
+	if existing := a.removeFragment(state, fragment.Transaction.Id); existing != nil {
+		fragment.PreparedAt = existing.PreparedAt
+		fragment.Writes = append(fragment.Writes, existing.Writes...)
+		fragment.ReadKeys = append(fragment.ReadKeys, existing.ReadKeys...)
+		fragment.ReadRanges = append(fragment.ReadRanges, existing.ReadRanges...)
+	}
+	slices.SortStableFunc(fragment.Writes, func(left, right *protocol.PreparedWrite) int { return bytes.Compare(left.Key, right.Key) })
+	slices.SortFunc(fragment.ReadKeys, bytes.Compare)
+	fragment.ReadKeys = slices.CompactFunc(fragment.ReadKeys, bytes.Equal)
+	index, _ := state.findFragment(fragment.Transaction.Id)
+	state.prepared = slices.Insert(state.prepared, index, fragment)
+	state.locks.countFragment(fragment, 1)
+	a.metadata.set(state, kindPrepared, fragment.Transaction.Id, encodeMessage(fragment))
+}
+
+// removeFragment returns the removed fragment, or nil.
+func (a *Applier) removeFragment(state *State, transactionID []byte) *protocol.PreparedFragment {
+	index, found := state.findFragment(transactionID)
+	if !found {
+		return nil
+	}
+	fragment := state.prepared[index]
+	state.prepared = slices.Delete(state.prepared, index, index+1)
+	state.locks.countFragment(fragment, -1)
+	a.metadata.delete(state, kindPrepared, transactionID)
+	return fragment
+}
+
+func (a *Applier) putAbortRecord(state *State, transaction *protocol.TransactionRef) {
+	if transaction.StartedAt >= state.expiryFloor {
+		a.putRecord(state, &protocol.TransactionRecord{Transaction: transaction.CloneVT()})
+	}
+}
+
+// putRecord retains record, which must not change afterwards.
+func (a *Applier) putRecord(state *State, record *protocol.TransactionRecord) {
+	state.records[string(record.Transaction.Id)] = record
+	a.metadata.set(state, kindRecord, record.Transaction.Id, encodeMessage(record))
+}
+
+func (a *Applier) deleteRecord(state *State, transactionID []byte) {
+	delete(state.records, string(transactionID))
+	a.metadata.delete(state, kindRecord, transactionID)
+}

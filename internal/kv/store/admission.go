@@ -1,0 +1,149 @@
+package store
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+// partitionLimit bounds one partition's writes in progress, and its reads. It is at
+// most half of the store's limit, so that one hot seller leaves capacity for the others.
+var partitionLimit = admission.Usage{Count: 1024, ByteCount: 8 << 20}
+
+// The refusals are shared and carry no routes, because an overloaded store sends
+// several for each request that it serves.
+var (
+	burstFailure     = &protocol.Failure{Code: protocol.FailureCode_OVERLOADED, Message: "too many requests are waiting"}
+	sustainedFailure = &protocol.Failure{Code: protocol.FailureCode_OVERLOADED, Message: "the partition is overloaded", IsSustained: true}
+)
+
+// gates admit a store's requests. A read that scans the tables passes reads, and
+// then scans once its leadership is confirmed.
+type gates struct {
+	writes, reads, scans *admission.Gate
+	partitionScanLimit   admission.Usage
+}
+
+// queues holds a replica's state in the gates.
+type queues struct {
+	writes, reads, scans admission.Queue
+	holdTime             time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
+}
+
+func newGates(cpuCount int, memoryBytes int64) gates {
+	runningBytes := min(max(int(memoryBytes/15), 2*partitionLimit.ByteCount), 64<<20)
+	limits := admission.Limits{
+		Running:       admission.Usage{Count: partitionLimit.Count * min(1+cpuCount, 8), ByteCount: runningBytes},
+		Waiting:       admission.Usage{Count: 16384, ByteCount: runningBytes / 2},
+		ReservedCount: 8, UnshedCount: 128,
+	}
+	// Each running scan is a runnable goroutine, for which Raft's goroutines wait.
+	scanCount := 2 + 2*cpuCount
+	return gates{
+		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
+		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
+	}
+}
+
+func (g *gates) list() []*admission.Gate { return []*admission.Gate{g.writes, g.reads, g.scans} }
+
+func (g *gates) countRequests() (runningCount, waitingCount uint64) {
+	runningWrites, waitingWrites := g.writes.CountRequests()
+	runningReads, waitingReads := g.reads.CountRequests()
+	_, waitingScans := g.scans.CountRequests()
+	return uint64(runningWrites + runningReads), uint64(waitingWrites + waitingReads + waitingScans)
+}
+
+// countOverload counts a refusal and returns its failure, which must not be modified.
+func (s *Store) countOverload(isSustained bool) *protocol.Failure {
+	s.metrics.countFailure(protocol.FailureCode_OVERLOADED)
+	if isSustained {
+		return sustainedFailure
+	}
+	return burstFailure
+}
+
+func (w *write) submit() {
+	r, limit := w.replica, partitionLimit
+	if until := r.throttledUntil.Load(); until != 0 && int64(time.Since(w.store.start)) < until {
+		percent := int(r.throttlePercent.Load())
+		limit = admission.Usage{Count: limit.Count * percent / 100, ByteCount: limit.ByteCount * percent / 100}
+	}
+	timeout := time.Duration(w.request.QueueTimeoutMs) * time.Millisecond
+	w.store.gates.writes.Submit(&r.queues.writes, limit, admission.Request{Owner: w, ByteCount: len(w.proposal.Write), Timeout: timeout})
+}
+
+// Admit implements admission.Owner.
+func (w *write) Admit() {
+	w.isAdmitted = true
+	w.propose()
+}
+
+// Shed implements admission.Owner.
+func (w *write) Shed(isSustained bool) {
+	w.reply(&protocol.WriteResponse{Failure: w.store.countOverload(isSustained)})
+}
+
+func (w *write) release() {
+	if w.isAdmitted {
+		w.store.gates.writes.Release(&w.replica.queues.writes, len(w.proposal.Write))
+	}
+}
+
+func (q *read) submit() {
+	q.store.gates.reads.Submit(&q.replica.queues.reads, partitionLimit, admission.Request{Owner: q})
+}
+
+// Admit implements admission.Owner.
+func (q *read) Admit() {
+	q.isAdmitted = true
+	if required, readIndex := q.replica.group.DelegateConfirmation(q.request.FollowerStoreId); required != nil {
+		q.requiredReport = required
+		q.Confirm(readIndex)
+	} else if !q.replica.group.ConfirmLeadership(&q.confirmation) {
+		q.Reject()
+	}
+}
+
+// Shed implements admission.Owner.
+func (q *read) Shed(isSustained bool) {
+	q.reply(&protocol.ReadResponse{Failure: q.store.countOverload(isSustained)})
+}
+
+func (q *read) release() {
+	if q.isAdmitted {
+		q.store.gates.reads.Release(&q.replica.queues.reads, 0)
+	}
+}
+
+// plannedScan is a confirmed read that needs a goroutine of its own.
+type plannedScan struct {
+	read     *read
+	plan     statemachine.ReadPlan
+	iterator *pebble.Iterator
+}
+
+// submitScan takes ownership of iterator. The caller must have entered the store.
+func (q *read) submitScan(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+	g := &q.store.gates
+	g.scans.Submit(&q.replica.queues.scans, g.partitionScanLimit, admission.Request{Owner: &plannedScan{q, plan, iterator}})
+}
+
+// Admit implements admission.Owner. Its caller is a task of the store, so the store is not closed.
+func (p *plannedScan) Admit() {
+	s, r := p.read.store, p.read.replica
+	s.tasks.Go(func() {
+		p.read.complete(p.plan, p.iterator, nil, nil)
+		s.gates.scans.Release(&r.queues.scans, 0)
+	})
+}
+
+// Shed implements admission.Owner.
+func (p *plannedScan) Shed(isSustained bool) {
+	_ = p.iterator.Close() // An iterator that has read nothing has no error.
+	p.read.Shed(isSustained)
+}

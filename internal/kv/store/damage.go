@@ -1,0 +1,79 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
+)
+
+// ErrSoleCopyDamaged reports lost writes that no peer can restore. The store does not
+// start and leaves its files as they are, so every later start fails in the same way.
+var ErrSoleCopyDamaged = errors.New("the only copy has lost acknowledged writes and is not served; " +
+	"put back the undamaged files, or empty the directory and restore a backup unless other nodes have the data")
+
+// IsMarkedCorrupt reports whether the next LoadIdentity would set the files of directory aside.
+func IsMarkedCorrupt(fileSystem vfs.FS, directory string) bool {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, corruptionFileName))
+	return err == nil
+}
+
+func (s *Store) isSoleVoter(partition *protocol.Descriptor) bool {
+	return partition.FindSoleVoter(nil).GetStoreId() == s.config.Identity.StoreId
+}
+
+// openLog opens the Raft log, and replaces a corrupt one if peers can restore its entries.
+func (s *Store) openLog() (err error) {
+	fileSystem, directory := s.config.FS, s.config.Directory
+	options := raftlog.Options{
+		FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: s.config.LogSegmentBytes,
+		OnSync: s.marker.SetRecordNumber,
+	}
+	if names, _ := fileSystem.List(options.Directory); len(names) == 0 {
+		if err := s.checkNoSoleVoter(errors.New("the Raft log is missing")); err != nil {
+			return err
+		}
+	}
+	if s.log, err = raftlog.Open(options); !errors.Is(err, raftlog.ErrCorrupt) {
+		return err
+	}
+	if err := s.checkNoSoleVoter(err); err != nil {
+		return err
+	}
+	// Without its log the store is equivalent to a rolled-back disk.
+	s.logger.Error("the Raft log is corrupt; replicas catch up from their peers", "error", err)
+	if err = quarantine(fileSystem, directory, logDirectoryName); err == nil {
+		s.log, err = raftlog.Open(options)
+	}
+	return err
+}
+
+// checkNoSoleVoter fails if damage to the whole log affects a partition that has no other voter.
+func (s *Store) checkNoSoleVoter(damage error) error {
+	return s.visitRecords(func(partitionID uint64, kind byte) error {
+		if kind != kindState {
+			return nil
+		}
+		var state protocol.ReplicaState
+		if _, err := getRecord(s.db, partitionID, kind, &state); err != nil || !s.isSoleVoter(state.Partition) {
+			return err
+		}
+		return fmt.Errorf("%w; partition %d has no other voter: %w", damage, partitionID, ErrSoleCopyDamaged)
+	})
+}
+
+// checkSoleCopy fails if the log of a sole voter does not continue its tables. A sole voter
+// receives no snapshot and applies only synced entries, so no crash can cause that.
+func (s *Store) checkSoleCopy(partition *protocol.Descriptor, applied *protocol.AppliedState) error {
+	stored, exists := s.log.GetState(partition.PartitionId)
+	isNew := !exists && applied.Index == initialIndex
+	if !s.isSoleVoter(partition) || isNew || (stored.BaseIndex <= applied.Index && applied.Index <= stored.LastIndex) {
+		return nil
+	}
+	return fmt.Errorf(
+		"partition %d has no other voter, its tables end at entry %d and its log holds entries (%d, %d]: %w",
+		partition.PartitionId, applied.Index, stored.BaseIndex, stored.LastIndex, ErrSoleCopyDamaged)
+}

@@ -1,0 +1,242 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
+)
+
+const (
+	maxMemTableBytes = 64 << 20
+	// cachePercent of the memory budget goes to the block cache, from which Pebble
+	// also takes the memtables.
+	cachePercent      = 36
+	rowCachePercent   = 8
+	entryCachePercent = 4
+	// A cold point read decompresses one whole block, while copies, compactions and the indexes
+	// pay for each block. See journal/table-layout.md.
+	tableBlockBytes = 16 << 10
+	// maxFilterDivisor relates the tables to their Bloom filters, for the narrowest rows.
+	maxFilterDivisor = 16
+	// bloomBitsPerKey gives about 1% false positives.
+	bloomBitsPerKey       = 10
+	diskFullRetryInterval = 500 * time.Millisecond
+	// maxIteratorAge is when a scan reopens its iterator, which keeps flushed memtables in memory.
+	maxIteratorAge = 50 * time.Millisecond
+)
+
+// getMemTableBytes differs from store to store, so that the replicas of a partition
+// do not all flush at the same moment.
+func (c *Config) getMemTableBytes() int64 {
+	return min(c.MemoryBytes/15, maxMemTableBytes) / 16 * int64(16-c.Identity.StoreId%5)
+}
+
+func (c *Config) getBlockCacheBytes() int64 { return c.MemoryBytes * cachePercent / 100 }
+
+func (s *Store) buildPebbleOptions() *pebble.Options {
+	memTableBytes := s.config.getMemTableBytes()
+	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
+	options := &pebble.Options{
+		// Pebble retries a failed flush at once, which would spin on a full disk.
+		FS:                          vfs.OnDiskFull(pacedFS{observedFS{s.config.FS, s}, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   s.config.getBlockCacheBytes(),
+		MemTableSize:                uint64(memTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               8 * memTableBytes,
+		MaxOpenFiles:                16384,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(s.config.CPUCount/2, 4)) },
+		Logger:                      pebbleLogger{s},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{
+			func() pebble.BlockPropertyCollector { return blocksummary.NewCollector(s.layouts.getLayout) },
+		},
+		EventListener: &pebble.EventListener{
+			WriteStallBegin: s.metrics.engine.beginStall,
+			WriteStallEnd:   s.metrics.engine.endStall,
+			FlushEnd:        func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },
+			BackgroundError: func(err error) {
+				if errors.Is(err, syscall.ENOSPC) {
+					diskFullLog.Do(func() { s.logger.Error("the disk is full", "error", err) })
+				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					s.fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.fail(fmt.Errorf("table file %s is corrupt; the next start rebuilds the store from its peers: %w", info.Path, pebble.ErrCorruption))
+			},
+		},
+	}
+	// Without the write-ahead log, a flushable ingest would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Reads are spread over all files, so compacting the files that they hit would only add writes.
+	options.Experimental.ReadSamplingMultiplier = -1
+	// Files end after the store's own records, which would otherwise keep the rows of an excised span on disk.
+	localStart, localEnd := hashvector.GetGroupSpan(hashvector.LocalGroupID)
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(
+		bytes.Compare, pebble.KeyRange{Start: localStart, End: localEnd}, pebble.SpanPolicy{})
+	// The kernel's own readahead can be megabytes, which a scan of a few blocks must not set off.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
+	// A file's Bloom filter is read whole, so files are small. Only the fourth level below
+	// level 0, with hundreds of gigabytes, needs larger ones to stay within MaxOpenFiles.
+	for index, factor := range [...]int64{1, 2, 2, 2, 8, 16, 16} {
+		options.TargetFileSizes[index] = factor * max(memTableBytes/8, 64<<10)
+	}
+	for index := range options.Levels {
+		options.Levels[index].BlockSize = tableBlockBytes
+		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+// recordPebbleMetrics updates what the store derives from Pebble's metrics.
+func (s *Store) recordPebbleMetrics(metrics *pebble.Metrics) {
+	s.metrics.tableBytes.Store(metrics.DiskSpaceUsage())
+	s.isPebbleBehind.Store(metrics.MemTable.Size > maxPacedMemTables*uint64(s.config.getMemTableBytes()) ||
+		metrics.Levels[0].Sublevels > maxPacedSublevels)
+	maxFilterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / maxFilterDivisor
+	s.seeker.UsesLastLevelFilters.Store(maxFilterBytes <= s.config.getBlockCacheBytes()/2)
+}
+
+// layoutRegistry holds the key layouts of the table groups that the store has had replicas of.
+// Pebble reads it while it writes table files. It is safe for concurrent use.
+type layoutRegistry struct{ byGroupID sync.Map }
+
+func (r *layoutRegistry) addPartition(partition *protocol.Descriptor) {
+	r.byGroupID.Store(hashvector.GetGroupID(partition.Start), partition.Layout)
+}
+
+func (r *layoutRegistry) getLayout(groupID uint32) *protocol.KeyLayout {
+	stored, _ := r.byGroupID.Load(groupID)
+	layout, _ := stored.(*protocol.KeyLayout)
+	return layout
+}
+
+// markIfCorrupt makes the next start discard the store if err reports corrupt tables.
+func (s *Store) markIfCorrupt(err error) {
+	if pebble.IsCorruptionError(err) {
+		if err := writeFile(s.config.FS, s.config.Directory, corruptionFileName, []byte(err.Error()+"\n")); err != nil {
+			s.logger.Error("cannot record the corruption", "error", err)
+		}
+	}
+}
+
+type pebbleLogger struct{ store *Store }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.store.logger.Warn(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. After a failed manifest write Pebble would go on to
+// delete the tables that the manifest on disk still lists.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	err := fmt.Errorf(format, arguments...)
+	l.store.fail(err)
+	// A panic on this goroutine would release Pebble's locks while it unwinds.
+	go func() { panic(err) }()
+	select {}
+}
+
+// flusher lets concurrent callers share one memtable flush.
+type flusher struct {
+	wakeup chan struct{}
+	mu     sync.Mutex
+	next   chan struct{} // Closed when the next flush ends; nil if nobody waits.
+}
+
+// flush waits until everything committed to Pebble before the call is on disk.
+func (s *Store) flush(ctx context.Context) error {
+	f := &s.flusher
+	f.mu.Lock()
+	if f.next == nil {
+		f.next = make(chan struct{})
+	}
+	done := f.next
+	f.mu.Unlock()
+	wait.Notify(f.wakeup)
+	select {
+	case <-done:
+		return s.ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Store) runFlusher() {
+	f := &s.flusher
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-f.wakeup:
+		}
+		f.mu.Lock()
+		done := f.next
+		f.next = nil
+		f.mu.Unlock()
+		if done == nil {
+			continue
+		}
+		flushed, err := s.db.AsyncFlush()
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-flushed:
+			close(done)
+		}
+	}
+}
+
+// scanSpan calls visit for each key of reader in span until it returns false. Unless
+// reader is a snapshot, later keys may be read from a later state.
+func (s *Store) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
+	burst := s.newBurst()
+	for start, isComplete := span.Start, false; !isComplete; {
+		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: span.End})
+		if err != nil {
+			return err
+		}
+		isComplete = true
+		openTime := time.Now()
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			if burst.countKey(); burst.keyCount%keysPerClockCheck == 0 && (ctx.Err() != nil || time.Since(openTime) > maxIteratorAge) {
+				start, isComplete, err = bytes.Clone(iterator.Key()), false, ctx.Err()
+				break
+			}
+			if !visit(iterator.Key(), iterator.Value()) {
+				break
+			}
+		}
+		if err = errors.Join(err, iterator.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// Names in a data directory.
+const (
+	identityFileName      = "identity.json"
+	corruptionFileName    = "CORRUPT"
+	tablesDirectoryName   = "tables"
+	logDirectoryName      = "log"
+	spoolDirectoryName    = "snapshots"
+	quarantineNamePattern = "corrupt-%d"
+	// The cluster version is an empty file. In the identity file it would make older releases
+	// report a syntax error instead of the format version.
+	versionNamePattern = "cluster-version-%d"
+)
+
+// Registrar assigns an id to a new store.
+type Registrar interface {
+	RegisterStore(context.Context, *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error)
+}
+
+// LoadIdentity returns the identity in directory, or nil if it holds no store.
+// A store that found its tables corrupt is moved to a subdirectory and counts as
+// absent, so that the node joins again and is rebuilt from its peers.
+func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity, error) {
+	names, err := fileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if slices.Contains(names, corruptionFileName) {
+		return nil, quarantine(fileSystem, directory, identityFileName, tablesDirectoryName, logDirectoryName, corruptionFileName)
+	}
+	if !slices.Contains(names, identityFileName) {
+		if slices.Contains(names, tablesDirectoryName) {
+			return nil, fmt.Errorf("data directory %s has tables but no %s: restore that file or empty the directory", directory, identityFileName)
+		}
+		return nil, nil
+	}
+	path := fileSystem.PathJoin(directory, identityFileName)
+	data, err := readFile(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	identity := &protocol.StoreIdentity{}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if identity.FormatVersion > uint32(clusterversion.Latest) {
+		return nil, fmt.Errorf("%s has format version %d, and this release reads versions up to %d",
+			path, identity.FormatVersion, clusterversion.Latest)
+	}
+	if expected := computeIdentityChecksum(identity); identity.Checksum != expected {
+		return nil, fmt.Errorf("%s has checksum %d, expected %d: restore that file or empty the directory", path, identity.Checksum, expected)
+	}
+	identity.Checksum = 0
+	for version := range uint32(clusterversion.Latest) + 1 {
+		if slices.Contains(names, fmt.Sprintf(versionNamePattern, version)) {
+			identity.ClusterVersion = version
+		}
+	}
+	if identity.FormatVersion < uint32(clusterversion.Latest) {
+		// From here on older binaries refuse the directory, before anything in it changes.
+		return identity, SaveIdentity(fileSystem, directory, identity)
+	}
+	return identity, nil
+}
+
+func computeIdentityChecksum(identity *protocol.StoreIdentity) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, identity.ClusterId, identity.StoreId, identity.Address))
+}
+
+// SaveIdentity creates directory and durably writes identity to it.
+func SaveIdentity(fileSystem vfs.FS, directory string, identity *protocol.StoreIdentity) error {
+	identity.FormatVersion = uint32(clusterversion.Latest)
+	stored := identity.CloneVT()
+	stored.Checksum, stored.ClusterVersion = computeIdentityChecksum(identity), 0
+	data, err := protojson.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := osutil.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+		return err
+	}
+	if err := writeFile(fileSystem, directory, identityFileName, data); err != nil || identity.ClusterVersion == 0 {
+		return err
+	}
+	return writeFile(fileSystem, directory, fmt.Sprintf(versionNamePattern, identity.ClusterVersion), nil)
+}
+
+// Join returns the identity in directory, and registers a new store if there is none.
+func Join(ctx context.Context, fileSystem vfs.FS, directory, address string, controller Registrar) (*protocol.StoreIdentity, error) {
+	identity, err := LoadIdentity(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	if identity != nil {
+		// Two copies of one disk must not both take part, and only one can have the address.
+		if identity.Address != address {
+			return nil, fmt.Errorf("data directory %s belongs to store %d at %s, not %s: advertise that address, or empty the directory to join as a new store",
+				directory, identity.StoreId, identity.Address, address)
+		}
+		return identity, nil
+	}
+	response, err := controller.RegisterStore(ctx, &protocol.RegisterStoreRequest{Nonce: rand.Uint64(), Address: address})
+	if err != nil {
+		return nil, fmt.Errorf("register store %s: %w", address, err)
+	}
+	identity = &protocol.StoreIdentity{ClusterId: response.ClusterId, StoreId: response.StoreId, Address: address}
+	identity.ClusterVersion = response.ClusterVersion
+	return identity, SaveIdentity(fileSystem, directory, identity)
+}
+
+// quarantine moves the named files of directory, in order, to a new subdirectory.
+func quarantine(fileSystem vfs.FS, directory string, names ...string) error {
+	present, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	number := 1
+	for slices.Contains(present, fmt.Sprintf(quarantineNamePattern, number)) {
+		number++
+	}
+	target := fileSystem.PathJoin(directory, fmt.Sprintf(quarantineNamePattern, number))
+	if err := fileSystem.MkdirAll(target, 0o700); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if slices.Contains(present, name) {
+			if err := fileSystem.Rename(fileSystem.PathJoin(directory, name), fileSystem.PathJoin(target, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return osutil.SyncDirectory(fileSystem, directory)
+}
+
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// writeFile replaces a file atomically and durably.
+func writeFile(fileSystem vfs.FS, directory, name string, data []byte) error {
+	path := fileSystem.PathJoin(directory, name)
+	file, err := fileSystem.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return osutil.SyncDirectory(fileSystem, directory)
+}

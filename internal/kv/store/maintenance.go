@@ -1,0 +1,163 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// idleFlushInterval bounds how long a quiet store keeps its log.
+	idleFlushInterval     = 5 * time.Minute
+	fullDiskFlushInterval = 2 * time.Second
+	// truncationInterval applies when no flush has made more of the log obsolete.
+	truncationInterval = 10 * time.Second
+	// orphanLogTimeout is how long a log without a replica waits for a snapshot to
+	// continue it, from the time that no replica is replaying its log.
+	orphanLogTimeout = 10 * time.Minute
+)
+
+// maintainer is the state of the maintenance goroutine.
+type maintainer struct {
+	*Store
+	lastFlush      time.Time
+	lastTruncation time.Time
+	// flushedLogBytes is the least size of the log since the last flush.
+	flushedLogBytes uint64
+	orphanSince     map[uint64]time.Time
+	availableBytes  uint64 // The free space of the log's disk at the last tick.
+	retention       retentionPolicy
+}
+
+func (s *Store) runMaintenance() {
+	m := maintainer{Store: s, lastFlush: time.Now(), retention: retentionPolicy{config: &s.config}}
+	m.checkDiskSpace()
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case <-s.ctx.Done():
+			s.node.Halt()
+			return
+		case <-s.maintenanceWakeup:
+			m.lastFlush = time.Now()
+			m.flushedLogBytes, _ = s.log.GetUsage()
+			err = m.truncateLogs()
+		case <-ticker.C:
+			err = m.tick()
+		}
+		if err != nil {
+			s.fail(err)
+		}
+	}
+}
+
+func (m *maintainer) tick() error {
+	if err := m.log.SealIfIdle(); err != nil {
+		return err
+	}
+	m.checkDiskSpace()
+	m.sources.closeIdle(snapshotIdleTimeout)
+	m.exports.closeIdle(exportIdleTimeout)
+
+	logBytes, _ := m.log.GetUsage()
+	m.flushedLogBytes = min(m.flushedLogBytes, logBytes)
+	if logBytes-m.flushedLogBytes > uint64(m.config.getMemTableBytes()/2) {
+		m.recordPebbleMetrics(m.db.Metrics())
+	}
+	flushDelay, truncationDelay := idleFlushInterval, truncationInterval
+	if m.diskFull.Load() { // Only a flush and a truncation free the log's space.
+		flushDelay, truncationDelay = fullDiskFlushInterval, 0
+		m.releaseSpareLogFiles()
+	}
+	growth := logBytes - m.flushedLogBytes
+	if growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > flushDelay) {
+		m.lastFlush, m.flushedLogBytes = time.Now(), logBytes
+		m.spawn(func() { _ = m.flush(m.ctx) }) // Fails only when the store stops.
+	}
+	if time.Since(m.lastTruncation) > truncationDelay {
+		return m.truncateLogs()
+	}
+	return nil
+}
+
+// checkDiskSpace sets diskFull. The log's directory may be on a disk of its own.
+func (m *maintainer) checkDiskSpace() {
+	fileSystem := m.config.FS
+	tableUsage, tableErr := fileSystem.GetDiskUsage(m.config.Directory)
+	logUsage, logErr := fileSystem.GetDiskUsage(fileSystem.PathJoin(m.config.Directory, logDirectoryName))
+	if tableErr != nil || logErr != nil {
+		return
+	}
+	m.availableBytes = logUsage.AvailBytes
+	availableBytes := min(tableUsage.AvailBytes, m.availableBytes)
+	if isFull := availableBytes < m.config.DiskReserveBytes || m.node.IsLogFull(); m.diskFull.Swap(isFull) != isFull {
+		m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", availableBytes)
+	}
+}
+
+// releaseSpareLogFiles gives the space of truncated entries back, unless the log waits for it.
+func (m *maintainer) releaseSpareLogFiles() {
+	if m.node.IsLogFull() {
+		return
+	}
+	if err := m.log.RemoveSpareFiles(); err != nil {
+		m.logger.Warn("cannot remove the spare files of the Raft log", "error", err)
+	}
+}
+
+// truncateLogs discards the entries, and the logs of destroyed replicas, that
+// Pebble's files have made unnecessary.
+func (m *maintainer) truncateLogs() error {
+	m.lastTruncation = time.Now()
+	m.recordPebbleMetrics(m.db.Metrics())
+	durable, err := m.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return err
+	}
+	seek := func(key []byte) bool { return durable.SeekGE(key) && bytes.Equal(durable.Key(), key) }
+	logBytes, logFileBytes := m.log.GetUsage()
+	m.retention.update(logBytes, m.availableBytes+logFileBytes, m.diskFull.Load())
+	// Invariant: no log is dropped for its age while a split may yet be replayed. The
+	// parent can lack a quorum for any time, and its children's logs hold acknowledged writes.
+	if slices.ContainsFunc(m.replicas.list(), (*replica).isReplaying) {
+		m.orphanSince = nil
+	}
+	orphanSince := map[uint64]time.Time{}
+	for _, partitionID := range m.log.ListGroups() {
+		if r := m.replicas.get(partitionID); r != nil {
+			var applied protocol.AppliedState
+			if stored, _ := m.log.GetState(partitionID); stored.LastIndex > stored.BaseIndex &&
+				seek(r.appliedKey) && applied.UnmarshalVT(durable.Value()) == nil && applied.ReplicaId == r.replicaID && m.ctx.Err() == nil {
+				r.group.TruncateLog(applied.Index, m.retention.getRetention(r.sizeBytes.Load()))
+			}
+			continue
+		}
+		since, isKnown := m.orphanSince[partitionID]
+		if !isKnown {
+			since = time.Now()
+		}
+		orphanSince[partitionID] = since
+		if seek(getRecordKey(partitionID, kindTombstone)) || time.Since(since) > orphanLogTimeout {
+			err = errors.Join(err, m.dropLog(partitionID))
+		}
+	}
+	m.orphanSince = orphanSince
+	return errors.Join(err, durable.Close())
+}
+
+func (s *Store) dropLog(partitionID uint64) error {
+	return s.node.RunOnApplier(func() error {
+		if s.replicas.get(partitionID) == nil && !s.replicas.isReserved(partitionID) && s.ctx.Err() == nil {
+			s.node.DropLog(partitionID)
+		}
+		return nil
+	})
+}

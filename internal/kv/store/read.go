@@ -1,0 +1,222 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+const (
+	// pointReaderCount bounds the point reads that wait for the disk at once, each on a thread.
+	pointReaderCount = 64
+	pointReadCost    = 80 * time.Microsecond
+)
+
+// errReplicaBusy reports that planning a read must wait for the replica's run of entries.
+var errReplicaBusy = errors.New("the replica is applying entries")
+
+// read is a ReadRequest in progress.
+type read struct {
+	store          *Store
+	replica        *replica
+	isAdmitted     bool
+	request        protocol.ReadRequest
+	confirmation   multiraft.Read
+	requiredReport *protocol.TermReport // Replaces confirmation if it is set.
+	readIndex      uint64
+	changeIndex    uint64
+	call           transport.Call
+	local          chan *protocol.ReadResponse // Replaces call for a caller in this process.
+	lockCall       *lockCall                   // Replaces call for the read of locked rows.
+	// scannedKeyCount is the number of keys that a scan has visited in the tables.
+	scannedKeyCount int
+}
+
+// Read executes request like the network handler.
+func (s *Store) Read(ctx context.Context, request *protocol.ReadRequest) *protocol.ReadResponse {
+	payload, err := request.MarshalVT()
+	if err != nil {
+		return &protocol.ReadResponse{Failure: newInvalidFailure(err)}
+	}
+	q := &read{store: s, local: make(chan *protocol.ReadResponse, 1)}
+	q.start(payload)
+	select {
+	case response := <-q.local:
+		return response
+	case <-ctx.Done():
+		return &protocol.ReadResponse{Failure: newUnavailableFailure(ctx.Err())}
+	}
+}
+
+func (s *Store) handleRead(call transport.Call) {
+	(&read{store: s, call: call}).start(call.Payload)
+}
+
+func (q *read) start(payload []byte) {
+	if err := q.request.UnmarshalVTUnsafe(payload); err != nil {
+		q.refuse(newInvalidFailure(err))
+		return
+	}
+	r, failure := q.store.findLeader(q.request.Key)
+	if failure != nil {
+		q.refuse(failure)
+		return
+	}
+	q.replica, q.confirmation.Owner = r, q
+	r.holds.update(&q.request)
+	q.submit()
+}
+
+// Reject implements multiraft.ReadOwner.
+func (q *read) Reject() { q.refuse(q.replica.newRefusal(false)) }
+
+// Confirm implements multiraft.ReadOwner. Its caller serves a connection and has other partitions'
+// reads to confirm, so it waits neither for the replica's lock nor for the disk.
+func (q *read) Confirm(readIndex uint64) {
+	q.readIndex = readIndex
+	s, r := q.store, q.replica
+	if !s.enter() {
+		q.Reject()
+		return
+	}
+	defer s.tasks.Done()
+	if r.appliedIndex.Load() < readIndex || !r.mu.TryRLock() {
+		s.tasks.Go(q.execute)
+		return
+	}
+	plan, iterator, response, err := q.planAndUnlock()
+	if errors.Is(err, errReplicaBusy) {
+		s.tasks.Go(q.execute)
+		return
+	}
+	q.dispatch(plan, iterator, response, err)
+}
+
+// execute is the part of Confirm that may block.
+func (q *read) execute() {
+	r := q.replica
+	if r.appliedIndex.Load() < q.readIndex && q.waitForApply() {
+		return
+	}
+	r.mu.RLock()
+	plan, iterator, response, err := q.planAndUnlock()
+	if errors.Is(err, errReplicaBusy) {
+		r.commitMu.RLock()
+		r.mu.RLock()
+		plan, iterator, response, err = q.planAndUnlock()
+		r.commitMu.RUnlock()
+	}
+	q.dispatch(plan, iterator, response, err)
+}
+
+// dispatch completes the read, on another goroutine if it needs the tables. The caller has entered the store.
+func (q *read) dispatch(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+	switch {
+	case iterator == nil:
+		q.complete(plan, nil, response, err)
+	case statemachine.IsPointRead(&q.request):
+		q.submitPointRead(plan, iterator)
+	default:
+		q.submitScan(plan, iterator)
+	}
+}
+
+func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+	// The pool accepts it, because it is closed only after the store's tasks have ended.
+	q.store.pointReaders.Submit(pointReadCost, func() { q.complete(plan, iterator, nil, nil) })
+}
+
+// waitForApply queues the read unless the replica has reached its index or stopped.
+func (q *read) waitForApply() bool {
+	r := q.replica
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped.Load() || r.appliedIndex.Load() >= q.readIndex {
+		return false
+	}
+	r.readWaiters = append(r.readWaiters, q)
+	return true
+}
+
+// complete answers the request with the results of planAndUnlock.
+func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+	if iterator != nil {
+		if q.request.Scan != nil {
+			burst := q.store.newBurst()
+			plan.OnScannedKey = func() {
+				q.scannedKeyCount++
+				burst.countSeek()
+			}
+		}
+		response, err = plan.Execute(iterator)
+		err = errors.Join(err, iterator.Close())
+	}
+	if err != nil {
+		err = fmt.Errorf("read partition %d: %w", q.replica.id, err)
+		q.store.fail(err)
+		q.refuse(newUnavailableFailure(err))
+		return
+	}
+	if response.Failure == nil {
+		response.PartitionId, response.AppliedIndex = q.replica.id, q.changeIndex
+	}
+	q.finish(response)
+}
+
+// planAndUnlock returns either a response, or a plan and an iterator at the applied state
+// against which the plan was checked. It sets changeIndex to that of the state.
+// The caller holds a read lock on replica.mu.
+func (q *read) planAndUnlock() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+	r := q.replica
+	defer r.mu.RUnlock()
+	if r.stopped.Load() {
+		return plan, nil, &protocol.ReadResponse{Failure: r.newRefusal(false)}, nil
+	}
+	if failure := r.checkServing(q.request.Key); failure != nil {
+		return plan, nil, &protocol.ReadResponse{Failure: failure}, nil
+	}
+	q.changeIndex = r.changeIndex
+	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
+		return plan, nil, response, nil
+	}
+	if r.committingIndex != 0 && r.machine.MayReadLastRun(&q.request) {
+		return plan, nil, nil, errReplicaBusy
+	}
+	iterator, err = r.store.seeker.NewIterator(&q.request)
+	return plan, iterator, nil, err
+}
+
+func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadResponse{Failure: failure}) }
+
+func (q *read) finish(response *protocol.ReadResponse) {
+	response.RequiredReport = q.requiredReport
+	if response.Failure != nil {
+		q.store.completeFailure(response.Failure, q.request.Key)
+	} else {
+		q.replica.listRate.countStep(response.List, q.store.start)
+	}
+	q.reply(response)
+}
+
+func (q *read) reply(response *protocol.ReadResponse) {
+	if r := q.replica; r != nil {
+		q.release()
+		r.recordRead(&q.request, q.scannedKeyCount, response.SizeVT())
+	}
+	q.store.metrics.readCount.Add(1)
+	if q.lockCall != nil {
+		q.lockCall.finishRead(response)
+	} else if q.local != nil {
+		q.local <- response
+	} else {
+		q.call.Reply(response)
+	}
+}

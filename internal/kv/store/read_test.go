@@ -1,0 +1,57 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+func (c *testCluster) readVersion(key []byte) (index uint64) {
+	c.waitUntil("a read succeeds", func() bool {
+		if s, _ := c.findLeader(key); s != nil {
+			index = s.Read(c.t.Context(), statemachine.NewRawScan(key, makeKey(255))).AppliedIndex
+		}
+		return index != 0
+	})
+	return index
+}
+
+func TestVersionChangesWithRowsAndSpanButNotLeader(t *testing.T) {
+	c, key := startTestCluster(t, 4, 3, nil), makeKey(0)
+	var version uint64
+	for _, change := range []func(){
+		func() { c.put(key, "first") },
+		func() { c.split(makeKey(100), 100) },
+		func() { c.put(key, "second") },
+		func() { c.merge(key, makeKey(100)) },
+	} {
+		change()
+		require.Greater(t, c.readVersion(key), version)
+		version = c.readVersion(key)
+		c.move(key, 3, 1, 0)
+		require.Equal(t, version, c.readVersion(key))
+		c.move(key, 0, 1, 3)
+		require.Equal(t, version, c.readVersion(key))
+	}
+}
+
+func TestScanCountsAsLoadOnThePrefixThatItCovers(t *testing.T) {
+	layout := hashvector.NewLayout(2)
+	seller := hashvector.AppendHash(hashvector.AppendGroupPrefix(nil, hashvector.FirstUserGroupID), layout, 0, 0x11223344556677ff)
+	vector := append(slices.Clone(seller), 0x20)
+	for name, test := range map[string]struct{ end, expected []byte }{
+		"one hash vector":   {hashvector.GetPrefixEnd(vector), vector},
+		"piece of a seller": {append(slices.Clone(seller), 0x40), seller},
+		"last piece":        {hashvector.GetPrefixEnd(seller), seller},
+		"several sellers":   {hashvector.GetPrefixEnd(seller[:hashvector.GroupPrefixLength]), nil},
+	} {
+		request := &protocol.ReadRequest{Key: vector, Scan: &protocol.ScanRequest{Selection: &protocol.Selection{Start: vector, End: test.end}}}
+		prefix, _ := getScanPrefix(layout, request)
+		require.Equal(t, test.expected, prefix, name)
+	}
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// maxDepartedCount bounds the descriptors kept to redirect stale routers.
+const maxDepartedCount = 1024
+
+// replicaSet finds a store's replicas by key or id. Their spans never overlap.
+type replicaSet struct {
+	sorted atomic.Pointer[[]*replica] // By start key. Copied on write, under mu.
+
+	mu   sync.RWMutex
+	byID map[uint64]*replica
+	// reserved holds the partitions whose snapshots are being ingested.
+	reserved map[uint64]*protocol.Descriptor
+	// departed holds the newest descriptors that caused a replica's removal.
+	departed []*protocol.Descriptor
+}
+
+func (s *replicaSet) initialize() {
+	s.sorted.Store(new([]*replica))
+	s.byID, s.reserved = map[uint64]*replica{}, map[uint64]*protocol.Descriptor{}
+}
+
+// list returns the replicas in key order. The caller must not modify the slice.
+func (s *replicaSet) list() []*replica { return *s.sorted.Load() }
+
+func searchReplicas(sorted []*replica, key []byte) (int, bool) {
+	return slices.BinarySearchFunc(sorted, key, func(r *replica, key []byte) int { return bytes.Compare(r.start, key) })
+}
+
+// find returns the replica that owns key, or nil.
+func (s *replicaSet) find(key []byte) *replica {
+	sorted := s.list()
+	index, isStart := searchReplicas(sorted, key)
+	if isStart {
+		return sorted[index]
+	}
+	if index > 0 && bytes.Compare(key, sorted[index-1].getPartition().End) < 0 {
+		return sorted[index-1]
+	}
+	return nil
+}
+
+func (s *replicaSet) get(partitionID uint64) *replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.byID[partitionID]
+}
+
+// put adds r, or replaces the replica of its partition.
+func (s *replicaSet) put(r *replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sorted := s.list()
+	index, isReplacement := searchReplicas(sorted, r.start)
+	rest := sorted[index:]
+	if isReplacement {
+		rest = rest[1:]
+	}
+	s.sorted.Store(new(slices.Concat(sorted[:index], []*replica{r}, rest)))
+	s.byID[r.id] = r
+}
+
+func (s *replicaSet) remove(r *replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sorted := s.list()
+	index, _ := searchReplicas(sorted, r.start)
+	s.sorted.Store(new(slices.Concat(sorted[:index], sorted[index+1:])))
+	delete(s.byID, r.id)
+}
+
+// listOverlapping returns the replicas of other partitions that overlap partition.
+func (s *replicaSet) listOverlapping(partition *protocol.Descriptor) []*replica {
+	sorted := s.list()
+	first, _ := searchReplicas(sorted, partition.Start)
+	end, _ := searchReplicas(sorted, partition.End)
+	return slices.DeleteFunc(slices.Clone(sorted[max(first-1, 0):end]), func(r *replica) bool {
+		return r.id == partition.PartitionId || !r.getPartition().Overlaps(partition)
+	})
+}
+
+// setReserved reserves a partition's span, or releases it if partition is nil.
+func (s *replicaSet) setReserved(partitionID uint64, partition *protocol.Descriptor) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if partition == nil {
+		delete(s.reserved, partitionID)
+	} else {
+		s.reserved[partitionID] = partition
+	}
+}
+
+func (s *replicaSet) listReserved() []*protocol.Descriptor {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Collect(maps.Values(s.reserved))
+}
+
+func (s *replicaSet) isReserved(partitionID uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.reserved[partitionID] != nil
+}
+
+func (s *replicaSet) addDeparted(partition *protocol.Descriptor) {
+	if len(partition.GetReplicas()) == 0 {
+		return // The table group was dropped.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.departed = append(s.departed[max(0, len(s.departed)+1-maxDepartedCount):], partition)
+}
+
+// findRoutes returns the best route that the store knows for key, if any.
+func (s *replicaSet) findRoutes(key []byte) []*protocol.Route {
+	var route *protocol.Route
+	if r := s.find(key); r != nil {
+		if route = r.getRoute(); !r.stopped.Load() {
+			return []*protocol.Route{route}
+		}
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, partition := range s.departed {
+		if partition.Generation > route.GetPartition().GetGeneration() && partition.ContainsKey(key) {
+			route = &protocol.Route{Partition: partition}
+		}
+	}
+	if route == nil {
+		return nil
+	}
+	return []*protocol.Route{route}
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+const (
+	idleResumeInterval = 500 * time.Millisecond
+	// mergeResumeInterval applies while a local replica has a merge in progress. If
+	// its leader fails, the right partition stays frozen until the next leader acts.
+	mergeResumeInterval = 20 * time.Millisecond
+)
+
+var errMergeInterrupted = errors.New("the attempt that began it has ended")
+
+func (s *Store) runResumer() {
+	ticker := time.NewTicker(idleResumeInterval)
+	defer ticker.Stop()
+	for wait.ForTick(s.ctx, ticker) == nil {
+		for s.resumeOperations() {
+			if wait.Sleep(s.ctx, mergeResumeInterval) != nil {
+				return
+			}
+		}
+	}
+}
+
+// resumeOperations ends the merges and joint configurations that an earlier leader or
+// a failed request left behind. It reports whether any replica has a merge in progress.
+func (s *Store) resumeOperations() (isMerging bool) {
+	for _, r := range s.replicas.list() {
+		state := r.state.Load()
+		isMerging = isMerging || state.MergeRight != nil
+		status := r.group.GetStatus()
+		isUnfinished := state.MergeRight != nil || state.Partition.IsJoint() || status.SubstituteID != 0
+		if !isUnfinished || !status.Leading || r.isBusy.Load() {
+			continue
+		}
+		s.spawn(func() {
+			ctx, cancel := context.WithTimeout(s.ctx, 4*freezeTimeout)
+			defer cancel()
+			if state.MergeRight == nil {
+				r.finishMembershipChange(ctx)
+			} else if r.isBusy.CompareAndSwap(false, true) {
+				defer r.isBusy.Store(false)
+				r.abortMerge(ctx, errMergeInterrupted)
+			}
+		})
+	}
+	return isMerging
+}
+
+// finishMembershipChange ends a joint configuration whose requester has gone away, and promotes
+// a learner that substitutes for an absent voter.
+func (r *replica) finishMembershipChange(ctx context.Context) {
+	next := r.getPartition().CloneVT()
+	leaveJoint(next)
+	if substitute := next.FindReplica(r.group.GetStatus().SubstituteID); substitute != nil {
+		substitute.Role = protocol.ReplicaRole_ROLE_VOTER
+	}
+	r.reconfigure(ctx, next.Generation, &protocol.Reconfigure{Replicas: next.Replicas, Urgent: true})
+}

@@ -1,0 +1,290 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+const (
+	maxRoutinePulls = 4
+	maxUrgentPulls  = 8
+	// maxWaitingPulls bounds the queue. A leader repeats a request that was dropped.
+	maxWaitingPulls = 256
+
+	// Each chunk costs a round trip, so chunks grow to maxChunkGrowth times
+	// Config.SnapshotChunkBytes. They shrink when one takes longer than
+	// targetChunkDuration, because requests on the same link queue behind it.
+	maxChunkGrowth      = 8
+	targetChunkDuration = 80 * time.Millisecond
+
+	snapshotOpenTimeout  = 2 * time.Second
+	snapshotChunkTimeout = 15 * time.Second
+	chunkRetryDelay      = 50 * time.Millisecond
+	// pullAbandonTimeout cancels a copy that no member has asked for lately.
+	pullAbandonTimeout = 30 * time.Second
+)
+
+// snapshotPulls holds the snapshots that this store is copying. The receiver
+// drives a copy, so it can choose a follower as source, set the pace, and resume.
+type snapshotPulls struct {
+	pool         *transport.Pool
+	routineSlots *semaphore.Weighted
+	urgentSlots  *semaphore.Weighted
+	routineRate  *rate.Limiter
+
+	mu     sync.Mutex
+	active map[uint64]*snapshotPull // By partition id.
+}
+
+type snapshotPull struct {
+	store  *Store
+	cancel context.CancelCauseFunc
+	// routineCtx ends with the pull, or when a member asks for it urgently. The pieces of
+	// a hot split inherit the learners of a routine move, whose pulls are already queued.
+	routineCtx context.Context
+	endRoutine context.CancelFunc
+	// notice is the member's latest request, received at noticeTime since Store.start.
+	notice      atomic.Pointer[protocol.RaftNotice]
+	noticeTime  atomic.Int64
+	copiedBytes atomic.Uint64
+	totalBytes  atomic.Uint64
+	relay       atomic.Pointer[relay] // Set once other learners can copy from this pull.
+}
+
+func (p *snapshotPulls) initialize(config Config) {
+	p.pool = transport.NewPool(config.Network)
+	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
+	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), maxChunkGrowth*config.SnapshotChunkBytes)
+	p.active = map[uint64]*snapshotPull{}
+}
+
+func (p *snapshotPulls) find(partitionID uint64) *snapshotPull {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.active[partitionID]
+}
+
+// cancelIfRemoved cancels the copy of a partition that no longer includes the store.
+func (p *snapshotPulls) cancelIfRemoved(newer *protocol.Descriptor, storeID uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if pull := p.active[newer.PartitionId]; pull != nil {
+		if notice := pull.notice.Load(); newer.Generation > notice.Partition.Generation && newer.FindReplicaOnStore(storeID).GetReplicaId() != notice.To {
+			pull.cancel(errRemoved)
+		}
+	}
+}
+
+// pullSnapshot implements multiraft.Host.PullSnapshot.
+func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
+	if !s.isPulledBy(notice.Partition, notice) {
+		return 0, 0
+	}
+	pulls := &s.pulls
+	pulls.mu.Lock()
+	defer pulls.mu.Unlock()
+	pull := pulls.active[notice.PartitionId]
+	isNew := pull == nil
+	if isNew {
+		pull = &snapshotPull{store: s}
+	} else if pull.notice.Load().To != notice.To {
+		return 0, 0
+	}
+	pull.notice.Store(notice)
+	pull.noticeTime.Store(int64(time.Since(s.start)))
+	if isNew && len(pulls.active) < maxWaitingPulls && !s.diskFull.Load() {
+		ctx, cancel := context.WithCancelCause(s.ctx)
+		pull.cancel, pulls.active[notice.PartitionId] = cancel, pull
+		pull.routineCtx, pull.endRoutine = context.WithCancel(ctx)
+		s.spawn(func() {
+			if err := pull.run(ctx); err != nil {
+				s.logger.Debug("snapshot not installed", "partition", notice.PartitionId, "error", err)
+			}
+			cancel(nil)
+			pulls.mu.Lock()
+			defer pulls.mu.Unlock()
+			delete(pulls.active, notice.PartitionId)
+		})
+	}
+	if notice.Urgent && pull.endRoutine != nil {
+		pull.endRoutine()
+	}
+	return pull.copiedBytes.Load(), pull.totalBytes.Load()
+}
+
+// isPulledBy reports whether partition is valid and has the replica that notice addresses.
+func (s *Store) isPulledBy(partition *protocol.Descriptor, notice *protocol.RaftNotice) bool {
+	return s.validateDescriptor(partition) == nil && partition.PartitionId == notice.PartitionId && bytes.Equal(partition.Start, notice.Partition.Start) &&
+		partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId == notice.To
+}
+
+func (p *snapshotPull) run(ctx context.Context) error {
+	s, notice := p.store, p.notice.Load()
+	if err := s.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
+		return err
+	}
+	// A copy from another learner holds no slot, or two stores could wait for each other's queued
+	// copies. That learner's slots bound such copies.
+	source, header := p.openEarlierLearner(ctx)
+	isFromVoter := source == nil
+	var err error
+	if isFromVoter {
+		slots := s.pulls.routineSlots
+		if notice.Urgent || slots.Acquire(p.routineCtx, 1) != nil {
+			slots = s.pulls.urgentSlots
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+		}
+		defer slots.Release(1)
+		if source, header, err = p.openVoter(ctx); err != nil {
+			return err
+		}
+	}
+	start := time.Now()
+	p.totalBytes.Store(uint64(max(header.Applied.SizeBytes, 0)))
+	spool := s.newSpool(header.State.Partition)
+	defer spool.discard()
+	if isFromVoter && p.notice.Load().Urgent && len(listLearners(header.State.Partition)) > 1 {
+		spool.relay = newRelay(header)
+		defer spool.relay.endPull()
+		p.relay.Store(spool.relay)
+	}
+	err = p.copyChunks(ctx, source, header, spool)
+	s.pulls.pool.CallAsync(source.Address, protocol.MethodSnapshot,
+		&protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, Close: true}, func([]byte, error) {})
+	if err != nil {
+		s.logger.Warn("snapshot copy failed", "partition", notice.PartitionId, "source", source.StoreId, "error", err)
+		return err
+	}
+	copyDuration := time.Since(start)
+	applied := &protocol.AppliedState{ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes, ChangeIndex: header.Applied.ChangeIndex}
+	if err := s.installSnapshot(ctx, header.State, applied, spool); err != nil {
+		return err
+	}
+	s.metrics.snapshotCount.Add(1)
+	s.logger.Info("installed snapshot", "partition", notice.PartitionId, "source", source.StoreId, "index", applied.Index,
+		"bytes", spool.rowBytes, "copy", copyDuration, "install", time.Since(start)-copyDuration)
+	return nil
+}
+
+// checkRequired returns an error if a snapshot at index is of no use any more.
+func (p *snapshotPull) checkRequired(index uint64) error {
+	if required := p.notice.Load().Index; required > index {
+		return fmt.Errorf("the leader's log now starts at %d, after the snapshot at %d", required, index)
+	}
+	if time.Since(p.store.start)-time.Duration(p.noticeTime.Load()) > pullAbandonTimeout {
+		return fmt.Errorf("no member has asked for the snapshot for %v", pullAbandonTimeout)
+	}
+	if p.store.diskFull.Load() {
+		return errors.New("the disk is full")
+	}
+	return nil
+}
+
+// copyChunks writes one chunk to spool while it fetches the next.
+func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, spool *spool) error {
+	chunks := make(chan *protocol.SnapshotResponse)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(chunks)
+		return p.fetchChunks(ctx, source, header, chunks)
+	})
+	group.Go(func() error {
+		for chunk := range chunks {
+			if err := spool.addChunk(chunk); err != nil {
+				return err
+			}
+			p.copiedBytes.Store(uint64(spool.rowBytes))
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, chunks chan<- *protocol.SnapshotResponse) error {
+	s := p.store
+	request := &protocol.SnapshotRequest{
+		ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, AcceptsCompression: true,
+	}
+	for lastProgress, chunkBytes := time.Now(), s.config.SnapshotChunkBytes; ; {
+		if err := p.checkRequired(header.Applied.Index); err != nil {
+			return err
+		}
+		start := time.Now()
+		request.ChunkBytes = uint32(chunkBytes)
+		chunk := &protocol.SnapshotResponse{}
+		err := p.call(ctx, source, request, chunk, snapshotChunkTimeout)
+		if elapsed := time.Since(start); err != nil || elapsed > targetChunkDuration {
+			chunkBytes = s.config.clampChunkBytes(chunkBytes / 2)
+		} else if elapsed < targetChunkDuration/2 {
+			chunkBytes = s.config.clampChunkBytes(chunkBytes * 2)
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return err // The session ended with its process.
+		} else if err != nil {
+			// Starting over elsewhere is cheaper than waiting, unless much was copied.
+			timeout := min(snapshotOpenTimeout+time.Duration(p.copiedBytes.Load()>>20)*100*time.Millisecond, snapshotIdleTimeout)
+			if time.Since(lastProgress) > timeout || wait.Sleep(ctx, chunkRetryDelay) != nil {
+				return err
+			}
+			continue
+		}
+		if chunk.Failure != nil {
+			return errors.New(chunk.Failure.Message)
+		}
+		select {
+		case chunks <- chunk:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !advanceRequest(request, chunk) {
+			return nil
+		}
+		if !p.notice.Load().Urgent {
+			// The rate also bounds the CPU time, so it applies to uncompressed bytes.
+			rowBytes, _ := s2.DecodedLen(chunk.CompressedRows)
+			err := s.pulls.routineRate.WaitN(p.routineCtx, min(max(rowBytes, chunk.SizeVT()), int(request.ChunkBytes)))
+			if err != nil && p.routineCtx.Err() == nil {
+				return err
+			}
+		}
+		lastProgress = time.Now()
+	}
+}
+
+// advanceRequest makes request ask for what follows chunk, and reports whether anything does.
+func advanceRequest(request *protocol.SnapshotRequest, chunk *protocol.SnapshotResponse) bool {
+	switch file := chunk.File; {
+	case file == nil:
+		request.ResumeKey = chunk.ResumeKey
+		return len(chunk.ResumeKey) > 0
+	case file.End == nil:
+		request.FileOffset += uint64(len(file.Data))
+		return true
+	default:
+		request.FileIndex, request.FileOffset = request.FileIndex+1, 0
+		return !file.End.IsLastFile
+	}
+}
+
+func (p *snapshotPull) call(ctx context.Context, source *protocol.Replica, request *protocol.SnapshotRequest, response *protocol.SnapshotResponse, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return p.store.pulls.pool.Call(ctx, source.Address, protocol.MethodSnapshot, request, response)
+}

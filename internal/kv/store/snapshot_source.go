@@ -1,0 +1,216 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const (
+	// maxSnapshotSessions lets all pieces of a hot split be copied at once.
+	maxSnapshotSessions = 256
+	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
+	snapshotIdleTimeout = time.Minute
+)
+
+// snapshotSources holds the snapshots that other stores are copying from this one.
+type snapshotSources struct {
+	mu       sync.Mutex
+	sessions map[uint64]*snapshotSession
+}
+
+type snapshotSession struct {
+	snapshotReader
+	// Guarded by snapshotSources.mu.
+	lastUse   time.Time
+	userCount int
+}
+
+// snapshotReader is a viewReader or a relay.
+type snapshotReader interface {
+	// readChunk fills reply with about request.ChunkBytes of the snapshot.
+	readChunk(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error
+	close()
+}
+
+// snapshotReply is a response with the memory of its chunk.
+type snapshotReply struct {
+	*protocol.SnapshotResponse
+	rows, encoded []byte
+}
+
+var snapshotReplies = sync.Pool{New: func() any { return &snapshotReply{} }}
+
+// Recycle implements transport.Recycler.
+func (r *snapshotReply) Recycle() { snapshotReplies.Put(r) }
+
+func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotRequest) (*snapshotReply, error) {
+	if request.ClusterId != s.config.Identity.ClusterId {
+		return nil, errors.New("the snapshot request is for another cluster")
+	}
+	reply := snapshotReplies.Get().(*snapshotReply)
+	var err error
+	if request.SessionId == 0 {
+		reply.SnapshotResponse, err = s.openSnapshot(request)
+	} else {
+		reply.SnapshotResponse = &protocol.SnapshotResponse{}
+		err = s.readSnapshot(ctx, request, reply)
+	}
+	if err != nil {
+		reply.SnapshotResponse = &protocol.SnapshotResponse{Failure: newUnavailableFailure(err)}
+		if request.SessionId == 0 && s.pulls.find(request.PartitionId) != nil {
+			reply.Failure.Code = protocol.FailureCode_OVERLOADED
+		}
+	}
+	return reply, nil
+}
+
+// openReader prefers the files of a copy in progress to the store's replica.
+func (s *Store) openReader(request *protocol.SnapshotRequest) (snapshotReader, *protocol.SnapshotResponse, error) {
+	if pull := s.pulls.find(request.PartitionId); pull != nil && request.AcceptsFiles {
+		if relay := pull.relay.Load(); relay != nil && relay.addReference() {
+			return relay, &protocol.SnapshotResponse{State: relay.state, Applied: relay.applied}, nil
+		}
+	}
+	r := s.replicas.get(request.PartitionId)
+	if r == nil {
+		storeID := s.config.Identity.StoreId
+		return nil, nil, fmt.Errorf("store %d has no replica of partition %d", storeID, request.PartitionId)
+	}
+	opened, err := r.openView()
+	return viewReader{s, opened}, &protocol.SnapshotResponse{State: opened.state, Applied: opened.applied}, err
+}
+
+func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
+	reader, header, err := s.openReader(request)
+	if err != nil {
+		return nil, err
+	}
+	sources := &s.sources
+	header.SessionId = rand.Uint64() | 1
+	sources.mu.Lock()
+	switch {
+	case header.Applied.Index < request.MinIndex || header.State.Partition.FindReplica(request.ReplicaId) == nil:
+		err = fmt.Errorf("partition %d at index %d is too old for replica %d",
+			request.PartitionId, header.Applied.Index, request.ReplicaId)
+	case len(sources.sessions) >= maxSnapshotSessions:
+		err = fmt.Errorf("store %d already serves %d snapshots", s.config.Identity.StoreId, maxSnapshotSessions)
+	default:
+		sources.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, lastUse: time.Now()}
+	}
+	sources.mu.Unlock()
+	if err != nil {
+		reader.close()
+		return nil, err
+	}
+	return header, nil
+}
+
+func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {
+	sources := &s.sources
+	sources.mu.Lock()
+	session := sources.sessions[request.SessionId]
+	if session == nil {
+		sources.mu.Unlock()
+		return fmt.Errorf("snapshot session %x has expired", request.SessionId)
+	}
+	if request.Close {
+		session.lastUse = time.Time{}
+		sources.mu.Unlock()
+		sources.closeIdle(snapshotIdleTimeout)
+		return nil
+	}
+	session.lastUse = time.Now()
+	session.userCount++
+	sources.mu.Unlock()
+	defer func() {
+		sources.mu.Lock()
+		session.userCount--
+		sources.mu.Unlock()
+	}()
+	request.ChunkBytes = uint32(s.config.clampChunkBytes(int(request.ChunkBytes)))
+	return session.readChunk(ctx, request, reply)
+}
+
+// acquireCopySlot waits for a turn to read or write one chunk, and returns the function that ends it.
+func (s *Store) acquireCopySlot() func() {
+	s.copySlots <- struct{}{}
+	return func() { <-s.copySlots }
+}
+
+// viewReader serves the rows of a replica.
+type viewReader struct {
+	store *Store
+	view
+}
+
+func (v viewReader) close() {
+	_ = v.snapshot.Close() // Only releases references.
+}
+
+func (v viewReader) readChunk(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {
+	defer v.store.acquireCopySlot()()
+	reply.rows = reply.rows[:0]
+	for _, span := range getReplicatedSpans(v.state.Partition) {
+		if bytes.Compare(request.ResumeKey, span.Start) > 0 {
+			span.Start = request.ResumeKey
+		}
+		if reply.ResumeKey != nil || bytes.Compare(span.Start, span.End) >= 0 {
+			continue
+		}
+		err := v.store.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
+			if len(reply.rows) >= int(request.ChunkBytes) {
+				reply.ResumeKey = bytes.Clone(key)
+				return false
+			}
+			reply.rows = protocol.AppendPackedRow(reply.rows, protocol.PackedRow{Key: key, Value: value})
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if request.AcceptsCompression {
+		reply.encoded = s2.Encode(reply.encoded[:cap(reply.encoded)], reply.rows)
+		reply.CompressedRows = reply.encoded
+		return nil
+	}
+	return visitPackedRows(reply.rows, func(key, value []byte) error {
+		reply.Keys, reply.Values = append(reply.Keys, key), append(reply.Values, value)
+		return nil
+	})
+}
+
+func visitPackedRows(rows []byte, visit func(key, value []byte) error) (err error) {
+	for len(rows) > 0 && err == nil {
+		var row protocol.PackedRow
+		if row, rows, err = protocol.ReadPackedRow(rows); err == nil {
+			err = visit(row.Key, row.Value)
+		}
+	}
+	return err
+}
+
+// closeIdle ends the sessions that have had no request for timeout.
+func (s *snapshotSources) closeIdle(timeout time.Duration) {
+	var idle []*snapshotSession
+	s.mu.Lock()
+	for sessionID, session := range s.sessions {
+		if session.userCount == 0 && time.Since(session.lastUse) >= timeout {
+			idle = append(idle, session)
+			delete(s.sessions, sessionID)
+		}
+	}
+	s.mu.Unlock()
+	for _, session := range idle {
+		session.close()
+	}
+}

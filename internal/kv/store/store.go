@@ -1,0 +1,349 @@
+// Package store is a storage node: it keeps partition replicas in one Pebble
+// database and replicates them through package multiraft.
+//
+// The descriptor in a partition's own log decides which keys it owns. A write is
+// checked against it when it is applied, and a read against the state that it reads.
+//
+// Pebble runs without its write-ahead log. After a crash it holds a prefix of the
+// store's batches, and the Raft log replays the rest. So nothing that depends on
+// a batch happens before that batch is flushed: no log truncation, no log
+// deletion and no ingest.
+//
+// Partitions apply their writes in parallel. The set of replicas and their descriptors
+// change only "on the applier": in a control entry or in Node.RunOnApplier, each of which
+// excludes all other applying.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/workerpool"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
+	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+// closeFlushTimeout bounds the flush that shortens the next start.
+const closeFlushTimeout = 10 * time.Second
+
+// Store is a running storage node.
+type Store struct {
+	config        Config
+	logger        *slog.Logger
+	db            *pebble.DB
+	writerOptions sstable.WriterOptions
+	log           *raftlog.Log
+	marker        *restartmarker.Marker
+	node          *multiraft.Node
+	layouts       layoutRegistry
+	seeker        *statemachine.Seeker
+	prefetcher    *statemachine.Prefetcher
+	applier       *statemachine.Applier // For control entries.
+	writeRuns     sync.Pool             // Of *writeRun.
+	workers       *workerpool.Scheduler
+	pointReaders  *workerpool.Pool
+	rowCache      *statemachine.RowCache
+	pool          *transport.Pool // For merges, row locks and relayed lists.
+	listRelay     *kvclient.ListRelay
+	// missedParents is owned by the applier; see isChildOfMissedSplit.
+	missedParents []*protocol.Descriptor
+
+	replicas replicaSet
+	flusher  flusher
+	sources  snapshotSources
+	// copySlots limits the reading and writing of snapshots, together, to one goroutine for each CPU.
+	copySlots chan struct{}
+	pulls     snapshotPulls
+	exports   exports
+	destroyer destroyer
+	witnesses *witnessQueue
+
+	catalogCopy catalogCopyFile
+	gates       gates
+	bursts      burstSizer
+	metrics     metrics
+	rowLocks    rowLocks
+
+	valueSurveys valueSurveys
+	version      savedVersion
+
+	maintenanceWakeup chan struct{}
+	start             time.Time
+	isPebbleBehind    atomic.Bool
+	diskFull          atomic.Bool
+	stopping          atomic.Bool
+	requestCount      atomic.Uint64 // Requests of any kind that named a key.
+
+	ctx      context.Context // Ends when the store fails or closes.
+	cancel   context.CancelFunc
+	failed   chan error
+	tasksMu  sync.RWMutex // Orders enter against the wait in Close.
+	isClosed bool
+	tasks    sync.WaitGroup
+}
+
+// Open starts the store in config.Directory.
+func Open(config Config) (*Store, error) {
+	config = config.withDefaults()
+	s := &Store{
+		config:            config,
+		logger:            config.Logger,
+		pool:              transport.NewPool(config.Network),
+		maintenanceWakeup: make(chan struct{}, 1),
+		failed:            make(chan error, 1),
+		catalogCopy:       catalogCopyFile{lock: make(chan struct{}, 1)},
+		witnesses:         newWitnessQueue(),
+		start:             time.Now(),
+		workers:           workerpool.NewScheduler(config.CPUCount),
+		gates:             newGates(config.CPUCount, config.MemoryBytes),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
+	s.listRelay = kvclient.NewListRelay(s.pool, config.Now)
+	s.replicas.initialize()
+	s.rowLocks.initialize()
+	s.flusher.wakeup = make(chan struct{}, 1)
+	s.destroyer.initialize()
+	s.sources.sessions = map[uint64]*snapshotSession{}
+	s.pulls.initialize(config)
+	s.copySlots = make(chan struct{}, config.CPUCount)
+	if err := s.openFiles(); err != nil {
+		s.cancel()
+		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
+	}
+	s.seeker = statemachine.NewSeeker(s.db)
+	s.prefetcher = statemachine.NewPrefetcher(s.seeker, s.workers)
+	s.applier = statemachine.NewApplier(s.seeker)
+	s.writeRuns.New = func() any { return &writeRun{applier: statemachine.NewApplier(s.seeker)} }
+	s.pointReaders = s.workers.NewPool(pointReaderCount, math.MaxInt) // Admission bounds the queue.
+	s.recordPebbleMetrics(s.db.Metrics())
+	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)
+	s.node = multiraft.NewNode(multiraft.Config{
+		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
+		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
+		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion,
+		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
+	})
+	if err := s.loadReplicas(); err != nil {
+		s.fail(err)
+		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.Close())
+	}
+	s.registerMetrics()
+	s.node.Start(config.Server)
+	s.registerHandlers(config.Server)
+	for _, gate := range s.gates.list() {
+		s.spawn(func() { gate.Run(s.ctx) })
+	}
+	s.spawn(s.runSaturationControl)
+	s.spawn(s.runFlusher)
+	s.spawn(s.runDestroyer)
+	s.spawn(s.runMaintenance)
+	s.spawn(s.runResumer)
+	s.spawn(s.runReclaimer)
+	s.spawn(s.runHeartbeats)
+	s.spawn(s.runLockExpiry)
+	s.spawn(s.runValueSurveys)
+	s.spawn(s.runWitnessRequests)
+	return s, nil
+}
+
+func (s *Store) openFiles() (err error) {
+	fileSystem, directory := s.config.FS, s.config.Directory
+	if err := osutil.MakePrivateDirectory(fileSystem, fileSystem.PathJoin(directory, tablesDirectoryName)); err != nil {
+		return err
+	}
+	// Pebble goes first because it locks the directory.
+	pebbleOptions := s.buildPebbleOptions()
+	if s.db, err = pebble.Open(fileSystem.PathJoin(directory, tablesDirectoryName), pebbleOptions); err != nil {
+		s.markIfCorrupt(err)
+		return fmt.Errorf("%w (if the files are damaged, empty the directory and the store is rebuilt from its peers)", err)
+	}
+	s.writerOptions = pebbleOptions.MakeWriterOptions(len(pebbleOptions.Levels)-1, s.db.TableFormat())
+	s.openMarker()
+	if err := s.openLog(); err != nil {
+		return errors.Join(err, s.marker.Close(), s.db.Close())
+	}
+	spool := fileSystem.PathJoin(directory, spoolDirectoryName)
+	err = errors.Join(s.beginIncarnation(),
+		fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory))
+	if err != nil {
+		return errors.Join(err, s.closeFiles())
+	}
+	return nil
+}
+
+func (s *Store) closeFiles() error { return errors.Join(s.log.Close(), s.marker.Close(), s.db.Close()) }
+
+func (s *Store) registerHandlers(server *transport.Server) {
+	server.Handle(protocol.MethodWrite, s.handleWrite)
+	server.Handle(protocol.MethodRead, s.handleRead)
+	server.Handle(protocol.MethodLock, s.handleLock)
+	handleTask(s, server, protocol.MethodTakeLocks, s.exportLocks)
+	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+		return s.Admin(ctx, request), nil
+	})
+	handleTask(s, server, protocol.MethodInspect, s.inspect)
+	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
+	handleTask(s, server, protocol.MethodExport, s.serveExport)
+	handleTask(s, server, protocol.MethodPin, s.servePin)
+	transport.HandleUnary(server, protocol.MethodRelayList, s.listRelay.ServeList)
+	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)
+	handleTask(s, server, protocol.MethodMergeStep, s.serveMergeStep)
+}
+
+// handleTask registers a blocking handler that Close cancels and waits for.
+func handleTask[Request any, P interface {
+	*Request
+	transport.Decoder
+}, Response transport.Message](s *Store, server *transport.Server, method protocol.Method, handler func(context.Context, P) (Response, error)) {
+	transport.HandleUnary(server, method, func(ctx context.Context, request P) (response Response, err error) {
+		err = s.runTask(ctx, func(ctx context.Context) (err error) {
+			response, err = handler(ctx, request)
+			return err
+		})
+		return response, err
+	})
+}
+
+// runTask runs task with a context that also ends when the store stops.
+func (s *Store) runTask(ctx context.Context, task func(context.Context) error) error {
+	if !s.enter() {
+		return multiraft.ErrStopped
+	}
+	defer s.tasks.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	return task(ctx)
+}
+
+// enter registers work that uses the database. Unless it returns false, the
+// caller must call s.tasks.Done.
+func (s *Store) enter() bool {
+	s.tasksMu.RLock()
+	defer s.tasksMu.RUnlock()
+	if !s.isClosed {
+		s.tasks.Add(1)
+	}
+	return !s.isClosed
+}
+
+// spawn runs task on a goroutine that Close waits for, unless the store is closed.
+func (s *Store) spawn(task func()) bool {
+	if !s.enter() {
+		return false
+	}
+	go func() {
+		defer s.tasks.Done()
+		task()
+	}()
+	return true
+}
+
+// Failed receives the first storage error, after which the store serves nothing
+// and the process should exit.
+func (s *Store) Failed() <-chan error { return s.failed }
+
+func (s *Store) fail(err error) {
+	s.markIfCorrupt(err)
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.logger.Error("store failed", "error", err)
+	s.cancel()
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
+// Close stops the store. Requests in progress are refused.
+func (s *Store) Close() error {
+	isHealthy := s.ctx.Err() == nil
+	s.cancel()
+	s.node.Close()
+	s.listRelay.Close()
+	s.pool.Close()
+	s.pulls.pool.Close()
+	for _, r := range s.replicas.list() {
+		r.stop()
+	}
+	s.tasksMu.Lock()
+	s.isClosed = true
+	s.tasksMu.Unlock()
+	s.tasks.Wait()
+	s.pointReaders.Close()
+	s.prefetcher.Close()
+	s.sources.closeIdle(0)
+	s.exports.closeIdle(0)
+	if isHealthy {
+		if flushed, err := s.db.AsyncFlush(); err == nil {
+			select {
+			case <-flushed:
+			case <-time.After(closeFlushTimeout):
+			}
+		}
+	}
+	return s.closeFiles()
+}
+
+// IsReady reports whether every replica has finished waiting for its peers'
+// reports. A rolling restart must wait for it before it stops the next store.
+func (s *Store) IsReady() bool {
+	for _, r := range s.replicas.list() {
+		if r.group.GetStatus().Recovering {
+			return false
+		}
+	}
+	return s.ctx.Err() == nil && !s.stopping.Load()
+}
+
+// GetLeadership returns the route of a local replica, or nil, and whether it leads.
+func (s *Store) GetLeadership(partitionID uint64) (route *protocol.Route, isLeader bool) {
+	r := s.replicas.get(partitionID)
+	if r == nil {
+		return nil, false
+	}
+	route = r.getRoute()
+	return route, route.LeaderStoreId == s.config.Identity.StoreId
+}
+
+// ForgetStores makes restarted replicas stop waiting for the given stores.
+func (s *Store) ForgetStores(storeIDs []uint64) { s.node.ForgetStores(storeIDs) }
+
+// raftHost implements multiraft.Host without exporting its methods on Store.
+type raftHost Store
+
+func (h *raftHost) GetTombstone(partitionID uint64) *protocol.Descriptor {
+	if !(*Store)(h).enter() {
+		return nil
+	}
+	defer h.tasks.Done()
+	return (*Store)(h).getTombstone(partitionID)
+}
+
+func (h *raftHost) LearnDescriptor(partitionID uint64, newer *protocol.Descriptor) {
+	(*Store)(h).learnDescriptor(partitionID, newer, false)
+}
+
+func (h *raftHost) PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
+	return (*Store)(h).pullSnapshot(notice)
+}
+
+func (h *raftHost) Fail(err error) { (*Store)(h).fail(err) }

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// catalogCopyFileName holds a protocol.CatalogCopy and its big-endian CRC-32.
+const catalogCopyFileName = "catalog"
+
+// catalogCopyFile orders the accesses to the store's catalog copy.
+type catalogCopyFile struct {
+	lock    chan struct{}                // A semaphore, since it is held across I/O.
+	version *protocol.CatalogCopyVersion // Of the last write. Guarded by lock.
+}
+
+func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest) (*protocol.SurveyResponse, error) {
+	if identity := s.config.Identity; request.ClusterId != identity.ClusterId || request.StoreId != identity.StoreId {
+		return nil, fmt.Errorf("this is store %d of cluster %016x", identity.StoreId, identity.ClusterId)
+	}
+	response := &protocol.SurveyResponse{BootId: s.node.GetBootID()}
+	if request.IncludeWaits {
+		response.Waits = s.node.ListWaits()
+	}
+	if request.IncludeRoutes {
+		for _, r := range s.replicas.list() {
+			response.Routes = append(response.Routes, r.getRoute())
+		}
+	}
+	if request.NewCopy == nil && request.KnownVersion == nil {
+		return response, nil
+	}
+	select {
+	case s.catalogCopy.lock <- struct{}{}:
+		defer func() { <-s.catalogCopy.lock }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if request.NewCopy != nil {
+		return response, s.saveCatalogCopy(request.NewCopy)
+	}
+	stored, err := s.loadCatalogCopy()
+	if stored.GetVersion().Compare(request.KnownVersion) > 0 {
+		response.Copy = stored
+	}
+	return response, err
+}
+
+// loadCatalogCopy returns nil if the store has never saved one.
+func (s *Store) loadCatalogCopy() (*protocol.CatalogCopy, error) {
+	path := s.config.FS.PathJoin(s.config.Directory, catalogCopyFileName)
+	data, err := readFile(s.config.FS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	end := len(data) - crc32.Size
+	if end <= 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, fmt.Errorf("%s has a wrong checksum", path)
+	}
+	stored := &protocol.CatalogCopy{}
+	return stored, stored.UnmarshalVT(data[:end])
+}
+
+func (s *Store) saveCatalogCopy(received *protocol.CatalogCopy) error {
+	file := &s.catalogCopy
+	if file.version == nil {
+		stored, _ := s.loadCatalogCopy() // A damaged copy is replaced.
+		file.version = stored.GetVersion()
+	}
+	// An equal version is written again: the previous process may have died before its sync.
+	if received.Version.Compare(file.version) < 0 {
+		return nil
+	}
+	data, err := received.MarshalVT()
+	if err != nil {
+		return err
+	}
+	file.version, data = nil, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	if err = writeFile(s.config.FS, s.config.Directory, catalogCopyFileName, data); err == nil {
+		file.version = received.Version
+	}
+	return err
+}

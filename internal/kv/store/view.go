@@ -1,0 +1,41 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// view is a replica's state at one log index. The caller closes snapshot.
+type view struct {
+	state        *protocol.ReplicaState
+	applied      *protocol.AppliedState
+	recountCount int
+	// This kind of snapshot stays whole when a span is excised, and does not keep
+	// compactions from dropping overwritten rows.
+	snapshot *pebble.EventuallyFileOnlySnapshot
+}
+
+func (r *replica) openView() (opened view, err error) {
+	err = r.store.node.RunOnApplier(func() error {
+		if r.stopped.Load() {
+			return fmt.Errorf("the replica of partition %d has stopped", r.id)
+		}
+		if r.partialWriteCount > 0 {
+			return fmt.Errorf("the replica of partition %d has yet to finish an entry", r.id)
+		}
+		opened = r.openViewOnApplier()
+		return nil
+	})
+	return opened, err
+}
+
+func (r *replica) openViewOnApplier() view {
+	state := r.state.Load()
+	snapshot := r.store.db.NewEventuallyFileOnlySnapshot(getReplicatedSpans(state.Partition))
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return view{state, r.getAppliedState(), r.recountCount, snapshot}
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+// witnessTimeout ends a request, so that the next one starts without its backoff.
+const witnessTimeout = time.Second
+
+// WitnessFunc answers a WitnessRequest. It may leave out a partition, which is then requested again.
+type WitnessFunc func(context.Context, *protocol.WitnessRequest) (*protocol.WitnessResponse, error)
+
+// trustDescriptors is the WitnessFunc of a store that belongs to no cluster.
+func trustDescriptors(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+	response := &protocol.WitnessResponse{}
+	for _, query := range request.Queries {
+		response.Witnesses = append(response.Witnesses,
+			&protocol.MembershipWitness{PartitionId: query.Partition.PartitionId})
+	}
+	return response, nil
+}
+
+// witnessQueue collects the queries of the next WitnessRequest.
+type witnessQueue struct {
+	wakeup   chan struct{}
+	mu       sync.Mutex
+	queries  []*protocol.WitnessQuery // Guarded by mu.
+	isQueued map[uint64]bool          // By partition id. Guarded by mu.
+}
+
+func newWitnessQueue() *witnessQueue {
+	return &witnessQueue{wakeup: make(chan struct{}, 1), isQueued: map[uint64]bool{}}
+}
+
+func (q *witnessQueue) addQuery(query *protocol.WitnessQuery) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if partitionID := query.Partition.PartitionId; !q.isQueued[partitionID] {
+		q.queries, q.isQueued[partitionID] = append(q.queries, query), true
+		wait.Notify(q.wakeup)
+	}
+}
+
+func (q *witnessQueue) takeQueries() (queries []*protocol.WitnessQuery) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	queries, q.queries = q.queries, nil
+	clear(q.isQueued)
+	return queries
+}
+
+func (h *raftHost) RequestWitness(query *protocol.WitnessQuery) {
+	h.witnesses.addQuery(query)
+}
+
+func (s *Store) runWitnessRequests() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.witnesses.wakeup:
+		}
+		identity := s.config.Identity
+		request := &protocol.WitnessRequest{
+			ClusterId: identity.ClusterId, Queries: s.witnesses.takeQueries(),
+			Node: &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}, BootId: s.node.GetBootID(),
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
+		response, err := s.config.GetWitnesses(ctx, request)
+		cancel()
+		if err != nil {
+			s.logger.Debug("cannot confirm the membership of restarted replicas", "error", err)
+			continue
+		}
+		s.node.ReceiveWitnesses(response.Witnesses)
+	}
+}

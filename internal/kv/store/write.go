@@ -1,0 +1,131 @@
+package store
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+// write is a WriteRequest in progress.
+type write struct {
+	store      *Store
+	replica    *replica
+	isAdmitted bool
+	request    protocol.WriteRequest
+	proposal   multiraft.Proposal
+	locks      rowlock.Write
+	call       transport.Call
+	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
+
+	hasPassedPause bool
+}
+
+// Write executes request like the network handler.
+func (s *Store) Write(ctx context.Context, request *protocol.WriteRequest) *protocol.WriteResponse {
+	payload, err := request.MarshalVT()
+	if err != nil {
+		return &protocol.WriteResponse{Failure: newInvalidFailure(err)}
+	}
+	w := &write{store: s, local: make(chan *protocol.WriteResponse, 1)}
+	w.start(payload)
+	select {
+	case response := <-w.local:
+		return response
+	case <-ctx.Done():
+		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_OUTCOME_UNKNOWN, "%v", ctx.Err())}
+	}
+}
+
+func (s *Store) handleWrite(call transport.Call) {
+	(&write{store: s, call: call}).start(call.Payload)
+}
+
+func (w *write) start(payload []byte) {
+	switch failure := w.accept(payload); {
+	case failure != nil:
+		w.finish(&protocol.WriteResponse{Failure: failure})
+	case statemachine.IsCleanup(&w.request):
+		w.propose()
+	case w.replica.holds.delayWrite(w):
+	case w.request.HasPredecessor:
+		w.submitInOrder()
+	default:
+		w.submit()
+	}
+}
+
+// accept decodes the request and finds its replica.
+func (w *write) accept(payload []byte) *protocol.Failure {
+	s := w.store
+	if len(payload) > protocol.MaxWriteRequestBytes {
+		return protocol.NewFailure(protocol.FailureCode_INVALID_REQUEST, "the write has %d bytes, above the limit of %d", len(payload), protocol.MaxWriteRequestBytes)
+	}
+	if err := w.request.UnmarshalVTUnsafe(payload); err != nil {
+		return newInvalidFailure(err)
+	}
+	if err := w.request.CheckKnown(); err != nil { // In the log, it would halt the replicas.
+		return newInvalidFailure(err)
+	}
+	r, failure := s.findLeader(w.request.Key)
+	if failure != nil {
+		return failure
+	}
+	if w.request.GetSetSchema() == nil { // A schema reaches each partition once; the planner must not follow it.
+		r.recordWrite(&w.request, len(payload))
+	}
+	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
+	if s.diskFull.Load() && !statemachine.IsValidation(&w.request) && !statemachine.IsCleanup(&w.request) {
+		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
+	}
+	return nil
+}
+
+func (w *write) propose() {
+	if !w.store.exports.pause.admitWrite(w) {
+		return
+	}
+	// The partition may have split while the write waited for admission.
+	if r := w.replica; !r.getPartition().ContainsKey(w.request.Key) {
+		w.finish(&protocol.WriteResponse{Failure: w.store.newNotOwnerFailure(w.request.Key)})
+	} else if w.usesRowLocks() {
+		w.proposeUnderLocks()
+	} else {
+		w.startReplication()
+	}
+}
+
+func (w *write) startReplication() {
+	if w.replica.startPrefetch(&w.request, true); !w.replica.group.Propose(&w.proposal) {
+		w.Refuse(false)
+	}
+}
+
+// Refuse implements multiraft.ProposalOwner.
+func (w *write) Refuse(wasProposed bool) {
+	w.finish(&protocol.WriteResponse{Failure: w.replica.newRefusal(wasProposed)})
+}
+
+func (w *write) finish(response *protocol.WriteResponse) {
+	response = w.finishLocks(response)
+	w.release()
+	w.store.exports.pause.finishWrite(w)
+	if response.Failure != nil {
+		// The state machine may keep the response for deduplication.
+		response = response.CloneVT()
+		w.store.completeFailure(response.Failure, w.request.Key)
+	}
+	w.reply(response)
+}
+
+func (w *write) reply(response *protocol.WriteResponse) {
+	w.store.metrics.writeCount.Add(1)
+	if w.local != nil {
+		w.local <- response
+	} else {
+		w.call.Reply(response)
+	}
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+// writeRun applies consecutive entries with writes to one replica, as one Pebble batch. Between two
+// calls of apply it holds only buffers.
+type writeRun struct {
+	applier   *statemachine.Applier
+	replica   *replica
+	requests  runRequests
+	responses []*protocol.WriteResponse // For the writes that have proposals.
+}
+
+// apply applies the first entries, answers their proposals, and returns their count.
+func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
+	run.replica = r
+	count, err := run.prepare(entries)
+	r.store.node.RunShared(func() {
+		count = r.applyUnlessStopped(&entries[0], func() (int, error) {
+			if err != nil {
+				return 0, err
+			}
+			return run.commit(entries[:count])
+		})
+	})
+	responses := run.responses
+	for index := range count {
+		for _, proposal := range entries[index].Proposals {
+			proposal.Owner.(*write).finish(responses[0])
+			responses = responses[1:]
+		}
+	}
+	run.requests.reset()
+	clear(run.responses)
+	run.replica, run.responses = nil, run.responses[:0]
+	return count
+}
+
+// prepare decodes the requests of the first entries, loads the rows that no earlier prefetch has, and
+// returns the count of those entries. It holds no lock while it waits for the disk.
+func (run *writeRun) prepare(entries []multiraft.Entry) (count int, err error) {
+	r := run.replica
+	var misses []statemachine.CacheMiss
+	for ; count < len(entries) && entries[count].Control == nil; count++ {
+		entry := &entries[count]
+		if err := entry.CheckKnown(); err != nil {
+			return 0, err
+		}
+		checksDuplicates := !r.canSkipDuplicateChecks(entry)
+		for index := range entry.Writes {
+			request, err := run.requests.add(entry, index)
+			if err != nil {
+				return 0, err
+			}
+			misses = r.machine.AppendCacheMisses(misses, request, checksDuplicates)
+		}
+	}
+	if len(misses) > 0 {
+		r.store.metrics.applyMissCount.Add(uint64(len(misses)))
+		r.store.prefetcher.Load(r.getPartition().Layout, misses)
+	}
+	return count, nil
+}
+
+// commit applies entries until the batch is full, and returns their count.
+func (run *writeRun) commit(entries []multiraft.Entry) (count int, err error) {
+	err = run.replica.commitEntries(run.applier, func() (*multiraft.Entry, error) {
+		for requests := run.requests.all; ; {
+			entry := &entries[count]
+			err := run.evaluateEntry(entry, requests[:len(entry.Writes)])
+			if count++; err != nil || count == len(entries) || run.applier.IsRunFull() {
+				return entry, err
+			}
+			requests = requests[len(entry.Writes):]
+		}
+	})
+	return count, err
+}
+
+func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.WriteRequest) error {
+	r, applier := run.replica, run.applier
+	// The writes that were applied before a restart have no proposals, and may have found a duplicate.
+	firstIndex := r.partialWriteCount
+	applier.SkipsDuplicateChecks, applier.FoundDuplicate = r.canSkipDuplicateChecks(entry), firstIndex > 0
+	for index := firstIndex; index < len(requests); index++ {
+		if applier.IsRunFull() {
+			if err := run.commitPart(entry, index); err != nil {
+				return err
+			}
+		}
+		response, err := run.evaluateWrite(entry, requests[index])
+		if err != nil {
+			return err
+		}
+		if entry.Proposals != nil {
+			run.responses = append(run.responses, response)
+		}
+	}
+	if applier.FoundDuplicate {
+		r.duplicates.recordDuplicate(entry.Index)
+	}
+	r.partialWriteCount, r.appliedTerm = 0, entry.Term
+	return nil
+}
+
+// commitPart commits the run up to the first writeCount writes of entry. The replica stays locked,
+// so only a restart can see this state; see replica.partialWriteCount.
+func (run *writeRun) commitPart(entry *multiraft.Entry, writeCount int) error {
+	applied := run.replica.getAppliedState()
+	applied.Index, applied.PartialWriteCount = entry.Index-1, uint32(writeCount)
+	if err := putRecord(run.applier.Batch(), run.replica.appliedKey, applied); err != nil {
+		return err
+	}
+	return run.applier.Commit()
+}
+
+func (run *writeRun) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+	r := run.replica
+	r.changeIndex = entry.Index
+	if request.RequiredTerm != 0 && request.RequiredTerm != entry.Term {
+		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_STALE_GENERATION,
+			"the write requires term %d and was proposed in term %d", request.RequiredTerm, entry.Term)}, nil
+	}
+	if failure := r.checkServing(request.Key); failure != nil {
+		return &protocol.WriteResponse{Failure: failure}, nil
+	}
+	response, sizeDelta, err := run.applier.Apply(r.machine, r.getPartition(), entry.Timestamp, request)
+	r.sizeBytes.Add(sizeDelta)
+	if sizeDelta < 0 {
+		r.deletedBytes.Add(-sizeDelta)
+	}
+	return response, err
+}

@@ -1,0 +1,106 @@
+// Package fastpath runs the statements of an order system from cached plans,
+// without the SQL engine: transaction control, INSERT with a VALUES list, SELECT
+// by key or key prefix, and UPDATE and DELETE by key.
+//
+// A statement gets the same result as from package sqlengine, whose Session holds
+// all session state. Whenever that is in doubt, which includes every error that
+// is detected before a request is sent, the fast path returns ErrUnsupported
+// without any effect and the caller runs the statement on the engine.
+//
+// See journal/plan-cache.md for the measurements.
+package fastpath
+
+import (
+	"errors"
+	"strings"
+	"sync"
+
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+)
+
+// ErrUnsupported means that the statement was not run and needs the engine.
+var ErrUnsupported = errors.New("statement has no cached plan")
+
+const (
+	// maxCacheBytes bounds the estimated memory of all cached plans.
+	maxCacheBytes = 8 << 20
+	// maxPlanBytes is the largest plan that is kept. Larger statements, such as
+	// the bulk inserts of a dump, are planned at each execution.
+	maxPlanBytes = 128 << 10
+
+	// Statements with more values, omitted columns included, or with more names,
+	// operands and result columns, are left to the engine and its memory limit.
+	maxValueCount = 1 << 19
+	maxNodeCount  = 4096
+)
+
+// Cache holds the plans of all sessions of a router. It is safe for concurrent use.
+type Cache struct {
+	engine     *sqlengine.Engine
+	kv         *kvclient.Client
+	watcher    *controlclient.Watcher
+	executions sync.Pool
+
+	mu         sync.RWMutex
+	plans      map[string]*plan // Guarded by mu. See appendKeyPrefix.
+	totalBytes int              // Guarded by mu.
+}
+
+// NewCache returns an empty Cache.
+func NewCache(engine *sqlengine.Engine, kv *kvclient.Client, watcher *controlclient.Watcher) *Cache {
+	return &Cache{engine: engine, kv: kv, watcher: watcher, plans: map[string]*plan{}}
+}
+
+// GetPlanCount returns the number of cached statements.
+func (c *Cache) GetPlanCount() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.plans)
+}
+
+// appendKeyPrefix starts a cache key. The shape of a text statement or the text
+// of a prepared one follows. Database names hold no zero byte.
+func appendKeyPrefix(key []byte, parameterKind tokenKind, database string) []byte {
+	return append(append(append(key, byte(parameterKind)), database...), 0)
+}
+
+// getPlan returns the plan for key, and builds it if the cached one is missing
+// or belongs to another version of the catalog.
+func (c *Cache) getPlan(key, statement []byte, database string, snapshot *catalog.Snapshot) *plan {
+	c.mu.RLock()
+	cached := c.plans[string(key)]
+	c.mu.RUnlock()
+	if cached != nil && cached.catalogVersion == snapshot.GetVersion() {
+		return cached
+	}
+	built := buildPlan(statement, tokenKind(key[0]), database, snapshot)
+	ownedKey := string(key)
+	_, built.text, _ = strings.Cut(ownedKey, "\x00")
+	if built.estimatedBytes += len(key); built.estimatedBytes <= maxPlanBytes {
+		c.addPlan(ownedKey, built)
+	}
+	return built
+}
+
+// addPlan evicts arbitrary plans to make room. A plan takes microseconds to
+// rebuild, less than tracking recency would cost over its hits.
+func (c *Cache) addPlan(key string, added *plan) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if replaced := c.plans[key]; replaced != nil {
+		c.totalBytes -= replaced.estimatedBytes
+		delete(c.plans, key)
+	}
+	c.totalBytes += added.estimatedBytes
+	for evictedKey, evicted := range c.plans {
+		if c.totalBytes <= maxCacheBytes {
+			break
+		}
+		c.totalBytes -= evicted.estimatedBytes
+		delete(c.plans, evictedKey)
+	}
+	c.plans[key] = added
+}

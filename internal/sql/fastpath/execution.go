@@ -1,0 +1,165 @@
+package fastpath
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+)
+
+// execution holds the state of one running statement. Executions are pooled, so
+// a statement allocates no buffers and an idle connection holds none.
+type execution struct {
+	*Cache
+	session         *sqlengine.Session
+	pending         *pendingStatement
+	countsFoundRows bool
+	writer          *mysqlserver.ResultWriter
+	schema          *rowcodec.Schema
+	// values holds the parameters, then the plan's derived values.
+	values []rowcodec.Value
+	now    time.Time // Zero until getNow.
+	// returnedRowCount counts the rows of a SELECT.
+	returnedRowCount int64
+	// skippedRowCount counts those before its OFFSET.
+	skippedRowCount int
+	// isSnapshot is cleared by a SELECT that was too large to validate.
+	isSnapshot bool
+	// heldRows are the encoded rows of a SELECT that await validation.
+	heldRows [][]byte
+
+	memory *memorybudget.Account
+	// heldCharge covers heldRows, and charge everything else.
+	charge, heldCharge memorybudget.Charge
+
+	lexer lexer
+	shape []byte
+	// buffer holds encoded keys, rows and expressions until the statement ends.
+	buffer    []byte
+	row       []rowcodec.Value
+	mutations []kvclient.Mutation
+	fields    []rowcodec.Value
+	evaluator expression.Evaluator
+}
+
+// Executions with larger buffers are not pooled.
+const (
+	maxPooledBufferBytes = 256 << 10
+	maxPooledValueCount  = 8192
+)
+
+func (s *Session) acquireExecution() *execution {
+	e, isPooled := s.cache.executions.Get().(*execution)
+	if !isPooled {
+		e = &execution{Cache: s.cache}
+	}
+	e.memory = s.memory
+	return e
+}
+
+func (e *execution) bind(s *Session, plan *plan, writer *mysqlserver.ResultWriter) {
+	e.session, e.pending, e.countsFoundRows, e.writer, e.schema = s.session, &s.pending, s.countsFoundRows, writer, plan.schema
+}
+
+func (e *execution) release() {
+	e.memory.Release(&e.charge)
+	if cap(e.buffer)+cap(e.shape)+cap(e.lexer.unescaped) > maxPooledBufferBytes || max(cap(e.values), cap(e.heldRows)) > maxPooledValueCount {
+		return
+	}
+	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]
+	e.now, e.skippedRowCount = time.Time{}, 0
+	e.executions.Put(e)
+}
+
+func (e *execution) dropHeldRows() {
+	e.memory.Release(&e.heldCharge)
+	clear(e.heldRows)
+	e.heldRows = e.heldRows[:0]
+}
+
+// getNow returns the same instant throughout a statement.
+func (e *execution) getNow() time.Time {
+	if e.now.IsZero() {
+		e.now = time.Now()
+	}
+	return e.now
+}
+
+var clockResolutions = [...]time.Duration{1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3}
+
+func (e *execution) appendDerivedValues(plan *plan) error {
+	for _, derived := range plan.derivedValues {
+		value := derived.constant
+		if derived.isClock {
+			scale, err := e.getCount(derived.scaleIndex)
+			if err != nil || scale >= len(clockResolutions) {
+				return ErrUnsupported
+			}
+			value = rowcodec.NewDateTime(e.getNow().Truncate(clockResolutions[scale]), scale)
+		}
+		e.values = append(e.values, value)
+	}
+	return nil
+}
+
+// getCount returns the value at valueIndex if it is a small non-negative integer.
+func (e *execution) getCount(valueIndex int) (int, error) {
+	const maxCount = 1 << 30
+	if value := e.values[valueIndex]; value.Kind().IsInteger() && value.Uint() < maxCount {
+		return int(value.Uint()), nil
+	}
+	return 0, ErrUnsupported
+}
+
+// resetRow returns a reused row with one unspecified value for each column.
+func (e *execution) resetRow() []rowcodec.Value {
+	e.row = slices.Grow(e.row[:0], len(e.schema.Columns))[:len(e.schema.Columns)]
+	return e.row
+}
+
+// keepAppended takes the result of appending to e.buffer and returns the new part.
+func (e *execution) keepAppended(buffer []byte) []byte {
+	appended := buffer[len(e.buffer):len(buffer):len(buffer)]
+	e.buffer = buffer
+	return appended
+}
+
+// keepEncoded is keepAppended for encoders that can fail. The engine repeats the
+// failed step and reports it.
+func (e *execution) keepEncoded(buffer []byte, err error) ([]byte, error) {
+	if err == nil && len(buffer) > minChargedBytes {
+		err = e.reserveMemory(bufferCopyCount * (len(buffer) - len(e.buffer)))
+	}
+	if err != nil {
+		return nil, ErrUnsupported
+	}
+	return e.keepAppended(buffer), nil
+}
+
+// applyMutations applies e.mutations atomically.
+func (e *execution) applyMutations(ctx context.Context) (kvclient.Result, error) {
+	transaction := e.session.GetTransaction()
+	if transaction == nil {
+		return e.kv.Mutate(ctx, e.mutations...)
+	}
+	for index := range e.mutations {
+		// The transaction retains these, and e.buffer is reused.
+		mutation := &e.mutations[index]
+		mutation.Key, mutation.Row = bytes.Clone(mutation.Key), bytes.Clone(mutation.Row)
+	}
+	return transaction.Mutate(ctx, e.mutations...)
+}
+
+func (e *execution) getAffectedRowCount(result kvclient.Result) uint64 {
+	if e.countsFoundRows {
+		return result.FoundRows
+	}
+	return result.AffectedRows
+}

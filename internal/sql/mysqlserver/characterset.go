@@ -1,0 +1,65 @@
+package mysqlserver
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// resultEncoding is the collation id of a single-byte character set to which results are
+// converted from UTF-8. Zero means no conversion.
+type resultEncoding uint16
+
+const (
+	encodingLatin1 resultEncoding = 8
+	encodingASCII  resultEncoding = 11
+)
+
+// setResultCharacterSet implements Client.SetResultCharacterSet.
+func (s *packetStream) setResultCharacterSet(name string) {
+	s.encoding = map[string]resultEncoding{"latin1": encodingLatin1, "ascii": encodingASCII}[name]
+}
+
+// encodeText writes "?" for a character that the character set lacks, as MySQL does.
+func (e resultEncoding) encodeText(text string) string {
+	if e == 0 {
+		return text
+	}
+	encoded := make([]byte, 0, len(text))
+	for _, character := range text {
+		// MySQL's latin1 is Windows-1252.
+		code, isMapped := charmap.Windows1252.EncodeRune(character)
+		if !isMapped || e == encodingASCII && character >= utf8.RuneSelf {
+			code = '?'
+		}
+		encoded = append(encoded, code)
+	}
+	return string(encoded)
+}
+
+func (e resultEncoding) encodeValue(value rowcodec.Value) rowcodec.Value {
+	if value.Kind() == rowcodec.KindString || value.Kind() == rowcodec.KindEnum {
+		return rowcodec.NewString(e.encodeText(value.Text()))
+	}
+	return value
+}
+
+func (e resultEncoding) encodeColumns(set *ColumnSet) *ColumnSet {
+	if e == 0 || len(set.columns) == 0 {
+		return set
+	}
+	columns := slices.Clone(set.columns)
+	for index := range columns {
+		c := &columns[index]
+		for _, name := range []*string{&c.Database, &c.Table, &c.OriginalTable, &c.Name, &c.OriginalName} {
+			*name = e.encodeText(*name)
+		}
+		if c.CollationID != binaryCollationID {
+			c.CollationID, c.Length = uint16(e), c.Length/utf8.UTFMax
+		}
+	}
+	return NewColumnSet(columns)
+}

@@ -1,0 +1,350 @@
+package mysqlserver
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/sql/poller"
+)
+
+// Command codes.
+const (
+	commandQuit            = 0x01
+	commandInitDatabase    = 0x02
+	commandQuery           = 0x03
+	commandFieldList       = 0x04
+	commandStatistics      = 0x09
+	commandPing            = 0x0e
+	commandChangeUser      = 0x11
+	commandPrepare         = 0x16
+	commandExecute         = 0x17
+	commandSendLongData    = 0x18
+	commandCloseStatement  = 0x19
+	commandResetStatement  = 0x1a
+	commandSetOption       = 0x1b
+	commandResetConnection = 0x1f
+)
+
+// errSuspended reports that the poller will resume the connection at its next command,
+// or when its pending statement can continue.
+var errSuspended = errors.New("connection is suspended")
+
+// connection is one client. Only close, interruptRead and wake may be called from
+// other goroutines.
+type connection struct {
+	packetStream
+	server *Server
+	id     uint32
+	// tcpSocket is the socket below TLS. Unlike packetStream.socket, it never changes.
+	tcpSocket net.Conn
+	// polled is tcpSocket if the connection needs no goroutine between commands.
+	polled *poller.Socket
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	capabilities uint32
+	scramble     []byte
+	session      Session
+	writer       ResultWriter
+	statements   statementTable
+	pending      pendingCommand
+	// localFile is the LOAD DATA LOCAL transfer of the running statement, if any.
+	localFile *localFile
+}
+
+func newConnection(server *Server, socket net.Conn) *connection {
+	c := &connection{packetStream: packetStream{socket: socket}, server: server, tcpSocket: socket}
+	if server.poller != nil {
+		if polled, err := server.poller.Adopt(socket, c); err == nil {
+			c.socket, c.tcpSocket, c.polled = polled, polled, polled
+		}
+	}
+	c.writer.connection, c.memory = c, server.config.Memory.NewAccount()
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *connection) close() {
+	c.cancel()
+	c.tcpSocket.Close()
+}
+
+// interruptRead makes an idle connection check whether the server is draining.
+func (c *connection) interruptRead() {
+	_ = c.tcpSocket.SetReadDeadline(time.Now())
+}
+
+func (c *connection) closeSession() {
+	c.closeAllStatements()
+	if c.session != nil {
+		c.session.Close()
+		c.session = nil
+	}
+}
+
+// Run serves the connection until it is suspended or ends.
+func (c *connection) Run() {
+	if isSuspended := c.serve(); !isSuspended {
+		c.closeSession()
+		c.memory.Close()
+		c.server.removeConnection(c)
+	}
+}
+
+// serve performs the handshake if necessary, and answers commands. After it has
+// suspended the connection, another goroutine may already be serving that.
+func (c *connection) serve() (isSuspended bool) {
+	defer func() {
+		// A broken invariant in one statement must not end the other connections.
+		if cause := recover(); cause != nil {
+			c.server.config.Logger.Error("panic in SQL connection", "connection_id", c.id, "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	var err error
+	if !c.isAuthenticated {
+		if err = c.performHandshake(); err != nil {
+			c.sendError(err)
+		}
+	}
+	for err == nil {
+		err = c.serveCommand()
+	}
+	if errors.Is(err, errSuspended) {
+		return true
+	}
+	if !errors.Is(err, io.EOF) {
+		c.server.config.Logger.Debug("SQL connection ended", "connection_id", c.id, "error", err)
+	}
+	return false
+}
+
+// serveCommand waits for one command and answers it. An error ends the connection.
+func (c *connection) serveCommand() error {
+	if c.pending.isActive {
+		return c.sendResponse(c.resumeCommand())
+	}
+	if c.server.isDraining.Load() && c.session.GetStatus()&StatusInTransaction == 0 {
+		// A client whose next command is already in flight reads this packet as
+		// the response, and so learns that the command was not run.
+		c.sequence = 1
+		return c.refusePacket(errShutdown)
+	}
+	if err := c.waitForCommand(); errors.Is(err, errInterrupted) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.sequence = 0
+	payload, err := c.readPacket()
+	if err != nil && c.err == nil && len(payload) > 0 {
+		return c.refuseCommand(payload, err)
+	} else if err != nil {
+		return err
+	}
+	if len(payload) == 0 {
+		return c.refusePacket(newMalformedPacketError("empty command"))
+	}
+	if payload[0] == commandQuit {
+		return io.EOF
+	}
+	c.pending.isAllowed = c.polled != nil && len(payload) <= maxPendingCommandBytes
+	if err = c.runCommand(payload[0], payload[1:]); errors.Is(err, ErrPending) {
+		return c.suspendCommand(payload)
+	}
+	return c.sendResponse(err)
+}
+
+// refuseCommand answers a command that was skipped for lack of memory, of which start remains.
+func (c *connection) refuseCommand(start []byte, refusal error) error {
+	if start[0] != commandSendLongData {
+		return c.sendResponse(refusal)
+	}
+	if prepared, _ := c.statements.findStatement(&decoder{rest: start[1:]}); prepared != nil {
+		prepared.longDataErr = refusal
+	}
+	return c.sendResponse(nil)
+}
+
+// waitForCommand is waitForInput, but suspends a polled connection instead of blocking.
+func (c *connection) waitForCommand() error {
+	if c.polled == nil {
+		return c.waitForInput()
+	}
+	for {
+		c.acquireBuffers()
+		c.polled.SetReadNonblocking(true)
+		err := c.waitForInput()
+		if c.polled.SetReadNonblocking(false); !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		if c.releaseBuffers(); c.polled.Suspend() {
+			return errSuspended
+		}
+	}
+}
+
+// sendResponse ends a command. An error ends the connection.
+func (c *connection) sendResponse(commandErr error) error {
+	if commandErr != nil {
+		c.writeError(commandErr)
+	}
+	err := c.flush()
+	c.releaseLargeBuffers()
+	return err
+}
+
+// runCommand buffers the response to a command, unless it returns an error.
+func (c *connection) runCommand(command byte, payload []byte) error {
+	switch command {
+	case commandQuery:
+		return c.runQuery(payload)
+	case commandExecute:
+		return c.executeStatement(payload)
+	case commandPrepare:
+		return c.prepareStatement(payload)
+	case commandSendLongData:
+		c.receiveLongData(payload)
+		return nil
+	case commandCloseStatement:
+		c.closeStatement(payload)
+		return nil
+	case commandResetStatement:
+		return c.acknowledgeCommand(c.resetStatement(payload))
+	case commandPing:
+		return c.acknowledgeCommand(nil)
+	case commandInitDatabase:
+		return c.acknowledgeCommand(c.session.UseDatabase(c.ctx, string(payload)))
+	case commandResetConnection:
+		c.closeAllStatements()
+		return c.acknowledgeCommand(c.session.Reset(c.ctx))
+	case commandChangeUser:
+		return c.changeUser(payload)
+	case commandFieldList:
+		return c.listFields(payload)
+	case commandSetOption:
+		return c.setOption(payload)
+	case commandStatistics:
+		c.writePacket(fmt.Appendf(nil, "Uptime: %d  Threads: %d", int(time.Since(c.server.startTime).Seconds()), c.server.GetConnectionCount()))
+		return nil
+	default:
+		return newUnknownCommandError(command)
+	}
+}
+
+func (c *connection) acknowledgeCommand(err error) error {
+	if err == nil {
+		c.writeOK(Result{}, 0)
+	}
+	return err
+}
+
+// runQuery runs the statements of a COM_QUERY until one fails.
+func (c *connection) runQuery(query []byte) error {
+	for {
+		statement, rest := cutStatement(query)
+		var moreResults Status
+		if len(rest) > 0 {
+			if c.capabilities&clientMultiStatements == 0 {
+				return errMultipleStatements
+			}
+			moreResults, c.pending.isAllowed = statusMoreResults, false
+		}
+		c.writer.reset(false)
+		result, err := c.session.Query(c.ctx, statement, &c.writer)
+		if err := c.finishStatement(result, err, moreResults); err != nil || len(rest) == 0 {
+			return err
+		}
+		if err := c.flushIfFull(); err != nil {
+			return err
+		}
+		query = rest
+	}
+}
+
+// finishStatement ends the response to a statement, or returns its error.
+func (c *connection) finishStatement(result Result, err error, extraStatus Status) error {
+	if c.localFile != nil {
+		c.localFile.Close()
+		c.localFile = nil
+	}
+	switch {
+	case err != nil:
+		c.writer.Discard()
+	case c.writer.columns != nil:
+		c.writeEndOfRows(result.WarningCount, extraStatus)
+	default:
+		c.writeOK(result, extraStatus)
+	}
+	return err
+}
+
+// listFields runs COM_FIELD_LIST, which the mysql client uses for completion.
+func (c *connection) listFields(payload []byte) error {
+	fields := decoder{rest: payload}
+	table := strings.ReplaceAll(fields.readTerminatedString(), "`", "``")
+	statement, err := c.session.Prepare(c.ctx, "SELECT * FROM `"+table+"`")
+	if err != nil {
+		return err
+	}
+	for _, column := range statement.GetColumns() {
+		c.writePacket(append(column.appendDefinition(nil), markerNull)) // No default value.
+	}
+	c.writeEndOfRows(0, 0)
+	return nil
+}
+
+func (c *connection) setOption(payload []byte) error {
+	switch string(payload) {
+	case "\x00\x00":
+		c.capabilities |= clientMultiStatements
+	case "\x01\x00":
+		c.capabilities &^= clientMultiStatements
+	default:
+		return newMalformedPacketError("COM_SET_OPTION")
+	}
+	c.writeEndOfRows(0, 0)
+	return nil
+}
+
+func (c *connection) writeOK(result Result, extraStatus Status) {
+	c.writeResult(markerOK, result, extraStatus)
+}
+
+func (c *connection) writeResult(marker byte, result Result, extraStatus Status) {
+	offset := c.beginPacket()
+	output := appendLength(append(c.output, marker), result.AffectedRowCount)
+	output = appendLength(output, result.LastInsertID)
+	output = binary.LittleEndian.AppendUint16(output, uint16(c.session.GetStatus()|extraStatus))
+	output = binary.LittleEndian.AppendUint16(output, result.WarningCount)
+	if result.Info != "" {
+		output = appendString(output, result.Info)
+	}
+	c.output = output
+	c.endPacket(offset)
+}
+
+func (c *connection) writeEndOfRows(warningCount uint16, extraStatus Status) {
+	if c.capabilities&clientDeprecateEOF != 0 {
+		c.writeResult(markerEOF, Result{WarningCount: warningCount}, extraStatus)
+		return
+	}
+	status := c.session.GetStatus() | extraStatus
+	c.writePacket([]byte{markerEOF, byte(warningCount), byte(warningCount >> 8), byte(status), byte(status >> 8)})
+}
+
+func (c *connection) writeColumnDefinitions(columns *ColumnSet) {
+	for _, definition := range c.encoding.encodeColumns(columns).definitions {
+		c.writePacket(definition)
+	}
+	if len(columns.definitions) > 0 && c.capabilities&clientDeprecateEOF == 0 {
+		c.writeEndOfRows(0, 0)
+	}
+}

@@ -1,0 +1,139 @@
+package mysqlserver
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+
+	vitess "github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// BenchmarkListener compares this package with the listener of go-mysql-server,
+// for journal/mysql-listener.md. Both answer every statement with the same row of
+// eight columns. The client is sysbench, so this process's CPU time is the
+// server's alone.
+func BenchmarkListener(b *testing.B) {
+	for _, server := range []struct {
+		name  string
+		start func(*testing.B, net.Listener)
+	}{{"own", startOwnListener}, {"stock", startStockListener}} {
+		for _, protocol := range []struct{ name, mode string }{{"text", "disable"}, {"prepared", "auto"}} {
+			b.Run(server.name+"/"+protocol.name, func(b *testing.B) {
+				listener, err := net.Listen("tcp", "127.0.0.1:0")
+				if err != nil {
+					b.Fatal(err)
+				}
+				server.start(b, listener)
+				b.ReportAllocs()
+				start := osutil.GetProcessCPUTime()
+				if output, err := exec.Command("sysbench", "oltp_point_select", "--mysql-host=127.0.0.1", "--mysql-user=root", "--threads=32", "--time=0",
+					fmt.Sprint("--mysql-port=", listener.Addr().(*net.TCPAddr).Port), fmt.Sprint("--events=", b.N), "--db-ps-mode="+protocol.mode, "run").CombinedOutput(); err != nil {
+					b.Fatalf("sysbench: %v\n%s", err, output)
+				}
+				b.ReportMetric(float64(osutil.GetProcessCPUTime()-start)/1000/float64(b.N), "cpu-µs/op")
+			})
+		}
+	}
+}
+
+var benchmarkRow = strings.Fields("88 1234567890 424242 7 0 1 2024-02-29T12:34:56 please-leave-it-at-the-door")
+
+const benchmarkIntegerCount = 6
+
+// fixedRowSession is its own Handler and Statement.
+type fixedRowSession struct {
+	testHandler
+	testSession
+	columns *ColumnSet
+	row     []rowcodec.Value
+}
+
+func startOwnListener(b *testing.B, listener net.Listener) {
+	session := &fixedRowSession{}
+	var columns []Column
+	for index, text := range benchmarkRow {
+		column := Column{Database: "shop", Table: "orders", Name: fmt.Sprint("column_", index), Type: TypeVarString}
+		value := rowcodec.NewString(text)
+		if index < benchmarkIntegerCount {
+			column.Type = TypeLongLong
+			value, _ = rowcodec.ParseNumber(text)
+		}
+		columns, session.row = append(columns, column), append(session.row, value)
+	}
+	session.columns = NewColumnSet(columns)
+	b.Cleanup(Start(listener, Config{Handler: session, ServerVersion: "8.0.36"}).Close)
+}
+
+func (s *fixedRowSession) OpenSession(context.Context, Client) (Session, error) { return s, nil }
+func (s *fixedRowSession) UseDatabase(context.Context, string) error            { return nil }
+func (s *fixedRowSession) Prepare(context.Context, string) (Statement, error)   { return s, nil }
+func (s *fixedRowSession) GetParameterCount() int                               { return 1 }
+func (s *fixedRowSession) GetColumns() []Column                                 { return s.columns.columns }
+
+func (s *fixedRowSession) Query(ctx context.Context, _ []byte, writer *ResultWriter) (Result, error) {
+	return s.Execute(ctx, nil, writer)
+}
+
+func (s *fixedRowSession) Execute(_ context.Context, _ []rowcodec.Value, writer *ResultWriter) (Result, error) {
+	writer.WriteColumns(s.columns)
+	return Result{}, writer.WriteRow(s.row)
+}
+
+type fixedRowStockHandler struct {
+	vitess.Handler // Nil: the remaining methods are not called.
+	result         *sqltypes.Result
+}
+
+func startStockListener(b *testing.B, listener net.Listener) {
+	result := &sqltypes.Result{Rows: make([][]sqltypes.Value, 1)}
+	for index, text := range benchmarkRow {
+		field := &query.Field{Database: "shop", Table: "orders", Name: fmt.Sprint("column_", index), Type: sqltypes.VarChar}
+		if index < benchmarkIntegerCount {
+			field.Type = sqltypes.Int64
+		}
+		result.Fields, result.Rows[0] = append(result.Fields, field), append(result.Rows[0], sqltypes.MakeTrusted(field.Type, []byte(text)))
+	}
+	server, err := vitess.NewListenerWithConfig(vitess.ListenerConfig{
+		Listener: listener, AuthServer: vitess.NewAuthServerNone(), Handler: &fixedRowStockHandler{result: result}, ConnReadBufferSize: vitess.DefaultConnBufferSize,
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+	go server.Accept()
+	b.Cleanup(server.Close)
+}
+
+func (*fixedRowStockHandler) NewConnection(*vitess.Conn)                 {}
+func (*fixedRowStockHandler) ConnectionClosed(*vitess.Conn)              {}
+func (*fixedRowStockHandler) ConnectionAuthenticated(*vitess.Conn) error { return nil }
+func (*fixedRowStockHandler) ComInitDB(*vitess.Conn, string) error       { return nil }
+func (*fixedRowStockHandler) WarningCount(*vitess.Conn) uint16           { return 0 }
+
+func (*fixedRowStockHandler) ParserOptionsForConnection(*vitess.Conn) (sqlparser.ParserOptions, error) {
+	return sqlparser.ParserOptions{}, nil
+}
+
+func (h *fixedRowStockHandler) ComQuery(_ context.Context, _ *vitess.Conn, _ string, callback vitess.ResultSpoolFn) error {
+	return callback(h.result, false)
+}
+
+func (h *fixedRowStockHandler) ComMultiQuery(_ context.Context, _ *vitess.Conn, _ string, callback vitess.ResultSpoolFn) (string, error) {
+	return "", callback(h.result, false)
+}
+
+func (h *fixedRowStockHandler) ComPrepare(context.Context, *vitess.Conn, string, *vitess.PrepareData) ([]*query.Field, error) {
+	return h.result.Fields, nil
+}
+
+func (h *fixedRowStockHandler) ComStmtExecute(_ context.Context, _ *vitess.Conn, _ *vitess.PrepareData, callback func(*sqltypes.Result) error) error {
+	return callback(h.result)
+}

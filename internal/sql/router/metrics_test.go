@@ -1,0 +1,47 @@
+package router
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
+)
+
+func TestClassifyStatement(t *testing.T) {
+	for text, expected := range map[string]string{"\n SELECT 1": "select", "commit": "commit", "Insert into t": "insert", "BEGIN": "other", "": "other"} {
+		if actual := statementKindNames[classifyStatement([]byte(text))]; actual != expected {
+			t.Errorf("%q has kind %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestReportsCountEachStatementOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMetrics()
+		var reports []*protocol.RouterReport
+		stop := startReporter(m, "router:1", func(_ context.Context, report *protocol.RouterReport) error {
+			reports = append(reports, report)
+			return nil
+		})
+		synctest.Wait()
+		m.recordStatement(classifyStatement([]byte("SELECT")), pathCached, 1500*time.Microsecond, nil)
+		m.recordStatement(classifyStatement([]byte("SELECT")), pathEngine, 1600*time.Microsecond, nil)
+		conflict := sqlerror.New(sqlerror.Retryable, "conflict")
+		m.recordStatement(classifyStatement([]byte("COMMIT")), pathCached, time.Minute, conflict)
+		time.Sleep(idleReportPeriod*reportInterval + time.Millisecond)
+		stop()
+
+		expected := loadhistory.NewStatementCounts()
+		expected.Reads[4], expected.Writes[len(loadhistory.LatencyBounds)], expected.ErrorCount = 2, 1, 1
+		require.Len(t, reports, 4, "start, statements, idle, stop")
+		require.True(t, expected.EqualVT(reports[1].Statements), reports[1])
+		require.Nil(t, reports[2].Statements)
+		require.True(t, reports[3].IsStopping)
+	})
+}

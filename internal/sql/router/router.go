@@ -1,0 +1,156 @@
+// Package router assembles a SQL node: the MySQL protocol server, the cached
+// plans, the SQL engine and the clients of the stores and the controller.
+//
+// A router has no durable state. It needs the controller to start; afterwards it
+// keeps serving reads and writes without it.
+package router
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/fastpath"
+	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+)
+
+// Config configures a Router. Listener, Network and Controllers are required.
+type Config struct {
+	// Listener accepts SQL clients. Open takes ownership of it.
+	Listener net.Listener
+	// Network reaches the stores and the controllers.
+	Network     transport.Network
+	Controllers []string
+
+	// TLS is offered to SQL clients if it is not nil.
+	TLS *tls.Config
+	// RequireTLS refuses SQL clients that do not start TLS.
+	RequireTLS bool
+	// RootPassword is the initial password of root. If it is empty, root can log
+	// in from loopback only.
+	RootPassword string
+	// AllowsRemoteRoot lets root without a password log in from any host.
+	AllowsRemoteRoot bool
+	// RequiresRootPassword refuses to serve a stored root account that has no password.
+	RequiresRootPassword bool
+	// MaxConnections limits SQL clients; zero means mysqlserver.DefaultMaxConnections.
+	MaxConnections int
+	// MemoryBytes limits what statements, results and open transactions hold together; zero means 1 GiB.
+	MemoryBytes int64
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Router serves SQL clients.
+type Router struct {
+	server  *mysqlserver.Server
+	metrics *metrics
+	// closers stop the components, in the order in which these were started.
+	closers []func()
+}
+
+// Open loads the catalog and the partition map, for which it waits until ctx ends,
+// and starts serving.
+func Open(ctx context.Context, config Config) (_ *Router, err error) {
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	r := &Router{}
+	defer func() {
+		if err != nil {
+			config.Listener.Close()
+			r.Close()
+		}
+	}()
+	if config.RequireTLS && config.TLS == nil {
+		return nil, errors.New("open router: TLS is required of SQL clients, but no certificate is configured")
+	}
+	if limit := 1 << protocol.ConnectionCounterBits; config.MaxConnections > limit {
+		return nil, fmt.Errorf("open router: a limit of %d connections exceeds %d", config.MaxConnections, limit)
+	}
+	stopRefusing := mysqlserver.RefuseClients(config.Listener, startupRefusalDelay, errStarting)
+	defer stopRefusing()
+	pool := transport.NewPool(config.Network)
+	r.closers = append(r.closers, pool.Close)
+	controller := controlclient.New(pool, config.Controllers)
+	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(controller), Logger: logger, Metrics: config.Metrics})
+	r.closers = append(r.closers, kv.Close)
+	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{
+		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion, Logger: logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
+	}
+	r.closers = append(r.closers, watcher.Close)
+	if err := kv.LoadRoutes(ctx); err != nil {
+		return nil, fmt.Errorf("open router: load the partition map from %v: %w", config.Controllers, err)
+	}
+	engine, err := sqlengine.New(ctx, sqlengine.Config{
+		KV: kv, Controller: controller, Watcher: watcher, Logger: logger, RootPassword: config.RootPassword,
+		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open router: %w", err)
+	}
+	kills := startKillListener(ctx, controller, engine)
+	r.closers = append(r.closers, kills.close)
+	plans := fastpath.NewCache(engine, kv, watcher)
+	r.metrics = newMetrics()
+	// A report that times out must not make the other calls look for a new leader.
+	sendReport := controlclient.New(pool, controller.GetAddresses()).ReportRouter
+	r.closers = append(r.closers, startReporter(r.metrics, getReportedAddress(config.Listener), sendReport))
+	memory := memorybudget.New(cmp.Or(config.MemoryBytes, 1<<30))
+	stopRefusing()
+	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
+		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},
+		ServerVersion:  sqlengine.ServerVersion,
+		Logger:         logger,
+		TLS:            config.TLS,
+		RequireTLS:     config.RequireTLS,
+		MaxConnections: config.MaxConnections,
+		Memory:         memory,
+		MaxPacketBytes: sqlengine.MaxPacketBytes,
+
+		NewConnectionID: kills.newConnectionID,
+	})
+	r.closers = append(r.closers, r.server.Close)
+	if config.Metrics != nil {
+		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount, memory)
+	}
+	return r, nil
+}
+
+// CheckReady returns an error once the router no longer accepts clients.
+func (r *Router) CheckReady() error {
+	if r.server.IsDraining() {
+		return errors.New("router is shutting down")
+	}
+	return nil
+}
+
+// Drain stops accepting clients and waits, until ctx ends, for the running
+// statements and open transactions. Call Close afterwards.
+func (r *Router) Drain(ctx context.Context) {
+	r.server.Drain(ctx)
+}
+
+// Close disconnects all clients and stops the router's goroutines.
+func (r *Router) Close() error {
+	for _, closeComponent := range slices.Backward(r.closers) {
+		closeComponent()
+	}
+	r.closers = nil
+	return nil
+}

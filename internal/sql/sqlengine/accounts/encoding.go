@@ -1,0 +1,64 @@
+package accounts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// formatHeader precedes a protocol.AccountList. Read as the first format, it is an
+// offset beyond any catalog, so an old router denies access instead of misreading it.
+const formatHeader = "hotsplit accounts 2\n"
+
+// Encode returns the accounts in a format that every router of a cluster at version reads.
+func (a *Accounts) Encode(version clusterversion.Version) ([]byte, error) {
+	if version < clusterversion.V2 {
+		return a.encodeFirstFormat()
+	}
+	encoded, err := (&protocol.AccountList{Accounts: a.sorted}).MarshalVT()
+	return append([]byte(formatHeader), encoded...), err
+}
+
+// Decode parses accounts of any format.
+func Decode(encoded []byte) (_ *Accounts, err error) {
+	var list protocol.AccountList
+	if content, isCurrent := bytes.CutPrefix(encoded, []byte(formatHeader)); isCurrent {
+		err = list.UnmarshalVT(content)
+	} else {
+		list.Accounts, err = decodeFirstFormat(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode accounts: %w", err)
+	}
+	decoded := &Accounts{}
+	for _, account := range list.Accounts {
+		decoded.addAccount(account)
+	}
+	decoded.removeDanglingRoles()
+	return decoded, nil
+}
+
+// KeepRootPassword returns restored, with the root accounts of current if restored
+// has a root without a password. A restore must not unprotect a cluster.
+func KeepRootPassword(restored []byte, current *protocol.Catalog) ([]byte, error) {
+	result, restoredErr := Decode(restored)
+	existing, currentErr := Decode(current.Privileges)
+	if err := errors.Join(restoredErr, currentErr); err != nil {
+		return nil, err
+	}
+	kept := existing.listAccountsOfUser(rootUser)
+	if _, isUnprotected := result.FindUnprotectedRoot(); isUnprotected && len(kept) > 0 {
+		result.sorted = slices.DeleteFunc(result.sorted, func(account *protocol.Account) bool {
+			return account.User == rootUser
+		})
+		for _, account := range kept {
+			result.addAccount(account)
+		}
+		result.removeDanglingRoles()
+	}
+	return result.Encode(clusterversion.Decode(current.ClusterVersion))
+}

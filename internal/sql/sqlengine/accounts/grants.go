@@ -1,0 +1,99 @@
+package accounts
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// Grants holds the privileges of one account, including those of its roles.
+type Grants struct {
+	name       Name
+	privileges map[object]Privilege
+	// administeredRoles are those that the account holds WITH ADMIN OPTION.
+	administeredRoles []Name
+}
+
+// GetGrants returns empty grants for an account that no longer exists.
+func (a *Accounts) GetGrants(identity Identity) *Grants {
+	if !a.exists(identity) {
+		return &Grants{name: identity.Name}
+	}
+	return a.collectGrants(identity.Name, identity.Name)
+}
+
+func (a *Accounts) exists(identity Identity) bool {
+	account := a.getAccount(identity.Name)
+	return account != nil && account.Id == identity.ID
+}
+
+// collectGrants returns, for name, the union over existing accounts and their direct and indirect roles.
+func (a *Accounts) collectGrants(name Name, pending ...Name) *Grants {
+	grants := &Grants{name: name, privileges: map[object]Privilege{}}
+	for isVisited := map[Name]bool{}; len(pending) > 0; pending = pending[1:] {
+		if isVisited[pending[0]] {
+			continue
+		}
+		isVisited[pending[0]] = true
+		account := a.getAccount(pending[0])
+		grants.addPrivileges(account)
+		for _, role := range account.Roles {
+			if pending = append(pending, getRoleName(role)); role.AdminOption {
+				grants.administeredRoles = append(grants.administeredRoles, getRoleName(role))
+			}
+		}
+	}
+	return grants
+}
+
+func (g *Grants) addPrivileges(account *protocol.Account) {
+	for _, grant := range account.Grants {
+		g.privileges[getObject(grant)] |= Privilege(grant.Privileges)
+	}
+}
+
+// getEffective returns the privileges on target and on what contains it.
+func (g *Grants) getEffective(target object) Privilege {
+	return g.privileges[object{}] | g.privileges[object{database: target.database}] | g.privileges[target]
+}
+
+// Check requires privilege on a table, on a whole database if table is empty, or
+// on everything if database is empty too.
+func (g *Grants) Check(database, table string, privilege Privilege) error {
+	switch missing := privilege &^ g.getEffective(newObject(database, table)); {
+	case missing == 0:
+		return nil
+	case database == "":
+		return sqlerror.New(sqlerror.PrivilegeRequired,
+			"Access denied; you need the %s privilege for this operation", missing)
+	case table == "":
+		return g.NewDatabaseError(database)
+	default:
+		return g.NewTableError(missing.String(), database, table)
+	}
+}
+
+// CanSee reports whether the account has any privilege on a table, or within a
+// database if table is empty.
+func (g *Grants) CanSee(database, table string) bool {
+	target := newObject(database, table)
+	if table != "" {
+		return g.getEffective(target)&tablePrivileges != 0
+	}
+	for granted, privileges := range g.privileges {
+		if granted.database == target.database && privileges != privilegeGrantOption {
+			return true
+		}
+	}
+	return g.getEffective(target)&databasePrivileges != 0
+}
+
+// NewDatabaseError returns error 1044.
+func (g *Grants) NewDatabaseError(database string) error {
+	return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user %s to database '%s'", g.name, database)
+}
+
+// NewTableError returns error 1142.
+func (g *Grants) NewTableError(command, database, table string) error {
+	return sqlerror.New(sqlerror.TableAccessDenied,
+		"%s command denied to user %s for table '%s.%s'", command, g.name, database, table)
+}

@@ -1,0 +1,186 @@
+package sqlengine
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+)
+
+const (
+	// A router reserves AUTO_INCREMENT values in blocks. A block that lasts less
+	// than targetBlockLifetime doubles the size of the next one, so that inserts
+	// continue for a while without a controller.
+	initialBlockSize    = 1024
+	maxBlockSize        = 1 << 20
+	targetBlockLifetime = time.Minute
+	// A block takes at most this fraction of a narrow column's range.
+	minBlocksPerRange = 1024
+	// maxBlocksPerStatement limits the attempts of an insert whose generated values are used.
+	maxBlocksPerStatement = 8
+)
+
+// sequence is this router's block of one table's AUTO_INCREMENT values.
+type sequence struct {
+	// lock guards all fields. It may be held across a controller call.
+	lock chan struct{}
+	// Invariant: no other router generates a value in [start, end), and every one
+	// of them that this router has generated or observed is below next.
+	start, next, end uint64
+	blockSize        uint64
+	reserveTime      time.Time
+	// Invariant: of the values below horizon, routers can generate only those in
+	// [blocksStart, blocksEnd). The controller's next value never decreases, so
+	// this stays true however old it is.
+	horizon, blocksStart, blocksEnd uint64
+	// explicitCount is the number of explicit values since the latest generated one.
+	explicitCount uint64
+}
+
+// skipTo discards the block's values below minimum.
+func (s *sequence) skipTo(minimum uint64) { s.next = min(max(s.next, minimum), s.end) }
+
+// AllocateAutoIncrement returns the first of count consecutive values that no
+// router has generated or stored before. The caller must write them with this
+// version of table, so that the stores refuse them if their block is revoked.
+func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error) {
+	state, err := e.lockSequence(ctx, table)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { <-state.lock }()
+	state.skipTo(table.AutoIncrementFloor)
+	state.explicitCount = 0
+	if state.end-state.next < uint64(count) {
+		if err := e.reserveBlock(ctx, table, state, uint64(count)); err != nil {
+			return 0, err
+		}
+	}
+	first = state.next
+	state.next += uint64(count)
+	return first, nil
+}
+
+var errGeneratedIDUsed = sqlerror.New(sqlerror.Retryable, "another session stored a generated AUTO_INCREMENT value explicitly; not applied, retry for a new value")
+
+// DiscardUsedBlocks reports whether the failure err of a write is due to one of
+// keys, which another session has stored explicitly since it was generated. It then
+// discards this router's block of that table; the next lies above every explicit value.
+func (e *Engine) DiscardUsedBlocks(ctx context.Context, err error, keys []query.GeneratedKey) (isUsed bool) {
+	if len(keys) == 0 || !sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		return false
+	}
+	keysBySchema := map[*rowcodec.Schema][][]byte{}
+	for _, generated := range keys {
+		keysBySchema[generated.Schema] = append(keysBySchema[generated.Schema], generated.Key)
+	}
+	for schema, tableKeys := range keysBySchema {
+		rows, err := e.kv.GetMany(ctx, schema, tableKeys)
+		if err != nil || !slices.ContainsFunc(rows, func(row []byte) bool { return row != nil }) {
+			continue
+		}
+		if state, err := e.lockSequence(ctx, schema.Table); err == nil {
+			state.next, isUsed = state.end, true
+			<-state.lock
+		}
+	}
+	return isUsed
+}
+
+// RecordGeneratedKeys notes keys that the open transaction has inserted, so that
+// Commit can tell a used AUTO_INCREMENT value from the client's own duplicate.
+func (s *Session) RecordGeneratedKeys(keys []query.GeneratedKey) {
+	if s.transaction != nil {
+		s.generatedKeys = append(s.generatedKeys, keys...)
+	}
+}
+
+func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequence, error) {
+	entry, found := e.sequences.Load(table.Id)
+	if !found {
+		e.sequences.Range(func(tableID, _ any) bool {
+			if e.watcher.Get().GetTableByID(tableID.(uint32)) == nil {
+				e.sequences.Delete(tableID)
+			}
+			return true
+		})
+		entry, _ = e.sequences.LoadOrStore(table.Id, &sequence{lock: make(chan struct{}, 1)})
+	}
+	state := entry.(*sequence)
+	select {
+	case state.lock <- struct{}{}:
+		return state, nil
+	default:
+	}
+	select {
+	case state.lock <- struct{}{}:
+		return state, nil
+	case <-time.After(controllerTimeout):
+		return nil, sqlerror.New(sqlerror.Retryable, "the controller has not supplied AUTO_INCREMENT values for table '%s'; not applied, retry", table.Name)
+	case <-ctx.Done():
+		return nil, convertError(ctx.Err())
+	}
+}
+
+// reserveBlock leaves at least count values in state.
+func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *sequence, count uint64) error {
+	maxValue := getMaxAutoIncrement(table)
+	if time.Since(state.reserveTime) < targetBlockLifetime && state.horizon <= state.end {
+		state.blockSize *= 2
+	}
+	state.blockSize = min(max(state.blockSize, initialBlockSize), maxBlockSize, maxValue/minBlocksPerRange+1)
+	size := min(count+state.blockSize-1, math.MaxUint64-max(state.horizon, state.end))
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	first, err := e.controller.AllocateAutoIncrement(ctx, table.Id, size, 0)
+	if err != nil {
+		return convertSequenceError(err, table)
+	}
+	switch {
+	case first == state.end: // The block continues the previous one and leaves no gap.
+	case first == state.horizon && state.blocksEnd == state.end: // No other block lies between them.
+		state.next = first
+	default:
+		state.start, state.next = first, first
+	}
+	state.end, state.reserveTime = first+size, time.Now()
+	if state.end-state.next < count || state.next+count-1 > maxValue {
+		state.next = state.end
+		return sqlerror.New(sqlerror.AutoIncrementExhausted, "AUTO_INCREMENT of table '%s' has reached its maximum %d", table.Name, maxValue)
+	}
+	return nil
+}
+
+func convertSequenceError(err error, table *protocol.Table) error {
+	if sqlerror.HasCode(err, sqlerror.UnknownTable) {
+		return newStaleSchemaError(table)
+	}
+	return convertError(err)
+}
+
+// peekAutoIncrement returns a value above all generated ones, or zero if the
+// table has no such column or the controller is unavailable.
+func (e *Engine) peekAutoIncrement(ctx context.Context, table *protocol.Table) uint64 {
+	maxValue := getMaxAutoIncrement(table)
+	if maxValue == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalRefreshTimeout)
+	defer cancel()
+	next, _ := e.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+	return min(next, maxValue)
+}
+
+func getMaxAutoIncrement(table *protocol.Table) uint64 {
+	if index := slices.IndexFunc(table.Columns, (*protocol.Column).GetAutoIncrement); index >= 0 {
+		if columnType, err := rowcodec.NewType(table.Columns[index].Type); err == nil {
+			return columnType.GetMaxInteger()
+		}
+	}
+	return 0
+}

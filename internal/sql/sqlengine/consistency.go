@@ -1,0 +1,167 @@
+package sqlengine
+
+import (
+	"context"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// Limits on the result that a query holds back until its reads are validated.
+const (
+	maxHeldRowCount = 20_000
+	maxHeldBytes    = 8 << 20
+)
+
+var (
+	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
+		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
+	warningNotSnapshot = sqlerror.New(sqlerror.Unknown,
+		"the query read more than 10,000 keys or 4 MiB, so its result is not a snapshot and can show part of a concurrent transaction; add FOR SHARE to require one")
+	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
+		"LOCK TABLES blocks no other session, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
+)
+
+// tableLock tracks the statements between LOCK TABLES and UNLOCK TABLES. No lock
+// is taken, so only these sequences are accepted: queries alone, which are
+// validated together; inserts of constants alone, as in a dump; one statement or
+// one transaction.
+type tableLock struct {
+	reads               *kvclient.ReadSet
+	hasRead, hasWritten bool
+	// transaction is that of all statements so far, or nil if they do not share one.
+	transaction *kvclient.Transaction
+}
+
+// admitUnderLock refuses a statement that only a real table lock would isolate.
+func (s *Session) admitUnderLock(isRead, isWrite bool) error {
+	lock := s.tableLock
+	if lock == nil {
+		return nil
+	}
+	transaction := s.GetTransaction()
+	if (lock.hasRead || lock.hasWritten) && (transaction == nil || transaction != lock.transaction) {
+		if (lock.hasRead || isRead) && (lock.hasWritten || isWrite) {
+			return errUnprotectedAccess
+		}
+		transaction = nil
+	}
+	lock.transaction, lock.hasRead, lock.hasWritten = transaction, lock.hasRead || isRead, lock.hasWritten || isWrite
+	return nil
+}
+
+// isBlindInsert reports whether node stores rows without depending on any.
+func isBlindInsert(node ast.Statement) bool {
+	insert, isInsert := node.(*ast.Insert)
+	if !isInsert || len(insert.OnDup) > 0 {
+		return false
+	}
+	values, hasValues := insert.Rows.(*ast.AliasedValues)
+	return hasValues && !query.ContainsSubquery(values.Values)
+}
+
+// getRetainedReads returns the set against which each query of the session is
+// validated when it ends, or nil. Dump tools never commit, so a check at COMMIT
+// would let them save an inconsistent dump.
+func (s *Session) getRetainedReads() *kvclient.ReadSet {
+	if s.tableLock != nil {
+		return s.tableLock.reads
+	}
+	return s.snapshotReads
+}
+
+// WarnNotSnapshot follows RecordFastStatement for a query that was too large to validate.
+func (s *Session) WarnNotSnapshot() (warningCount uint16) {
+	s.diagnostics.addWarnings(1, warningNotSnapshot)
+	return s.diagnostics.getCount()
+}
+
+// queryConsumer receives the result of statement.
+type queryConsumer func(statement *query.Statement, result *scalar.Relation) error
+
+// runQuery passes the result of a compiled query to consume, with the validation
+// that the session's state requires.
+func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statement, relation *scalar.Relation, consume queryConsumer) error {
+	if !statement.ReadsStoredTables() {
+		return consume(statement, relation)
+	}
+	if err := x.admitUnderLock(true, false); err != nil {
+		return err
+	}
+	if statement.IsForUpdate && x.getCharacteristics().isReadOnly {
+		return errReadOnly
+	}
+	x.hasUsedTable = true
+	statement.Transaction = x.GetReadTransaction(statement.IsLocking)
+	switch reads := x.getRetainedReads(); {
+	case reads != nil:
+		statement.Context = reads.Attach(x.ctx)
+		if err := consume(statement, relation); err != nil {
+			return err
+		}
+		isUnchanged, err := reads.IsUnchanged(x.ctx)
+		if err == nil && !isUnchanged {
+			return errSnapshotChanged
+		}
+		return err
+	case statement.Transaction != nil:
+		return consume(statement, relation)
+	case statement.IsLocking:
+		statement, relation, err := x.readSerializably(node)
+		if err != nil {
+			return err
+		}
+		return consume(statement, relation)
+	}
+	return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
+		return x.emitValidatedRows(node, statement, relation, emit)
+	}})
+}
+
+// emitValidatedRows holds the rows of a query back until its reads are validated.
+// A query that turns out to be too large for that is streamed.
+func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
+	var heldRows [][]rowcodec.Value
+	statement, isRetry := first, false
+	isSnapshot, err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
+		if isRetry {
+			x.discardAttempt()
+			statement = x.newStatement()
+			if relation, err = statement.CompileSelect(node); err != nil {
+				return err
+			}
+		}
+		statement.Context, heldRows, isRetry = ctx, nil, true
+		heldBytes, reservation := 0, statement.NewReservation("the result")
+		return relation.Run(func(row []rowcodec.Value) error {
+			if len(heldRows) == maxHeldRowCount || heldBytes > maxHeldBytes {
+				reads.Abandon()
+			}
+			if reads.IsAbandoned() {
+				released := append(heldRows, row) //nolint:gocritic // heldRows is dropped.
+				heldRows = nil
+				defer reservation.Release()
+				return scalar.EmitRows(released, emit)
+			}
+			held, err := reservation.RetainRow(row[:len(relation.Fields)], 0)
+			for _, value := range held {
+				heldBytes += len(value.Text()) + 8
+			}
+			heldRows = append(heldRows, held)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if !isSnapshot {
+		x.diagnostics.addWarnings(1, warningNotSnapshot)
+	}
+	first.FoundRowCount = statement.FoundRowCount
+	return scalar.EmitRows(heldRows, emit)
+}

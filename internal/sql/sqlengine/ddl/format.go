@@ -1,0 +1,136 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// FormatTypeName returns the lower-case keyword of a type, such as "mediumtext".
+func FormatTypeName(columnType *rowcodec.Type) string {
+	name := strings.ToLower(columnType.GetName())
+	for _, size := range largeObjectSizes {
+		if (name == "text" || name == "blob") && columnType.Length <= size.byteCount {
+			return size.prefix + name
+		}
+	}
+	return name
+}
+
+// FormatType returns a type as MySQL 8 shows it, without its collation.
+func FormatType(columnType *rowcodec.Type) string {
+	text := FormatTypeName(columnType)
+	switch {
+	case columnType.IsLargeObject():
+	case columnType.ValueKind == rowcodec.KindEnum:
+		labels := make([]string, len(columnType.EnumValues))
+		for index, label := range columnType.EnumValues {
+			labels[index] = syntax.QuoteString(label)
+		}
+		text += "(" + strings.Join(labels, ",") + ")"
+	case columnType.ValueKind == rowcodec.KindDecimal:
+		text += fmt.Sprintf("(%d,%d)", columnType.Length, columnType.Scale)
+	case columnType.Length > 0 || columnType.ValueKind.IsString():
+		text += fmt.Sprintf("(%d)", columnType.Length)
+	case columnType.Scale > 0:
+		text += fmt.Sprintf("(%d)", columnType.Scale)
+	}
+	if columnType.Unsigned {
+		text += " unsigned"
+	}
+	return text
+}
+
+// FormatCreateDatabase returns the text of SHOW CREATE DATABASE.
+func FormatCreateDatabase(database *protocol.Database, ifNotExists bool) string {
+	condition := ""
+	if ifNotExists {
+		condition = "/*!32312 IF NOT EXISTS*/ "
+	}
+	characterSet, collation := splitCollation(database.Collation)
+	return fmt.Sprintf("CREATE DATABASE %s%s /*!40100 DEFAULT CHARACTER SET %s COLLATE %s */", condition, syntax.QuoteName(database.Name), characterSet, collation)
+}
+
+func splitCollation(name string) (characterSet, collation string) {
+	collation = cmp.Or(name, rowcodec.DefaultCollationName)
+	characterSet, _, _ = strings.Cut(collation, "_")
+	return characterSet, collation
+}
+
+// FormatCreateTable returns the text of SHOW CREATE TABLE, which MySQL and
+// MariaDB also accept. It omits a nextAutoIncrement below 2.
+func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, nextAutoIncrement uint64, location *time.Location) string {
+	table := schema.Table
+	characterSet, collation := splitCollation(table.Collation)
+	var lines []string
+	for _, column := range schema.Columns {
+		lines = append(lines, formatColumn(column, collation, location))
+	}
+	lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
+	for position, index := range schema.AllIndexes {
+		if index.Public {
+			lines = append(lines, formatIndex(schema, position))
+		}
+	}
+	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", syntax.QuoteName(table.Name), strings.Join(lines, ",\n  "))
+	if nextAutoIncrement > 1 {
+		text += fmt.Sprintf(" AUTO_INCREMENT=%d", nextAutoIncrement)
+	}
+	text += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", characterSet, collation)
+	if table.Comment != "" {
+		text += " COMMENT=" + syntax.QuoteString(table.Comment)
+	}
+	text += "\n PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
+	extensions := ""
+	if !group.Implicit {
+		extensions += " TABLEGROUP = " + syntax.QuoteName(group.Name) + " AUTO_CREATE"
+	}
+	if !table.Layout.EqualVT(hashvector.NewLayout(len(schema.PartitionColumns))) {
+		extensions += fmt.Sprintf(" LAST_HASH_BITS = %d", table.Layout.LastHashBits)
+	}
+	if extensions != "" {
+		text += "\n" + syntax.ExtensionCommentPrefix + extensions + " */"
+	}
+	return text
+}
+
+func formatColumnList(schema *rowcodec.Schema, columnIndexes []int) string {
+	names := make([]string, len(columnIndexes))
+	for position, columnIndex := range columnIndexes {
+		names[position] = syntax.QuoteName(schema.Columns[columnIndex].Name)
+	}
+	return "(" + strings.Join(names, ",") + ")"
+}
+
+func formatColumn(column *rowcodec.Column, tableCollation string, location *time.Location) string {
+	definition := column.Definition
+	text := syntax.QuoteName(column.Name) + " " + FormatType(column.Type)
+	if definition.Type.Collation != "" && column.Collation.Name != tableCollation {
+		text += " CHARACTER SET " + column.Collation.CharacterSet + " COLLATE " + column.Collation.Name
+	}
+	switch {
+	case !column.Nullable:
+		text += " NOT NULL"
+	case column.Kind == protocol.TypeKind_TYPE_TIMESTAMP:
+		text += " NULL"
+	}
+	if definition.DefaultSql != "" || column.Nullable {
+		text += " DEFAULT " + cmp.Or(LocalizeDefault(definition, location), "NULL")
+	}
+	if definition.OnUpdateSql != "" {
+		text += " ON UPDATE " + definition.OnUpdateSql
+	}
+	if definition.AutoIncrement {
+		text += " AUTO_INCREMENT"
+	}
+	if definition.Comment != "" {
+		text += " COMMENT " + syntax.QuoteString(definition.Comment)
+	}
+	return text
+}

@@ -1,0 +1,64 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// isGlobalByDefault reports whether a local index would need a seek in every partition, or could not be unique.
+func isGlobalByDefault[ID comparable](columns, partitionColumns []ID, isUnique bool) bool {
+	return len(partitionColumns) > 0 && columns[0] != partitionColumns[0] ||
+		isUnique && slices.ContainsFunc(partitionColumns, func(id ID) bool { return !slices.Contains(columns, id) })
+}
+
+// setIndexScope makes index global if options say so, or if they are silent and allowsGlobal is set.
+func setIndexScope(table *protocol.Table, index *protocol.Index, options []*ast.IndexOption, allowsGlobal bool) error {
+	scope := syntax.GetIndexScope(options)
+	if scope.IsLocal && scope.CoveringColumns != nil {
+		return syntax.NewUnsupportedError("COVERING for the local index '%s'", index.Name)
+	}
+	if scope.IsGlobal || scope.CoveringColumns != nil ||
+		!scope.IsLocal && allowsGlobal && isGlobalByDefault(index.ColumnIds, table.PartitionColumnIds, index.Unique) {
+		index.Global = &protocol.GlobalIndex{}
+	}
+	for _, name := range scope.CoveringColumns {
+		column := findColumn(table, name)
+		if column == nil {
+			return sqlerror.New(sqlerror.UnknownKeyColumn, "Key column '%s' doesn't exist in table", name)
+		}
+		index.Global.CoveringColumnIds = append(index.Global.CoveringColumnIds, column.Id)
+	}
+	return nil
+}
+
+// formatIndex returns the definition of the secondary index at position. MySQL skips its extensions.
+func formatIndex(schema *rowcodec.Schema, position int) (text string) {
+	index := schema.AllIndexes[position]
+	if index.Unique {
+		text = "UNIQUE "
+	}
+	if index.Global != nil {
+		text += syntax.ExtensionCommentPrefix + " GLOBAL */ "
+	} else if isGlobalByDefault(index.Columns, schema.PartitionColumns, index.Unique) {
+		text += syntax.ExtensionCommentPrefix + " LOCAL */ "
+	}
+	text += "KEY " + syntax.QuoteName(index.Name) + " " + formatColumnList(schema, index.Columns)
+	var covering []int
+	for columnIndex, column := range schema.Table.Columns {
+		if slices.Contains(schema.Table.Indexes[position].Global.GetCoveringColumnIds(), column.Id) {
+			covering = append(covering, columnIndex)
+		}
+	}
+	// A name with "*/" would end the comment. The clause affects only speed.
+	if list := formatColumnList(schema, covering); covering != nil && !strings.Contains(list, "*/") {
+		text += " " + syntax.ExtensionCommentPrefix + " COVERING " + list + " */"
+	}
+	return text
+}

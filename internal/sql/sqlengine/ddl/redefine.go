@@ -1,0 +1,103 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// redefineColumn accepts the changes that leave the stored values as they are. A column that
+// becomes NOT NULL needs a check of the rows first; see RejectNewNulls.
+func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) error {
+	column := findColumn(table, clause.Column.String())
+	if column == nil {
+		return newUnknownColumnError(table, clause.Column)
+	}
+	if clause.ColumnAction == ast.RenameStr {
+		column.Name = clause.ToColumn.String()
+		return nil
+	}
+	node := clause.TableSpec.Columns[0]
+	if node.Type.KeyOpt != columnKeyNone || node.Type.Constraint != nil {
+		return syntax.NewUnsupportedError("adding a key or constraint while changing column '%s'", column.Name)
+	}
+	changed, err := newColumn(node, table.Collation, evaluate)
+	if err != nil {
+		return err
+	}
+	changed.Id, changed.MissingValue = column.Id, column.MissingValue
+	changed.Nullable = changed.Nullable && !slices.Contains(table.PrimaryKeyColumnIds, column.Id)
+	changed.KeepsNullMarker = !changed.Nullable && (column.Nullable || column.KeepsNullMarker)
+	original := table.CloneVT()
+	if err := replaceColumn(table, column, changed, clause.ColumnOrder); err != nil {
+		return err
+	}
+	checked, _ := RejectNewNulls(original, table)
+	return catalog.ValidateRedefinition(cmp.Or(checked, original), table)
+}
+
+func replaceColumn(table *protocol.Table, column, changed *protocol.Column, order *ast.ColumnOrder) error {
+	position := slices.Index(table.Columns, column)
+	table.Columns = slices.Delete(table.Columns, position, position+1)
+	if order != nil && order.First {
+		position = 0
+	} else if order != nil {
+		if position = 1 + slices.Index(table.Columns, findColumn(table, order.AfterColumn.String())); position == 0 {
+			return newUnknownColumnError(table, order.AfterColumn)
+		}
+	}
+	table.Columns = slices.Insert(table.Columns, position, changed)
+	return nil
+}
+
+// RejectNewNulls returns nil unless a nullable column of current is NOT NULL in changed. It then
+// returns that column's name, and a copy of current in which writes cannot add a NULL to it.
+func RejectNewNulls(current, changed *protocol.Table) (intermediate *protocol.Table, columnName string) {
+	for index, column := range current.Columns {
+		becomesNotNull := func(other *protocol.Column) bool { return other.Id == column.Id && !other.Nullable }
+		if column.Nullable && slices.ContainsFunc(changed.GetColumns(), becomesNotNull) {
+			intermediate = current.CloneVT()
+			intermediate.Columns[index].RejectsNewNulls = true
+			return intermediate, column.Name
+		}
+	}
+	return nil, ""
+}
+
+// ExpandClauses precedes each DROP COLUMN with the drops of the indexes that have only that column.
+func ExpandClauses(table *protocol.Table, clauses []*ast.DDL) (expanded []*ast.DDL) {
+	for _, clause := range clauses {
+		dropped := findColumn(table, clause.Column.String())
+		for _, index := range table.Indexes {
+			if clause.ColumnAction == ast.DropStr && slices.Equal(index.ColumnIds, []uint32{dropped.GetId()}) {
+				specification := &ast.IndexSpec{Action: ast.DropStr, ToName: ast.NewColIdent(index.Name)}
+				expanded = append(expanded, &ast.DDL{IndexSpec: specification, IfExists: true})
+			}
+		}
+		expanded = append(expanded, clause)
+	}
+	return expanded
+}
+
+func dropColumn(table *protocol.Table, name string) error {
+	column := findColumn(table, name)
+	if column == nil {
+		return sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP COLUMN '%s'; check that it exists", name)
+	}
+	if slices.Contains(table.PrimaryKeyColumnIds, column.Id) || column.AutoIncrement {
+		return syntax.NewUnsupportedError("dropping the primary key or AUTO_INCREMENT column '%s'", name)
+	}
+	for _, index := range table.Indexes {
+		if slices.Contains(index.ColumnIds, column.Id) || slices.Contains(index.Global.GetCoveringColumnIds(), column.Id) {
+			return syntax.NewUnsupportedError("dropping a column of index '%s'; drop the index first", index.Name)
+		}
+	}
+	table.Columns = slices.DeleteFunc(table.Columns, func(other *protocol.Column) bool { return other == column })
+	return nil
+}

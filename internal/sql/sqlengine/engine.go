@@ -1,0 +1,106 @@
+// Package sqlengine executes SQL statements on kvclient and controlclient.
+//
+// An Engine serves one router and owns no socket. A Session holds the state of
+// one connection, which the router's cached-plan path shares. Statements are
+// parsed by package syntax, queries and writes run in package query, and this
+// package adds transactions, variables, privileges and schema changes.
+//
+// Every error that a Session returns is a sqlerror value. A statement that fails
+// changes nothing, unless the code is sqlerror.OutcomeUnknown or the statement
+// consists of several schema changes or load batches.
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+const (
+	// ServerVersion is the version that clients see.
+	ServerVersion = "8.0.36-hotsplit"
+	// MaxPacketBytes is @@max_allowed_packet.
+	MaxPacketBytes = scalar.MaxStringBytes
+	// DefaultStatementMemoryBytes limits the rows that one statement holds in
+	// sorts, joins, groups and pending writes.
+	DefaultStatementMemoryBytes = 256 << 20
+
+	// controllerTimeout limits the controller calls that change nothing.
+	controllerTimeout = 10 * time.Second
+	// optionalRefreshTimeout limits a refresh whose failure is tolerated.
+	optionalRefreshTimeout = time.Second
+)
+
+// Privilege is a set of privileges.
+type Privilege = accounts.Privilege
+
+// The privileges on a table's rows.
+const (
+	PrivilegeSelect = accounts.PrivilegeSelect
+	PrivilegeInsert = accounts.PrivilegeInsert
+	PrivilegeUpdate = accounts.PrivilegeUpdate
+	PrivilegeDelete = accounts.PrivilegeDelete
+)
+
+// Config configures an Engine. KV, Controller and Watcher are required.
+type Config struct {
+	KV         *kvclient.Client
+	Controller *controlclient.Client
+	Watcher    *controlclient.Watcher
+	// RootPassword applies only if the cluster has no accounts yet. Without one,
+	// root can connect only from a loopback address, unless AllowsRemoteRoot is set.
+	RootPassword     string
+	AllowsRemoteRoot bool
+	// RequiresRootPassword makes New fail, and later refuses the login, if a stored root has no password.
+	RequiresRootPassword bool
+	// StatementMemoryBytes defaults to DefaultStatementMemoryBytes.
+	StatementMemoryBytes int
+	Logger               *slog.Logger
+}
+
+// Engine is safe for concurrent use. It has no goroutines.
+type Engine struct {
+	kv                   *kvclient.Client
+	controller           *controlclient.Client
+	watcher              *controlclient.Watcher
+	logger               *slog.Logger
+	startTime            time.Time
+	statementMemoryBytes int
+	accounts             atomic.Pointer[accountsVersion]
+	requiresRootPassword bool
+	// sessions maps connection ids to *Session.
+	sessions sync.Map
+	// sequences maps table ids to *sequence.
+	sequences sync.Map
+}
+
+// New returns an Engine. In a new cluster it creates the root account.
+func New(ctx context.Context, config Config) (*Engine, error) {
+	e := &Engine{kv: config.KV, controller: config.Controller, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
+	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
+	e.requiresRootPassword = config.RequiresRootPassword
+	if err := e.initializeAccounts(ctx, config); err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// tryRefresh returns the current catalog, or the cached one without a controller.
+func (e *Engine) tryRefresh(ctx context.Context) (snapshot *catalog.Snapshot, isCurrent bool) {
+	ctx, cancel := context.WithTimeout(ctx, optionalRefreshTimeout)
+	defer cancel()
+	_, err := e.watcher.Refresh(ctx)
+	if err != nil {
+		e.logger.Debug("cannot refresh the catalog", "error", err)
+	}
+	return e.watcher.Get(), err == nil
+}

@@ -1,0 +1,348 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"runtime/debug"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// maxPlanAttempts limits how often one statement is planned with a newer catalog.
+const maxPlanAttempts = 10
+
+// RowSink receives a result set.
+type RowSink interface {
+	WriteColumns([]Column) error
+	// WriteRow receives one value for each column, valid only during the call.
+	WriteRow(values []rowcodec.Value) error
+}
+
+// Result describes a successful statement.
+type Result struct {
+	HasRows                    bool
+	AffectedRows, LastInsertID uint64
+	WarningCount               uint16
+	Info                       string
+}
+
+// execution is one statement in progress.
+type execution struct {
+	*Session
+	ctx        context.Context
+	startTime  time.Time
+	parsed     *syntax.Statement
+	parameters []rowcodec.Value
+	sink       RowSink
+	snapshot   *catalog.Snapshot
+	// isCatalogUnconfirmed says that the latest refresh of snapshot failed.
+	isCatalogUnconfirmed bool
+	// hasCommitted says that the statement began by committing the session's writes.
+	hasCommitted bool
+	// hasUsedTable says that the statement is a transaction, or part of one.
+	hasUsedTable bool
+	// statements hold memory reservations until the execution ends.
+	statements []*query.Statement
+	treeMemory scalar.Environment
+
+	result        Result
+	foundRowCount int64
+	generatedID   uint64
+	// assignedID is the argument of LAST_INSERT_ID(expression), if it was called.
+	assignedID *uint64
+	// assignsID caches AssignsLastInsertID.
+	assignsID *bool
+}
+
+// Execute runs one statement. An error may follow rows that sink has received.
+func (s *Session) Execute(ctx context.Context, text string, parameters []rowcodec.Value, sink RowSink) (Result, error) {
+	return s.ExecutePrepared(ctx, s.BindStatement(text), parameters, sink)
+}
+
+// ExecutePrepared is Execute for a statement that was bound earlier.
+func (s *Session) ExecutePrepared(
+	ctx context.Context, prepared PreparedStatement, parameters []rowcodec.Value, sink RowSink,
+) (result Result, err error) {
+	x, finish := s.startExecution(ctx, prepared.text, &err)
+	defer finish()
+	x.parameters, x.sink = parameters, sink
+	statement, err := x.parse(prepared.text, prepared.mode)
+	if err != nil {
+		return Result{}, err
+	}
+	if _, showsWarnings := statement.Node.(*syntax.ShowWarnings); !showsWarnings {
+		s.diagnostics.clear()
+	}
+	if err := x.runInDatabase(prepared.database, statement); err != nil {
+		return Result{}, err
+	}
+	rowCount := int64(x.result.AffectedRows)
+	if x.result.HasRows {
+		rowCount = -1
+	}
+	if x.assignedID != nil && x.generatedID == 0 {
+		s.lastInsertID = *x.assignedID
+	}
+	s.recordOutcome(rowCount, x.foundRowCount, x.generatedID)
+	x.result.WarningCount = s.diagnostics.getCount()
+	return x.result, nil
+}
+
+// Prepare checks a statement and describes it. It keeps no state: the caller
+// passes the result of BindStatement to ExecutePrepared.
+func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int, columns []Column, err error) {
+	x, finish := s.startExecution(ctx, text, &err)
+	defer finish()
+	return x.prepare(text)
+}
+
+// startExecution returns the function to defer. It converts *err, and turns a
+// panic into an error, so that one statement cannot end the router.
+func (s *Session) startExecution(ctx context.Context, text string, err *error) (x *execution, finish func()) {
+	ctx, cancel := context.WithCancel(s.LimitLockWaits(ctx))
+	x = &execution{Session: s, ctx: ctx, startTime: time.Now(), snapshot: s.engine.watcher.Get()}
+	x.treeMemory.Memory = &s.memory
+	s.SetRunningText(&text)
+	return x, func() {
+		if recovered := recover(); recovered != nil {
+			s.engine.logger.Error("statement panicked", "panic", recovered, "stack", string(debug.Stack()))
+			s.Rollback()
+			*err = sqlerror.New(sqlerror.OutcomeUnknown, "internal error: %v; outcome unknown, the transaction is rolled back", recovered)
+		}
+		if *err != nil && x.isCatalogUnconfirmed {
+			*err = convertUnconfirmedError(*err)
+		}
+		if *err != nil && x.hasCommitted {
+			*err = convertErrorAfterCommit(*err)
+		}
+		if *err != nil {
+			*err = s.FailStatement(*err)
+		}
+		x.releaseMemory()
+		x.treeMemory.ReleaseMemory()
+		s.SetRunningText(nil)
+		if x.hasUsedTable && s.transaction == nil {
+			s.next = nil
+		}
+		cancel()
+	}
+}
+
+// parse first reserves memory for the copies of a long statement's text and for its syntax tree.
+func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, error) {
+	const minReservedLength, copyCount, treeBytesPerToken = 4 << 10, 5, 48
+	if len(text) < minReservedLength {
+		return syntax.Parse(text, mode)
+	}
+	reservation := x.treeMemory.NewReservation("the statement's size")
+	if err := reservation.AddEntry(copyCount * len(text)); err != nil {
+		return nil, err
+	}
+	return syntax.ParseIfAdmitted(text, mode, func(tokenCount int) error {
+		return reservation.AddEntry(treeBytesPerToken * tokenCount)
+	})
+}
+
+func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
+	statement, err := x.parse(text, x.settings.mode)
+	if err != nil {
+		return 0, nil, err
+	}
+	x.parameters = make([]rowcodec.Value, statement.ParameterCount)
+	err = x.retryWithNewerCatalog(func() error {
+		compiler := x.newStatement()
+		compiler.IsPreparing = true
+		switch node := statement.Node.(type) {
+		case ast.SelectStatement:
+			relation, err := compiler.CompileSelect(node)
+			if compiler.IsForUpdate && x.getCharacteristics().isReadOnly {
+				return errReadOnly
+			} else if err == nil && node.GetInto() == nil {
+				columns = describeFields(relation.Fields)
+			}
+			return err
+		case *ast.Insert, *ast.Update, *ast.Delete:
+			if x.getCharacteristics().isReadOnly {
+				return errReadOnly
+			}
+			_, err := compiler.CompileWrite(node.(ast.Statement))
+			return err
+		case *ast.Prepare, *ast.Execute, *ast.Deallocate:
+			return sqlerror.New(sqlerror.NotPreparable, "PREPARE, EXECUTE and DEALLOCATE cannot be prepared")
+		}
+		return nil
+	})
+	return statement.ParameterCount, columns, err
+}
+
+func (x *execution) runStatement(statement *syntax.Statement) error {
+	if len(x.parameters) != statement.ParameterCount {
+		return sqlerror.New(sqlerror.Syntax, "syntax error: the statement has %d placeholders and %d parameters", statement.ParameterCount, len(x.parameters))
+	}
+	x.parsed = statement
+	switch node := statement.Node.(type) {
+	case nil, *syntax.ActivateAllRoles:
+		return nil
+	case ast.SelectStatement:
+		return x.retryWithNewerCatalog(func() error { return x.runSelect(node) })
+	case *ast.Insert, *ast.Update, *ast.Delete:
+		return x.retryWithNewerCatalog(func() error { return x.runWrite(node.(ast.Statement)) })
+	case *ast.Explain:
+		return x.retryWithNewerCatalog(func() error { return x.explain(node) })
+	case *ast.Load:
+		return x.loadData(node)
+	case *syntax.Do:
+		return x.evaluateAndDiscard(node.Expressions)
+	case *syntax.Begin:
+		return x.begin(node)
+	case *syntax.EndTransaction:
+		return x.endTransaction(node)
+	case *syntax.SetTransaction:
+		return x.setTransaction(node)
+	case *ast.Savepoint:
+		return x.createSavepoint(node.Identifier)
+	case *ast.RollbackSavepoint:
+		return x.rollBackToSavepoint(node.Identifier)
+	case *ast.ReleaseSavepoint:
+		return x.releaseSavepoint(node.Identifier)
+	case *syntax.Set:
+		return x.setVariables(node)
+	case *ast.Use:
+		return x.UseDatabase(x.ctx, node.DBName.String())
+	case *ast.Prepare:
+		return x.prepareNamed(node)
+	case *ast.Execute:
+		return x.executeNamed(node)
+	case *ast.Deallocate:
+		return x.deallocateNamed(node.Name)
+	case *ast.Kill:
+		return x.kill(node)
+	case *syntax.ShowWarnings:
+		return x.showWarnings(node)
+	case *ast.Show:
+		return x.show(node)
+	case *syntax.ShowTopology, *syntax.ShowTableGroups, *syntax.ShowHotKeys, *syntax.ShowStores, *syntax.ShowClusterEvents:
+		return x.showCluster(node)
+	case *ast.LockTables, *ast.UnlockTables, *ast.Flush, *ast.Analyze, *syntax.ToggleKeys:
+		return x.runMaintenance(node)
+	case *syntax.ShowGrants:
+		return x.showGrants(node)
+	}
+	if change := x.findSchemaChange(statement.Node); change != nil {
+		if x.tableLock != nil && x.tableLock.hasRead {
+			return errUnprotectedAccess
+		}
+		return x.runSchemaChange(change)
+	}
+	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
+}
+
+// refreshCatalog continues with the cached catalog if no controller answers.
+func (x *execution) refreshCatalog() {
+	var isCurrent bool
+	if x.snapshot, isCurrent = x.engine.tryRefresh(x.ctx); !isCurrent && !x.isCatalogUnconfirmed {
+		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the catalog may lack recent changes"))
+	}
+	x.isCatalogUnconfirmed = !isCurrent
+}
+
+// retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
+func (x *execution) retryWithNewerCatalog(attempt func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		x.snapshot = x.engine.watcher.Get()
+		err := attempt()
+		if err == nil || !mayBeStale(err) {
+			return err
+		}
+		plannedVersion := x.snapshot.GetVersion()
+		x.refreshCatalog()
+		isNewer := x.snapshot.GetVersion() > plannedVersion
+		isRefused := errors.Is(err, kvclient.ErrStaleSchema)
+		switch {
+		case x.result.HasRows && isRefused:
+			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition has changed during the query, please retry")
+		case x.result.HasRows || attemptCount == maxPlanAttempts || !isNewer && !isRefused:
+			return err
+		case !isNewer:
+			// The stores learn of a change just before the controller publishes it.
+			time.Sleep(time.Duration(attemptCount) * 10 * time.Millisecond)
+		}
+		x.discardAttempt()
+	}
+}
+
+// newStatement returns a compiler for the open transaction, if there is one.
+func (x *execution) newStatement() *query.Statement {
+	statement := &query.Statement{
+		Environment: &scalar.Environment{
+			Context: x.ctx, Session: expressionSession{x}, Parameters: x.parameters, Now: x.startTime,
+			Location: x.settings.location, Collation: x.settings.collation, Memory: &x.memory,
+			MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
+		},
+		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
+		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
+	}
+	x.statements = append(x.statements, statement)
+	return statement
+}
+
+// discardAttempt undoes the effects on the session of an attempt that is about to be repeated.
+func (x *execution) discardAttempt() {
+	x.releaseMemory()
+	x.diagnostics.clear()
+	x.assignedID = nil
+}
+
+func (x *execution) releaseMemory() {
+	for _, statement := range x.statements {
+		statement.ReleaseMemory()
+	}
+	x.statements = nil
+}
+
+// evaluate validates the reads of a subquery in node like those of any query.
+func (x *execution) evaluate(node ast.Expr) (value rowcodec.Value, err error) {
+	statement := x.newStatement()
+	if !query.ContainsSubquery(node) {
+		return statement.Evaluate(node)
+	}
+	wrapper := &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node}}}
+	relation, err := statement.CompileSelect(wrapper)
+	if err != nil {
+		return value, err
+	}
+	err = x.runQuery(wrapper, statement, relation, func(_ *query.Statement, result *scalar.Relation) error {
+		return result.Run(func(row []rowcodec.Value) error {
+			value = scalar.CloneValue(row[0])
+			return nil
+		})
+	})
+	return value, err
+}
+
+func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error) {
+	statement := x.newStatement()
+	value, err := statement.Evaluate(node)
+	if err != nil {
+		return value, err
+	}
+	return statement.ConvertForStorage(column, value, 1)
+}
+
+func (x *execution) evaluateAndDiscard(nodes []ast.Expr) error {
+	for _, node := range nodes {
+		if _, err := x.evaluate(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}

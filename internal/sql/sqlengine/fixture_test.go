@@ -1,0 +1,149 @@
+package sqlengine
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+)
+
+// testStatementMemoryBytes is small, so that tests reach the limit quickly.
+const testStatementMemoryBytes = 4 << 20
+
+// fixture is a cluster of real processes and two engines in the test's process.
+type fixture struct {
+	processes    *clustertest.Cluster
+	engines      [2]*Engine
+	memory       *memorybudget.Budget
+	connectionID atomic.Uint32
+}
+
+func startFixture(t *testing.T) *fixture {
+	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
+	f := &fixture{processes: processes, memory: memorybudget.New(1 << 30)}
+	for index := range f.engines {
+		f.engines[index] = f.startEngine(t)
+	}
+	return f
+}
+
+func (f *fixture) startEngine(t *testing.T) *Engine {
+	pool := transport.NewPool(transport.TCP{})
+	t.Cleanup(pool.Close)
+	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
+	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller})
+	t.Cleanup(kv.Close)
+	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{
+		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(watcher.Close)
+	engine, err := New(t.Context(), Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return engine
+}
+
+// client is a session that reports outcomes as text.
+type client struct {
+	*Session
+	t *testing.T
+	// fileContent answers LOAD DATA LOCAL.
+	fileContent string
+}
+
+func (f *fixture) connect(t *testing.T, engineIndex int, user string) *client {
+	return f.connectToEngine(t, f.engines[engineIndex], user)
+}
+
+func (f *fixture) connectToEngine(t *testing.T, engine *Engine, user string) *client {
+	c := &client{t: t}
+	if _, found := engine.GetCredential(user, "127.0.0.1"); !found {
+		t.Fatalf("user %q has no account", user)
+	}
+	session, err := engine.NewSession(SessionOptions{
+		ConnectionID: f.connectionID.Add(1), User: user, Host: "127.0.0.1", Memory: f.memory.NewAccount(),
+		OpenLocalFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.fileContent)), nil },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Session = session
+	t.Cleanup(c.Close)
+	return c
+}
+
+// connectToNewDatabase returns a root session whose current database is new.
+func (f *fixture) connectToNewDatabase(t *testing.T, database string) *client {
+	c := f.connect(t, 0, "root")
+	c.mustRun("CREATE DATABASE " + database)
+	c.mustRun("USE " + database)
+	return c
+}
+
+type textSink struct {
+	columns []Column
+	lines   []string
+}
+
+func (s *textSink) WriteColumns(columns []Column) error {
+	s.columns = columns
+	return nil
+}
+
+func (s *textSink) WriteRow(values []rowcodec.Value) error {
+	texts := make([]string, len(values))
+	for index, value := range values {
+		texts[index] = cmp.Or(value.String(), "''")
+	}
+	s.lines = append(s.lines, strings.Join(texts, " | "))
+	return nil
+}
+
+// run returns the rows, the affected-row count or the error code.
+func (c *client) run(statement string, parameters ...rowcodec.Value) (string, error) {
+	var sink textSink
+	result, err := c.Execute(c.StartStatement(c.t.Context(), time.Now()), statement, parameters, &sink)
+	switch {
+	case err != nil:
+		return fmt.Sprint("error ", sqlerror.From(err).Code), err
+	case result.HasRows && len(sink.lines) == 0:
+		return "no rows", nil
+	case result.HasRows:
+		return strings.Join(sink.lines, "\n"), nil
+	case result.LastInsertID != 0:
+		return fmt.Sprintf("affected %d, id %d", result.AffectedRows, result.LastInsertID), nil
+	}
+	return fmt.Sprint("affected ", result.AffectedRows), nil
+}
+
+func (c *client) mustRun(statement string, parameters ...rowcodec.Value) string {
+	c.t.Helper()
+	output, err := c.run(statement, parameters...)
+	if err != nil {
+		c.t.Fatalf("%.200s: %s: %v", statement, output, err)
+	}
+	return output
+}
+
+func (c *client) expect(statement, expected string, parameters ...rowcodec.Value) {
+	c.t.Helper()
+	if actual, err := c.run(statement, parameters...); actual != expected {
+		c.t.Errorf("%.200s\nactual (error %v):\n%s\nexpected:\n%s", statement, err, actual, expected)
+	}
+}

@@ -1,0 +1,147 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// getTableDescriber returns the function that gives the rows which one stored
+// table adds to an information_schema table, or nil.
+func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row {
+	switch tableName {
+	case "tables":
+		return describeTable
+	case "columns":
+		return v.describeColumns
+	case "statistics":
+		return describeIndexColumns
+	case "key_column_usage", "table_constraints":
+		return func(schema *rowcodec.Schema) []Row {
+			return slices.DeleteFunc(describeIndexColumns(schema), func(row Row) bool {
+				return row["NON_UNIQUE"] == true || tableName == "table_constraints" && row["SEQ_IN_INDEX"] != 1
+			})
+		}
+	}
+	return nil
+}
+
+func describeTable(schema *rowcodec.Schema) []Row {
+	return []Row{{
+		"TABLE_TYPE": "BASE TABLE", "ENGINE": "InnoDB", "VERSION": 10, "ROW_FORMAT": "Dynamic", "CREATE_OPTIONS": "partitioned",
+		"TABLE_COLLATION": cmp.Or(schema.Table.Collation, rowcodec.DefaultCollationName), "TABLE_COMMENT": schema.Table.Comment,
+	}}
+}
+
+func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
+	rows := make([]Row, len(schema.Columns))
+	for index, column := range schema.Columns {
+		row := Row{
+			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(ddl.LocalizeDefault(column.Definition, v.Location)),
+			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
+			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index), "EXTRA": describeExtra(column.Definition),
+			"PRIVILEGES": "select,insert,update,references", "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
+		}
+		describeSize(row, column)
+		rows[index] = row
+	}
+	return rows
+}
+
+func describeSize(row Row, column *rowcodec.Column) {
+	switch kind := column.ValueKind; {
+	case kind.IsInteger():
+		row["NUMERIC_PRECISION"], row["NUMERIC_SCALE"] = len(strconv.FormatUint(column.GetMaxInteger(), 10)), 0
+	case kind == rowcodec.KindDecimal:
+		row["NUMERIC_PRECISION"], row["NUMERIC_SCALE"] = column.Length, column.Scale
+	case kind == rowcodec.KindFloat:
+		row["NUMERIC_PRECISION"] = 12
+	case kind == rowcodec.KindDouble:
+		row["NUMERIC_PRECISION"] = 22
+	case kind == rowcodec.KindDateTime || kind == rowcodec.KindTime:
+		row["DATETIME_PRECISION"] = column.Scale
+	case kind.IsString() && column.Kind != protocol.TypeKind_TYPE_JSON:
+		length := column.Length
+		for _, label := range column.EnumValues {
+			length = max(length, uint64(len([]rune(label))))
+		}
+		row["CHARACTER_MAXIMUM_LENGTH"], row["CHARACTER_OCTET_LENGTH"] = length, length
+		if !column.IsLargeObject() {
+			row["CHARACTER_OCTET_LENGTH"] = length * uint64(column.Collation.MaxCharacterBytes)
+		}
+		if kind != rowcodec.KindBytes {
+			row["CHARACTER_SET_NAME"], row["COLLATION_NAME"] = column.Collation.CharacterSet, column.Collation.Name
+		}
+	}
+}
+
+// describeDefault returns a default as MySQL 8 does: a string without its quotes.
+func describeDefault(text string) any {
+	switch {
+	case text == "":
+		return nil
+	case strings.HasPrefix(text, "X'"):
+		return "0x" + strings.Trim(text, "X'")
+	case strings.HasPrefix(text, "("):
+		return text[1 : len(text)-1]
+	}
+	node, _ := syntax.ParseExpression(text)
+	if literal, ok := node.(*ast.SQLVal); ok {
+		return string(literal.Val)
+	}
+	return text
+}
+
+func describeExtra(column *protocol.Column) string {
+	var parts []string
+	if column.AutoIncrement {
+		parts = append(parts, "auto_increment")
+	}
+	if strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP") {
+		parts = append(parts, "DEFAULT_GENERATED")
+	}
+	if column.OnUpdateSql != "" {
+		parts = append(parts, "on update "+column.OnUpdateSql)
+	}
+	return strings.Join(parts, " ")
+}
+
+func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
+	if slices.Contains(schema.Primary.Columns, columnIndex) {
+		return "PRI"
+	}
+	key := ""
+	for _, index := range schema.AllIndexes {
+		if index.Public && index.Columns[0] == columnIndex {
+			key = max(key, chooseText(index.Unique && len(index.Columns) == 1, "UNI", "MUL"))
+		}
+	}
+	return key
+}
+
+func describeIndexColumns(schema *rowcodec.Schema) []Row {
+	var rows []Row
+	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.AllIndexes...) {
+		if !index.Public {
+			continue
+		}
+		for position, columnIndex := range index.Columns {
+			column := schema.Columns[columnIndex]
+			rows = append(rows, Row{
+				"INDEX_NAME": index.Name, "CONSTRAINT_NAME": index.Name, "NON_UNIQUE": !index.Unique, "COLUMN_NAME": column.Name,
+				"SEQ_IN_INDEX": position + 1, "ORDINAL_POSITION": position + 1, "COLLATION": "A", "INDEX_TYPE": "BTREE",
+				"NULLABLE": chooseText(column.Nullable, "YES", ""), "COMMENT": "", "INDEX_COMMENT": "", "IS_VISIBLE": "YES",
+				"CONSTRAINT_TYPE": chooseText(index == schema.Primary, "PRIMARY KEY", "UNIQUE"), "ENFORCED": "YES",
+			})
+		}
+	}
+	return rows
+}

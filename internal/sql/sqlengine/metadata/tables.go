@@ -1,0 +1,159 @@
+// Package metadata presents the catalog as information_schema tables and SHOW
+// results, restricted to what one account may see.
+//
+// go-mysql-server supplies the tables' column lists. A table of objects that
+// hotsplit does not have, such as TRIGGERS, is empty.
+package metadata
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// InformationSchemaName is the name of the database that this package provides.
+const InformationSchemaName = "information_schema"
+
+// Row maps column names to operands of scalar.NewValue. A missing column is NULL.
+type Row map[string]any
+
+// View is the catalog as one account sees it.
+type View struct {
+	Snapshot *catalog.Snapshot
+	Grants   *accounts.Grants
+	// Location is the time zone in which TIMESTAMP defaults are shown.
+	Location *time.Location
+	// ListProcesses returns the rows of PROCESSLIST.
+	ListProcesses func() []Row
+}
+
+var getColumnNamesByTable = sync.OnceValue(func() map[string][]string {
+	ctx, database := sql.NewEmptyContext(), information_schema.NewInformationSchemaDatabase()
+	columnNames := map[string][]string{}
+	// These calls only read static definitions and return no error.
+	tableNames, _ := database.GetTableNames(ctx)
+	for _, tableName := range tableNames {
+		table, _, _ := database.GetTableInsensitive(ctx, tableName)
+		for _, column := range table.Schema(ctx) {
+			columnNames[tableName] = append(columnNames[tableName], column.Name)
+		}
+	}
+	return columnNames
+})
+
+// GetTable returns a table of information_schema, or nil.
+func (v *View) GetTable(name string) *scalar.Relation {
+	name = strings.ToLower(name)
+	columnNames := getColumnNamesByTable()[name]
+	if columnNames == nil {
+		return nil
+	}
+	return newRelation(v.listRows(name, v.listSchemas("", "")), columnNames...)
+}
+
+// newRelation selects columns from rows. A column is "Label=KEY", or just "KEY".
+func newRelation(rows []Row, columns ...string) *scalar.Relation {
+	labels, values := make([]string, len(columns)), make([][]any, len(rows))
+	for index, column := range columns {
+		separator := strings.LastIndexByte(column, '=')
+		if labels[index] = column; separator >= 0 {
+			labels[index] = column[:separator]
+		}
+		for rowIndex, row := range rows {
+			values[rowIndex] = append(values[rowIndex], row[column[separator+1:]])
+		}
+	}
+	return scalar.NewTable(labels, values)
+}
+
+// listSchemas returns the visible tables by name. An empty argument selects all.
+func (v *View) listSchemas(database, name string) []*rowcodec.Schema {
+	var schemas []*rowcodec.Schema
+	for _, table := range v.Snapshot.Catalog.Tables {
+		if (database == "" || strings.EqualFold(table.Database, database)) && (name == "" || strings.EqualFold(table.Name, name)) &&
+			v.Grants.CanSee(table.Database, table.Name) {
+			schemas = append(schemas, v.Snapshot.GetTableByID(table.Id))
+		}
+	}
+	slices.SortFunc(schemas, func(left, right *rowcodec.Schema) int {
+		return cmp.Or(cmp.Compare(left.Table.Database, right.Table.Database), cmp.Compare(left.Table.Name, right.Table.Name))
+	})
+	return schemas
+}
+
+// listRows returns the rows of an information_schema table for schemas.
+func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) []Row {
+	switch tableName {
+	case "schemata":
+		return v.listDatabases()
+	case "collations", "collation_character_set_applicability", "character_sets":
+		return listCollations(tableName == "character_sets")
+	case "processlist":
+		return v.ListProcesses()
+	case "engines":
+		return []Row{{"ENGINE": "InnoDB", "SUPPORT": "DEFAULT", "COMMENT": "Every table is stored by hotsplit", "TRANSACTIONS": "YES", "XA": "NO", "SAVEPOINTS": "YES"}}
+	}
+	describe := v.getTableDescriber(tableName)
+	if describe == nil {
+		return nil
+	}
+	var rows []Row
+	for _, schema := range schemas {
+		for _, row := range describe(schema) {
+			for _, prefix := range []string{"TABLE", "INDEX", "CONSTRAINT"} {
+				row[prefix+"_CATALOG"], row[prefix+"_SCHEMA"] = "def", schema.Table.Database
+			}
+			row["TABLE_NAME"] = schema.Table.Name
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func (v *View) listDatabases() []Row {
+	databases := append([]*protocol.Database{{Name: InformationSchemaName}}, v.Snapshot.Catalog.Databases...)
+	slices.SortFunc(databases, func(left, right *protocol.Database) int { return cmp.Compare(left.Name, right.Name) })
+	var rows []Row
+	for _, database := range databases {
+		if collation, err := rowcodec.LookupCollation(database.Collation); err == nil && (database.Name == InformationSchemaName || v.Grants.CanSee(database.Name, "")) {
+			rows = append(rows, Row{
+				"CATALOG_NAME": "def", "SCHEMA_NAME": database.Name, "DEFAULT_ENCRYPTION": "NO",
+				"DEFAULT_CHARACTER_SET_NAME": collation.CharacterSet, "DEFAULT_COLLATION_NAME": collation.Name,
+			})
+		}
+	}
+	return rows
+}
+
+func listCollations(defaultsOnly bool) []Row {
+	var rows []Row
+	for _, collation := range rowcodec.ListCollations() {
+		characterSetDefault, _ := rowcodec.LookupCharacterSet(collation.CharacterSet)
+		if isDefault := characterSetDefault == collation; isDefault || !defaultsOnly {
+			rows = append(rows, Row{
+				"COLLATION_NAME": collation.Name, "DEFAULT_COLLATE_NAME": collation.Name, "CHARACTER_SET_NAME": collation.CharacterSet,
+				"DESCRIPTION": collation.CharacterSet, "ID": collation.ID, "MAXLEN": collation.MaxCharacterBytes, "IS_COMPILED": "Yes", "SORTLEN": 1,
+				"IS_DEFAULT": chooseText(isDefault, "Yes", ""), "PAD_ATTRIBUTE": chooseText(collation.PadSpace, "PAD SPACE", "NO PAD"),
+			})
+		}
+	}
+	return rows
+}
+
+func chooseText(condition bool, ifTrue, ifFalse string) string {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}

@@ -1,0 +1,104 @@
+package sqlengine
+
+import (
+	"cmp"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+var errNoDatabase = sqlerror.New(sqlerror.NoDatabaseSelected, "No database selected")
+
+func isSystemDatabase(name string) bool {
+	return strings.EqualFold(name, metadata.InformationSchemaName) || strings.EqualFold(name, accounts.DatabaseName)
+}
+
+// resolveDatabase returns a database that the account can see.
+func (s *Session) resolveDatabase(snapshot *catalog.Snapshot, name string) (*protocol.Database, error) {
+	database := snapshot.GetDatabase(name)
+	switch grants := s.getGrants(); {
+	case name == "":
+		return nil, errNoDatabase
+	case !strings.EqualFold(name, metadata.InformationSchemaName) && !grants.CanSee(name, ""):
+		return nil, grants.NewDatabaseError(name)
+	case isSystemDatabase(name):
+		return &protocol.Database{Name: strings.ToLower(name)}, nil
+	case database == nil:
+		return nil, sqlerror.New(sqlerror.UnknownDatabase, "Unknown database '%.100s'", name)
+	}
+	return database, nil
+}
+
+// qualifyName returns the database and the table that name refers to.
+func (s *Session) qualifyName(name ast.TableName) (database, table string) {
+	return cmp.Or(name.DbQualifier.String(), s.database), name.Name.String()
+}
+
+// checkTableAccess requires privilege, or any privilege if it is zero, on a table
+// that need not exist.
+func (s *Session) checkTableAccess(name ast.TableName, privilege Privilege) error {
+	database, table := s.qualifyName(name)
+	grants := s.getGrants()
+	switch {
+	case database == "":
+		return errNoDatabase
+	case isSystemDatabase(database):
+		return grants.NewDatabaseError(database)
+	case privilege == 0 && !grants.CanSee(database, table):
+		return grants.NewTableError("SELECT", database, table)
+	}
+	return grants.Check(database, table, privilege)
+}
+
+// ResolveTable implements query.Tables.
+func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowcodec.Schema, error) {
+	if err := x.checkTableAccess(name, privilege); err != nil {
+		return nil, err
+	}
+	schema := x.snapshot.GetTable(x.qualifyName(name))
+	if schema == nil {
+		return nil, x.newUnknownTableError(name)
+	}
+	return schema, nil
+}
+
+func (s *Session) newUnknownTableError(name ast.TableName) error {
+	database, table := s.qualifyName(name)
+	return sqlerror.New(sqlerror.UnknownTable, "Table '%.100s.%.100s' doesn't exist", database, table)
+}
+
+// ResolveSystemTable implements query.Tables.
+func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, error) {
+	database, table := x.qualifyName(name)
+	switch strings.ToLower(database) {
+	case metadata.InformationSchemaName:
+		if relation := x.newMetadataView().GetTable(table); relation != nil {
+			return relation, nil
+		}
+		return nil, sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%.100s' in information_schema", table)
+	case accounts.DatabaseName:
+		if err := x.getGrants().Check(database, table, PrivilegeSelect); err != nil {
+			return nil, err
+		}
+		columnNames, rows := x.engine.getAccounts().ReadTable(table)
+		if columnNames == nil {
+			return nil, x.newUnknownTableError(name)
+		}
+		return scalar.NewTable(columnNames, rows), nil
+	}
+	return nil, nil
+}
+
+// newMetadataView shows the changes made through other routers too.
+func (x *execution) newMetadataView() *metadata.View {
+	x.refreshCatalog()
+	return &metadata.View{Snapshot: x.snapshot, Grants: x.getGrants(), Location: x.settings.location, ListProcesses: x.listProcesses}
+}

@@ -1,0 +1,101 @@
+package sqlengine
+
+import (
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// Limits on the statements of PREPARE in one session.
+const (
+	maxNamedStatementCount = 256
+	maxNamedStatementBytes = 256 << 10
+)
+
+// PreparedStatement is a statement with the session state that decides what its text means.
+// As in MySQL, a later USE or SET sql_mode does not change that.
+type PreparedStatement struct {
+	text, database string
+	mode           syntax.Mode
+}
+
+// BindStatement binds text to the current database and grammar. It does not validate text.
+func (s *Session) BindStatement(text string) PreparedStatement {
+	return PreparedStatement{text, s.database, s.settings.mode}
+}
+
+// HasDefaultGrammar reports whether the text means what it does under the default sql_mode.
+func (p PreparedStatement) HasDefaultGrammar() bool { return p.mode == syntax.Mode{} }
+
+// runInDatabase runs statement with database, which may be "", as the current one.
+func (x *execution) runInDatabase(database string, statement *syntax.Statement) error {
+	if _, isUse := statement.Node.(*ast.Use); !isUse && database != x.database {
+		defer x.setDatabase(x.database)
+		x.setDatabase(database)
+	}
+	return x.runStatement(statement)
+}
+
+func (x *execution) prepareNamed(node *ast.Prepare) error {
+	name, text := strings.ToLower(node.Name), node.Expr
+	if variable, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		text = x.getUserVariable(variable).String()
+	}
+	delete(x.namedStatements, name)
+	if len(x.namedStatements) == maxNamedStatementCount || len(name)+len(text) > maxNamedStatementBytes {
+		return sqlerror.New(sqlerror.TooManyPreparedStatements, "a session can PREPARE %d statements of %d bytes each", maxNamedStatementCount, maxNamedStatementBytes)
+	}
+	if _, _, err := x.prepare(text); err != nil {
+		return err
+	}
+	if err := x.chargeNamedStatements(len(name) + len(text)); err != nil {
+		return err
+	}
+	if x.namedStatements == nil {
+		x.namedStatements = map[string]PreparedStatement{}
+	}
+	x.namedStatements[name], x.result.Info = x.BindStatement(text), "Statement prepared"
+	return nil
+}
+
+func (x *execution) executeNamed(node *ast.Execute) error {
+	prepared, found := x.namedStatements[strings.ToLower(node.Name)]
+	if !found {
+		return newUnknownStatementError(node.Name)
+	}
+	statement, err := x.parse(prepared.text, prepared.mode)
+	if err != nil {
+		return err
+	}
+	if statement.ParameterCount != len(node.VarList) {
+		return sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to EXECUTE")
+	}
+	x.parameters = nil
+	for _, variable := range node.VarList {
+		x.parameters = append(x.parameters, x.getUserVariable(variable))
+	}
+	return x.runInDatabase(prepared.database, statement)
+}
+
+func (x *execution) deallocateNamed(name string) error {
+	if _, found := x.namedStatements[strings.ToLower(name)]; !found {
+		return newUnknownStatementError(name)
+	}
+	delete(x.namedStatements, strings.ToLower(name))
+	return x.chargeNamedStatements(0)
+}
+
+// chargeNamedStatements charges the existing statements, and byteCount for a new one.
+func (s *Session) chargeNamedStatements(byteCount int) error {
+	for name, statement := range s.namedStatements {
+		byteCount += len(name) + len(statement.text)
+	}
+	return s.memory.TrySet(&s.charges.namedStatements, byteCount)
+}
+
+func newUnknownStatementError(name string) error {
+	return sqlerror.New(sqlerror.UnknownStatement, "Unknown prepared statement handler (%.64s)", name)
+}

@@ -1,0 +1,148 @@
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
+)
+
+const maxShownStatementBytes = 1024
+
+// passwordPattern matches from the start of a password clause to the end.
+var passwordPattern = regexp.MustCompile(`(?is)\b(IDENTIFIED|PASSWORD)\b.*`)
+
+// activity is what other sessions may see of a session.
+type activity struct {
+	// startSecond is the Unix time at which the latest statement started.
+	startSecond atomic.Int64
+	// text is nil between statements.
+	text atomic.Pointer[string]
+
+	// ctx is shared by the statements up to the next KILL QUERY, so that none has to allocate one.
+	ctx context.Context
+
+	mu       sync.Mutex
+	database string             // Guarded by mu.
+	cancel   context.CancelFunc // Guarded by mu. Cancels ctx.
+}
+
+func (a *activity) setStartTime(startTime time.Time) {
+	if second := startTime.Unix(); a.startSecond.Load() != second {
+		a.startSecond.Store(second)
+	}
+}
+
+// StartStatement returns the context of a statement, which KILL QUERY cancels. All calls must
+// pass the same connection context.
+func (s *Session) StartStatement(connection context.Context, startTime time.Time) context.Context {
+	a := &s.activity
+	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.ctx, a.cancel = context.WithCancel(connection)
+	}
+	return a.ctx
+}
+
+// GetStatementContext returns the result of the latest StartStatement.
+func (s *Session) GetStatementContext() context.Context { return s.activity.ctx }
+
+// SetRunningText sets the statement that SHOW PROCESSLIST shows. It is nil once that has ended.
+func (s *Session) SetRunningText(text *string) { s.activity.text.Store(text) }
+
+// HasSessions reports whether any client is logged in.
+func (e *Engine) HasSessions() bool {
+	for range e.sessions.Range {
+		return true
+	}
+	return false
+}
+
+// listProcesses returns the connections of this router that the account may see.
+func (s *Session) listProcesses() []metadata.Row {
+	seesAll := s.getGrants().Check("", "", accounts.PrivilegeProcess) == nil
+	var rows []metadata.Row
+	for _, entry := range s.engine.sessions.Range {
+		if other := entry.(*Session); seesAll || other.account == s.account {
+			rows = append(rows, other.describeProcess())
+		}
+	}
+	slices.SortFunc(rows, func(left, right metadata.Row) int { return cmp.Compare(left["ID"].(uint32), right["ID"].(uint32)) })
+	return rows
+}
+
+func (s *Session) describeProcess() metadata.Row {
+	a := &s.activity
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	row := metadata.Row{
+		"ID": s.options.ConnectionID, "USER": s.options.User, "HOST": s.options.Host,
+		"COMMAND": "Sleep", "TIME": int(time.Now().Unix() - a.startSecond.Load()), "STATE": "",
+	}
+	if a.database != "" {
+		row["DB"] = a.database
+	}
+	if text := a.text.Load(); text != nil {
+		row["COMMAND"], row["STATE"] = "Query", "executing"
+		row["INFO"] = passwordPattern.ReplaceAllString((*text)[:min(len(*text), maxShownStatementBytes)], "$1 ...")
+	}
+	return row
+}
+
+func (x *execution) kill(node *ast.Kill) error {
+	value, err := x.evaluate(node.ConnID)
+	if err != nil {
+		return err
+	}
+	id, err := strconv.ParseUint(value.String(), 10, 31)
+	if err != nil {
+		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %.64s", value)
+	}
+	request := &protocol.KillRequest{
+		ConnectionId: uint32(id), ClosesConnection: node.Connection,
+		User: x.account.User, Host: x.account.Host, AccountId: x.account.ID,
+		IsPrivileged: x.getGrants().Check("", "", accounts.PrivilegeSuper) == nil,
+	}
+	if _, isLocal := x.engine.sessions.Load(request.ConnectionId); isLocal || id>>protocol.ConnectionCounterBits == 0 {
+		// A session that kills itself is interrupted.
+		return cmp.Or(x.engine.Kill(request), x.ctx.Err())
+	}
+	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
+	defer cancel()
+	return convertChangeError(x.engine.controller.Kill(ctx, request))
+}
+
+// Kill interrupts the statement of one of this router's sessions, or closes its connection.
+func (e *Engine) Kill(request *protocol.KillRequest) error {
+	entry, found := e.sessions.Load(request.ConnectionId)
+	if !found {
+		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %d", request.ConnectionId)
+	}
+	target := entry.(*Session)
+	caller := accounts.Identity{Name: accounts.Name{User: request.User, Host: request.Host}, ID: request.AccountId}
+	if target.account != caller && !request.IsPrivileged {
+		return sqlerror.New(sqlerror.KillDenied, "You are not owner of thread %d", request.ConnectionId)
+	}
+	target.activity.mu.Lock()
+	cancel := target.activity.cancel
+	target.activity.mu.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+	if request.ClosesConnection && target.options.CloseConnection != nil {
+		target.options.CloseConnection()
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package query
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+const (
+	// Hashing scatters a range of a partition column over all partitions, so a
+	// range of at most this many integers is read value by value.
+	maxExpandedRange = 1024
+	// Stores merge up to 2^maxMergedHashBits hash buckets cheaply. An ordered
+	// scan over more buckets reads all of them again for each page, so it is
+	// used only for a limit of at most maxScatteredLimit.
+	maxMergedHashBits = 10
+	maxScatteredLimit = 10_000
+
+	// There are no statistics: these fractions rank the indexes.
+	assumedRowCount     = 1e12
+	equalitySelectivity = 1e-3
+	boundSelectivity    = 0.1
+	secondaryIndexCost  = 2
+)
+
+// keyRange is one range to scan, or one row to get if rowKey is set.
+type keyRange struct {
+	rowcodec.Range
+	rowKey []byte
+}
+
+// accessPath says how to read the rows of a stored table.
+type accessPath struct {
+	index *rowcodec.Index
+	// ranges are disjoint and in ascending index order.
+	ranges []keyRange
+	// isLookup says that every range has a rowKey.
+	isLookup          bool
+	estimatedRowCount float64
+	// hasFewBuckets says that each range covers few hash vectors.
+	hasFewBuckets bool
+	// isOrdered says that the rows come in the order of the table's hint.
+	isOrdered, isDescending bool
+	limit                   int
+	conditions              []*scalar.Expression
+}
+
+// planAccess chooses the cheapest index for the current values of conditions.
+func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*accessPath, error) {
+	alternatives, err := t.findAlternatives(conditions)
+	if err != nil {
+		return nil, err
+	}
+	alternatives = t.expandIntegerRanges(alternatives)
+	var paths []*accessPath
+	matchingRowCount := math.Inf(1)
+	for _, index := range t.listIndexes() {
+		// Hashing scatters a range of a global index's first column, so the table is as fast to scan.
+		if index.Global != nil && slices.ContainsFunc(alternatives, func(current alternative) bool {
+			return len(current.listFixedValues(t.schema, index.Columns[:1])) == 0
+		}) {
+			continue
+		}
+		path := t.buildPath(index, alternatives)
+		path.conditions = conditions
+		if usesHints {
+			t.applyHints(path, alternatives)
+		}
+		paths = append(paths, path)
+		matchingRowCount = min(matchingRowCount, path.estimatedRowCount)
+		if path.isLookup {
+			return path, nil
+		}
+	}
+	getCost := func(path *accessPath) float64 {
+		cost := path.estimatedRowCount
+		if path.isOrdered && t.limit > 0 {
+			cost *= min(1, float64(t.limit)/matchingRowCount)
+		}
+		if path.index != t.schema.Primary {
+			cost *= secondaryIndexCost
+		}
+		return cost
+	}
+	best := paths[0]
+	for _, path := range paths[1:] {
+		if getCost(path) < getCost(best) {
+			best = path
+		}
+	}
+	return best, nil
+}
+
+// expandIntegerRanges replaces a small range of the first partition column that
+// is not fixed by its values, unless that column has few hash buckets.
+func (t *table) expandIntegerRanges(alternatives []alternative) []alternative {
+	var result []alternative
+	for _, current := range alternatives {
+		fixedCount := len(current.listFixedValues(t.schema, t.schema.PartitionColumns))
+		if t.hasFewBuckets(fixedCount) || len(result) > maxAlternativeCount {
+			result = append(result, current)
+			continue
+		}
+		columnIndex := t.schema.PartitionColumns[fixedCount]
+		span := current.getInterval(t.schema, columnIndex)
+		first, last := span.lower.Value, span.upper.Value
+		if !first.Kind().IsInteger() || first.Kind() != last.Kind() || span.isEmpty || last.Uint()-first.Uint() > maxExpandedRange {
+			result = append(result, current)
+			continue
+		}
+		for offset := range last.Uint() - first.Uint() + 1 {
+			point := rowcodec.Bound{Value: rowcodec.NewUint(first.Uint() + offset), Inclusive: true}
+			if first.Kind() == rowcodec.KindInt {
+				point.Value = rowcodec.NewInt(point.Value.Int())
+			}
+			result = append(result, append(slices.Clip(current), constraint{columnIndex, point, point}))
+		}
+	}
+	return result
+}
+
+func (t *table) hasFewBuckets(fixedColumnCount int) bool {
+	freeCount := len(t.schema.PartitionColumns) - fixedColumnCount
+	return freeCount == 0 || freeCount == 1 && t.schema.Table.Layout.LastHashBits <= maxMergedHashBits
+}
+
+func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *accessPath {
+	path := &accessPath{index: index, isLookup: index == t.schema.Primary, hasFewBuckets: true}
+	columns := index.GetRangeColumns()
+	for _, current := range alternatives {
+		equalValues := current.listFixedValues(t.schema, columns)
+		partitionValues := current.listFixedValues(t.schema, t.schema.PartitionColumns)
+		var span interval
+		if len(equalValues) < len(columns) {
+			if span = current.getInterval(t.schema, columns[len(equalValues)]); span.isEmpty {
+				continue
+			}
+		}
+		added := keyRange{Range: t.schema.NewRange(index, equalValues, span.lower, span.upper)}
+		if index.Global != nil {
+			path.ranges = append(path.ranges, added)
+			path.estimatedRowCount += t.estimateRowCount(index, len(equalValues), 0, span)
+			continue
+		}
+		added.Prefix = t.schema.AppendHashPrefix(nil, partitionValues)
+		if path.isLookup = path.isLookup && len(equalValues) == len(index.KeyColumns); path.isLookup {
+			row := make([]rowcodec.Value, len(t.fields))
+			for position, columnIndex := range index.KeyColumns {
+				row[columnIndex] = equalValues[position]
+			}
+			added.rowKey = t.schema.AppendKey(nil, row)
+		}
+		path.ranges = append(path.ranges, added)
+		path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(len(partitionValues))
+		path.estimatedRowCount += t.estimateRowCount(index, len(equalValues), len(partitionValues), span)
+	}
+	slices.SortFunc(path.ranges, func(left, right keyRange) int { return bytes.Compare(left.Lower, right.Lower) })
+	if path.isLookup {
+		path.ranges = slices.CompactFunc(path.ranges, func(left, right keyRange) bool { return bytes.Equal(left.rowKey, right.rowKey) })
+	} else {
+		t.mergeRanges(path)
+	}
+	return path
+}
+
+func (t *table) estimateRowCount(index *rowcodec.Index, equalCount, partitionCount int, span interval) float64 {
+	if equalCount >= len(index.Columns) && (index.Unique || index == t.schema.Primary) {
+		return 1
+	}
+	fixedColumns := slices.Concat(index.KeyColumns[:equalCount], t.schema.PartitionColumns[:partitionCount])
+	slices.Sort(fixedColumns)
+	rowCount := assumedRowCount * math.Pow(equalitySelectivity, float64(len(slices.Compact(fixedColumns))))
+	for _, bound := range []rowcodec.Bound{span.lower, span.upper} {
+		if !bound.Value.IsNull() {
+			rowCount *= boundSelectivity
+		}
+	}
+	return rowCount
+}
+
+// mergeRanges makes sorted ranges disjoint in index order, so that no row is
+// read twice and their concatenation is ordered.
+func (t *table) mergeRanges(path *accessPath) {
+	var merged []keyRange
+	for _, next := range path.ranges {
+		if len(merged) > 0 {
+			last := &merged[len(merged)-1]
+			order, hasSamePrefix := bytes.Compare(next.Lower, last.Upper), bytes.Equal(next.Prefix, last.Prefix)
+			if order < 0 || order == 0 && hasSamePrefix {
+				if bytes.Compare(next.Upper, last.Upper) > 0 {
+					last.Upper = next.Upper
+				}
+				if global := path.index.Global; !hasSamePrefix && global != nil { // Overlapping ranges share the first column.
+					last.Prefix = last.Prefix[:hashvector.GetPrefixLength(global.Entries.Table.Layout, 1)]
+				} else if !hasSamePrefix {
+					columnCount := t.countCommonHashes(last.Prefix, next.Prefix)
+					last.Prefix = last.Prefix[:hashvector.GetPrefixLength(t.schema.Table.Layout, columnCount)]
+					path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(columnCount)
+				}
+				continue
+			}
+		}
+		merged = append(merged, keyRange{Range: next.Range})
+	}
+	path.ranges = merged
+}
+
+func (t *table) countCommonHashes(left, right []byte) int {
+	count := len(t.schema.PartitionColumns)
+	for ; count > 0; count-- {
+		if length := hashvector.GetPrefixLength(t.schema.Table.Layout, count); length <= len(left) && bytes.HasPrefix(right, left[:length]) {
+			break
+		}
+	}
+	return count
+}
+
+// applyHints checks whether the index yields the order of the table's hint.
+func (t *table) applyHints(path *accessPath, alternatives []alternative) {
+	if len(t.order) == 0 {
+		path.limit = t.limit
+		return
+	}
+	isConstant := func(columnIndex int) bool {
+		var first rowcodec.Value
+		for position, current := range alternatives {
+			span := current.getInterval(t.schema, columnIndex)
+			if position == 0 {
+				first = span.lower.Value
+			}
+			if !span.isPoint || t.schema.Columns[columnIndex].Compare(first, span.lower.Value) != 0 {
+				return false
+			}
+		}
+		return true
+	}
+	indexColumns := slices.DeleteFunc(slices.Clone(path.index.KeyColumns), isConstant)
+	order := slices.DeleteFunc(slices.Clone(t.order), func(key sortKey) bool { return isConstant(key.ColumnIndex) })
+	// Sort keys after all index columns cannot change the order.
+	for position, key := range order[:min(len(order), len(indexColumns))] {
+		if key.ColumnIndex != indexColumns[position] || key.isDescending != order[0].isDescending {
+			return
+		}
+	}
+	if path.isLookup || path.hasFewBuckets || t.limit > 0 && t.limit <= maxScatteredLimit {
+		path.isOrdered, path.limit = true, t.limit
+		path.isDescending = len(order) > 0 && order[0].isDescending
+	}
+}

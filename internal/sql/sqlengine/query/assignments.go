@@ -1,0 +1,163 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+type assignment struct {
+	columnIndex int
+	value       *scalar.Expression
+}
+
+// target is a table whose rows a statement updates or deletes.
+type target struct {
+	*table
+	assignments []assignment
+}
+
+// compileAssignments returns the tables, among candidates, that nodes assign to.
+func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*table) []*target {
+	s.clause = "field list"
+	var targets []*target
+	for _, node := range nodes {
+		column := s.resolveAssignedColumn(node.Name)
+		tableIndex := slices.IndexFunc(candidates, func(candidate *table) bool { return candidate.source == column.Source })
+		if tableIndex < 0 || candidates[tableIndex].schema == nil {
+			s.Fail(newNotUpdatableError(node.Name.Qualifier.Name.String()))
+			return nil
+		}
+		owner := candidates[tableIndex]
+		targetIndex := slices.IndexFunc(targets, func(existing *target) bool { return existing.table == owner })
+		if targetIndex < 0 {
+			targetIndex, targets = len(targets), append(targets, &target{table: owner})
+		}
+		added := assignment{columnIndex: column.ColumnIndex}
+		if isDefaultKeyword(node.Expr) {
+			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
+		} else {
+			added.value = s.compile(node.Expr).PrepareForColumn(owner.schema.Columns[column.ColumnIndex])
+		}
+		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
+	}
+	return targets
+}
+
+// resolveAssignedColumn ignores the tables that an INSERT ... SELECT only reads.
+func (s *scope) resolveAssignedColumn(name *ast.ColName) *scalar.Expression {
+	withoutSource := *s
+	withoutSource.insertSource = nil
+	return withoutSource.ResolveColumn(name)
+}
+
+func newNotUpdatableError(name string) error {
+	return sqlerror.New(sqlerror.NotUpdatable, "The target table %s of the statement is not updatable", name)
+}
+
+// compileStoreAssignments returns nil if the stores cannot evaluate the
+// assignments. An error in a constant is also left to the row-by-row path,
+// which reports it only if a row matches.
+func (t *target) compileStoreAssignments(inserted *scalar.Source) []byte {
+	nodes := make([]expression.Assignment, len(t.assignments))
+	for index, current := range t.assignments {
+		node, err := current.value.ToStoreNode(t.source, inserted)
+		column := t.fields[current.columnIndex]
+		// A string can have a UTC offset, which package expression would convert to UTC.
+		dependsOnZone := !t.IsUTC() && current.value.Kind.IsString() &&
+			(column.Kind.HasDate() || column.Kind == rowcodec.KindTime)
+		if err != nil || node == nil || dependsOnZone || !column.IsStoredColumnOf(t.source) {
+			return nil
+		}
+		nodes[index] = expression.Assignment{ColumnIndex: current.columnIndex, Value: node}
+	}
+	if !t.IsUTC() && slices.ContainsFunc(t.schema.Columns, hasOnUpdate) {
+		return nil
+	}
+	code, err := expression.CompileAssignments(nil, t.schema, nodes, nil, t.Now)
+	if err != nil {
+		return nil
+	}
+	return code
+}
+
+func hasOnUpdate(column *rowcodec.Column) bool { return column.Definition.OnUpdateSql != "" }
+
+// appendUpdate appends the mutations that apply the assignments to oldRow: none
+// if they change nothing, and two if they change the primary key.
+func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.Value, rowNumber int) ([]kvclient.Mutation, error) {
+	// Each assignment sees the results of those before it.
+	newRow := slices.Clone(oldRow)
+	t.source.Row = newRow
+	defer func() { t.source.Row = oldRow }()
+	for _, current := range t.assignments {
+		value, err := current.value.Evaluate()
+		if err == nil {
+			newRow[current.columnIndex], err = t.ConvertForStorage(t.schema.Columns[current.columnIndex], value, rowNumber)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if slices.Equal(oldRow, newRow) {
+		return mutations, nil
+	}
+	if err := t.applyColumnRules(oldRow, newRow, rowNumber); err != nil {
+		return nil, err
+	}
+	encoded, err := t.schema.AppendRow(nil, newRow)
+	if err != nil {
+		return nil, err
+	}
+	oldKey, newKey := t.schema.AppendKey(nil, oldRow), t.schema.AppendKey(nil, newRow)
+	if bytes.Equal(oldKey, newKey) {
+		return append(mutations, kvclient.Mutation{Kind: kvclient.Put, Schema: t.schema, Key: newKey, Row: encoded}), nil
+	}
+	for index, column := range t.schema.Columns {
+		// The row could move behind the scan of an ALTER TABLE that searches for NULL.
+		if column.Definition.RejectsNewNulls && newRow[index].IsNull() {
+			return nil, sqlerror.New(sqlerror.NullNotAllowed, "Column '%s' cannot be null", column.Name)
+		}
+	}
+	return append(mutations,
+		kvclient.Mutation{Kind: kvclient.Delete, Schema: t.schema, Key: oldKey},
+		kvclient.Mutation{Kind: kvclient.Insert, Schema: t.schema, Key: newKey, Row: encoded}), nil
+}
+
+// applyColumnRules applies ON UPDATE CURRENT_TIMESTAMP to a changed row and
+// keeps the AUTO_INCREMENT counter above an assigned value.
+func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int) (err error) {
+	for index, column := range t.schema.Columns {
+		value := newRow[index]
+		switch {
+		case hasOnUpdate(column) && !t.assigns(index):
+			newRow[index], err = t.ConvertForStorage(column, t.GetNow(column.Scale), rowNumber)
+		case column.Definition.AutoIncrement && value != oldRow[index]:
+			err = t.AutoIncrement.ObserveAutoIncrement(t.Context, t.schema, index, newRow)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyChanges applies mutations that depend on the transaction's reads. It
+// reports a duplicate of a changed primary key now rather than at commit.
+func (s *Statement) applyChanges(mutations []kvclient.Mutation) error {
+	if len(mutations) == 0 {
+		return nil
+	}
+	_, err := s.Transaction.Mutate(s.Context, mutations...)
+	if err == nil && slices.ContainsFunc(mutations, func(mutation kvclient.Mutation) bool { return mutation.Kind == kvclient.Insert }) {
+		err = s.Transaction.CheckInserts(s.Context)
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// change is a compiled UPDATE or DELETE.
+type change struct {
+	*scope
+	targets  []*target
+	isDelete bool
+	// matches produces the columns of all tables for each matching row.
+	matches *output
+}
+
+func (s *scope) compileUpdate(node *ast.Update) Write {
+	if node.Ignore != "" {
+		s.Fail(syntax.NewUnsupportedError("UPDATE IGNORE"))
+	}
+	s.refuseExtensions(node.Returning, nil)
+	s.declareCommonTables(node.With)
+	s.from = s.compileFrom(node.TableExprs, 0)
+	c := &change{scope: s, targets: s.compileAssignments(node.Exprs, s.from.tables)}
+	return c.compileMatches(node.Where, node.OrderBy, node.Limit, accounts.PrivilegeUpdate)
+}
+
+func (s *scope) compileDelete(node *ast.Delete) Write {
+	s.refuseExtensions(node.Returning, node.Partitions)
+	s.declareCommonTables(node.With)
+	s.from = s.compileFrom(node.TableExprs, 0)
+	c := &change{scope: s, isDelete: true}
+	tables := s.from.tables
+	if len(node.Targets) > 0 {
+		tables = nil
+	}
+	for _, name := range node.Targets {
+		if found := s.from.findTable(name); found == nil {
+			s.Fail(sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%s' in MULTI DELETE", name.Name.String()))
+		} else if !slices.Contains(tables, found) {
+			tables = append(tables, found)
+		}
+	}
+	for _, deleted := range tables {
+		if deleted.schema == nil {
+			s.Fail(newNotUpdatableError(deleted.source.Alias))
+		}
+		c.targets = append(c.targets, &target{table: deleted})
+	}
+	if len(tables) == 0 {
+		s.Fail(sqlerror.New(sqlerror.NoTablesUsed, "No tables used"))
+	}
+	return c.compileMatches(node.Where, node.OrderBy, node.Limit, accounts.PrivilegeDelete)
+}
+
+func (c *change) compileMatches(where *ast.Where, orderBy ast.OrderBy, limit *ast.Limit, privilege accounts.Privilege) Write {
+	if c.Err() != nil {
+		return nil
+	}
+	c.checkPrivileges(privilege, where != nil || len(orderBy) > 0)
+	c.compileWhere(where)
+	for _, changed := range c.targets {
+		changed.readOptions.Lock = kvclient.ForUpdate
+	}
+	for _, joined := range c.from.tables {
+		for index, field := range joined.fields {
+			// Unnamed, so that ORDER BY resolves to the tables, and unconverted.
+			c.selectList = append(c.selectList, scalar.Field{Expression: scalar.NewColumn(joined.source, index, field.Type)})
+		}
+	}
+	if len(c.from.tables) > 1 && (len(orderBy) > 0 || limit != nil) {
+		c.Fail(sqlerror.New(sqlerror.WrongUsage, "Incorrect usage of a multiple-table write and ORDER BY or LIMIT"))
+	}
+	c.matches = c.compileOutput(orderBy, limit)
+	c.from.group.plan(false)
+	c.matches.runInput = c.from.group.run
+	c.matches.pushHints(&c.from.group, true)
+	return c.run
+}
+
+// checkPrivileges requires privilege on the targets, and SELECT on the tables that are read.
+func (c *change) checkPrivileges(privilege accounts.Privilege, hasConditions bool) {
+	for _, joined := range c.from.tables {
+		if joined.schema == nil {
+			continue
+		}
+		var required accounts.Privilege
+		isRead := hasConditions || len(c.from.tables) > 1
+		for _, current := range c.targets {
+			if current.table == joined {
+				required = privilege
+			}
+			isRead = isRead || slices.ContainsFunc(current.assignments, func(a assignment) bool { return len(a.value.Sources) > 0 })
+		}
+		if isRead {
+			required |= accounts.PrivilegeSelect
+		}
+		name := ast.TableName{DbQualifier: ast.NewTableIdent(joined.schema.Table.Database), Name: ast.NewTableIdent(joined.schema.Table.Name)}
+		if _, err := c.Tables.ResolveTable(name, required); err != nil {
+			c.Fail(err)
+		}
+	}
+}
+
+func (c *change) run() (WriteResult, error) {
+	mutations, isBlind, err := c.buildBlindMutations()
+	var counts kvclient.Result
+	if isBlind {
+		counts, err = c.mutateBlindly(mutations)
+	} else if err == nil {
+		counts, err = c.readAndChangeRows()
+	}
+	result := WriteResult{Result: counts}
+	if !c.isDelete {
+		result.Info = fmt.Sprintf("Rows matched: %d  Changed: %d  Warnings: 0", counts.FoundRows, counts.AffectedRows)
+	}
+	return result, err
+}
+
+// buildBlindMutations handles a statement that names its rows by primary key
+// and that the stores can evaluate.
+func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, err error) {
+	only := c.targets[0]
+	if len(c.storedTables) != 1 || len(c.from.tables) != 1 || len(only.joinConditions) > 0 {
+		return nil, false, nil
+	}
+	path, err := only.planAccess(only.localConditions, false)
+	if err != nil || !path.isLookup || len(path.ranges) > c.matches.limit || c.matches.offset > 0 {
+		return nil, false, err
+	}
+	mutation := kvclient.Mutation{Kind: kvclient.Delete, Schema: only.schema}
+	if !c.isDelete {
+		if mutation.Kind, mutation.Assignments = kvclient.Update, only.compileStoreAssignments(nil); mutation.Assignments == nil {
+			return nil, false, nil
+		}
+	}
+	filter, residual, err := only.compileFilter(only.localConditions)
+	// Every mutation carries its own copy of the filter.
+	const maxTotalFilterBytes = 1 << 20
+	if err != nil || len(residual) > 0 || len(path.ranges) > 1 && (len(c.matches.order) > 0 || len(filter)*len(path.ranges) > maxTotalFilterBytes) {
+		return nil, false, err
+	}
+	for _, current := range path.ranges {
+		mutation.Key, mutation.Filter = current.rowKey, filter
+		mutations = append(mutations, mutation)
+	}
+	return mutations, true, nil
+}
+
+// readAndChangeRows reads all matching rows before it changes any, so that the
+// statement never sees its own changes.
+func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
+	rows, err := c.collectMatches()
+	if err != nil {
+		return counts, err
+	}
+	var mutations []kvclient.Mutation
+	changedBy := map[string]*target{}
+	for rowIndex, row := range rows {
+		for _, joined := range c.from.tables {
+			joined.source.Row, row = row[:len(joined.fields)], row[len(joined.fields):]
+		}
+		for _, current := range c.targets {
+			oldRow := current.source.Row
+			if oldRow[current.schema.Primary.Columns[0]].IsNull() {
+				continue // The unmatched side of an outer join.
+			}
+			key := current.schema.AppendKey(nil, oldRow)
+			if previous := changedBy[string(key)]; previous == current || previous != nil && c.isDelete {
+				continue
+			} else if previous != nil {
+				return counts, syntax.NewUnsupportedError("updating one row through two aliases")
+			}
+			changedBy[string(key)] = current
+			previousCount := len(mutations)
+			if c.isDelete {
+				mutations = append(mutations, kvclient.Mutation{Kind: kvclient.Delete, Schema: current.schema, Key: key})
+			} else if mutations, err = current.appendUpdate(mutations, oldRow, rowIndex+1); err != nil {
+				return counts, err
+			}
+			counts.Add(kvclient.Result{FoundRows: 1, AffectedRows: uint64(min(1, len(mutations)-previousCount))})
+		}
+	}
+	return counts, c.applyChanges(mutations)
+}
+
+// collectMatches returns the matching rows. Without ORDER BY they are in primary
+// key order, because that decides in MySQL whether a key update meets a duplicate.
+func (c *change) collectMatches() (rows [][]rowcodec.Value, err error) {
+	reservation := c.NewReservation("UPDATE or DELETE")
+	err = c.matches.run(func(row []rowcodec.Value) (err error) {
+		rows, err = retainForWrite(reservation, rows, row)
+		return err
+	})
+	if first := c.from.tables[0]; err == nil && len(c.matches.order) == 0 && first.schema != nil {
+		var order []sortKey
+		for _, columnIndex := range first.schema.Primary.Columns {
+			order = append(order, sortKey{Expression: first.fields[columnIndex].Expression, position: columnIndex})
+		}
+		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(order, left, right) })
+	}
+	return rows, err
+}

@@ -1,0 +1,254 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// maxAlternativeCount limits the product of IN lists and disjunctions that is
+// turned into key ranges. A condition beyond it only filters.
+const maxAlternativeCount = 100_000
+
+// constraint limits one column to an interval of converted values.
+type constraint struct {
+	columnIndex  int
+	lower, upper rowcodec.Bound
+}
+
+// alternative is a conjunction of constraints. A list of alternatives is a
+// disjunction, so an empty list selects nothing.
+type alternative []constraint
+
+var unconstrained = []alternative{nil}
+
+// findAlternatives returns a superset of the rows that satisfy conditions.
+func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative, error) {
+	result := unconstrained
+	for _, condition := range conditions {
+		factor, err := t.analyzeCondition(condition)
+		if err != nil {
+			return nil, err
+		}
+		if len(result) > 1 && len(factor) > 1 && len(result)*len(factor) > maxAlternativeCount {
+			continue
+		}
+		if err := t.reserveAlternatives(len(result) * len(factor)); err != nil {
+			return nil, err
+		}
+		product := make([]alternative, 0, len(result)*len(factor))
+		for _, left := range result {
+			for _, right := range factor {
+				product = append(product, slices.Concat(left, right))
+			}
+		}
+		result = product
+	}
+	return result, nil
+}
+
+// reserveAlternatives charges the table's largest list of alternatives, with their key ranges.
+func (t *table) reserveAlternatives(count int) error {
+	const freeCount, alternativeBytes = 16, 768
+	growth := count - freeCount - t.reservedAlternativeCount
+	if growth <= 0 {
+		return nil
+	}
+	t.reservedAlternativeCount += growth
+	return t.NewReservation("the list of keys to read").AddEntry(growth * alternativeBytes)
+}
+
+func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, error) {
+	if condition.IsIndependentOf(t.source) {
+		if isTrue, err := condition.Test(); err != nil || !isTrue {
+			return nil, err
+		}
+		return unconstrained, nil
+	}
+	operands := condition.Operands
+	if condition.ListCandidates != nil && t.isKeyColumn(operands[0]) {
+		candidates, err := condition.ListCandidates()
+		if err != nil {
+			return nil, err
+		}
+		return t.analyzeCandidates(operands[0], candidates)
+	}
+	switch condition.Operator {
+	case expression.And:
+		return t.findAlternatives(operands)
+	case expression.Or:
+		return uniteAlternatives(operands, t.analyzeCondition)
+	case expression.In:
+		return t.analyzeCandidates(operands[0], operands[1:])
+	case expression.Equal, expression.Less, expression.LessOrEqual, expression.Greater, expression.GreaterOrEqual:
+		if t.isKeyColumn(operands[0]) {
+			return t.analyzeComparison(condition.Operator, operands[0], operands[1])
+		}
+		return t.analyzeComparison(mirroredOperators[condition.Operator], operands[1], operands[0])
+	}
+	return unconstrained, nil
+}
+
+func (t *table) analyzeCandidates(column *scalar.Expression, candidates []*scalar.Expression) ([]alternative, error) {
+	return uniteAlternatives(candidates, func(candidate *scalar.Expression) ([]alternative, error) {
+		return t.analyzeComparison(expression.Equal, column, candidate)
+	})
+}
+
+var mirroredOperators = map[expression.Operator]expression.Operator{
+	expression.Equal:          expression.Equal,
+	expression.Less:           expression.Greater,
+	expression.LessOrEqual:    expression.GreaterOrEqual,
+	expression.Greater:        expression.Less,
+	expression.GreaterOrEqual: expression.LessOrEqual,
+}
+
+func uniteAlternatives(operands []*scalar.Expression, analyze func(*scalar.Expression) ([]alternative, error)) ([]alternative, error) {
+	var union []alternative
+	for _, operand := range operands {
+		alternatives, err := analyze(operand)
+		if err != nil {
+			return nil, err
+		}
+		union = append(union, alternatives...)
+		if len(union) > maxAlternativeCount || slices.ContainsFunc(alternatives, func(a alternative) bool { return len(a) == 0 }) {
+			return unconstrained, nil
+		}
+	}
+	return union, nil
+}
+
+// isKeyColumn reports whether operand is a column of one of the table's indexes.
+func (t *table) isKeyColumn(operand *scalar.Expression) bool {
+	return operand.IsStoredColumnOf(t.source) && slices.ContainsFunc(t.listIndexes(), func(index *rowcodec.Index) bool {
+		return slices.Contains(index.Columns, operand.ColumnIndex)
+	})
+}
+
+func (t *table) listIndexes() []*rowcodec.Index {
+	indexes := []*rowcodec.Index{t.schema.Primary}
+	for _, index := range t.schema.AllIndexes {
+		if index.Public {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (t *table) analyzeComparison(operator expression.Operator, column, operand *scalar.Expression) ([]alternative, error) {
+	if !t.isKeyColumn(column) || !operand.IsIndependentOf(t.source) {
+		return unconstrained, nil
+	}
+	value, err := operand.Evaluate()
+	if err != nil || value.IsNull() {
+		return nil, err
+	}
+	columnType := t.schema.Columns[column.ColumnIndex].Type
+	result := constraint{columnIndex: column.ColumnIndex}
+	var match rowcodec.KeyMatch
+	switch operator {
+	case expression.Equal:
+		value, match = columnType.ConvertKey(value)
+		result.lower = rowcodec.Bound{Value: value, Inclusive: true}
+		result.upper = result.lower
+	case expression.Less, expression.LessOrEqual:
+		result.upper, match = columnType.ConvertBound(value, operator == expression.LessOrEqual, true)
+	default:
+		result.lower, match = columnType.ConvertBound(value, operator == expression.GreaterOrEqual, false)
+	}
+	switch match {
+	case rowcodec.MatchNone:
+		return nil, nil
+	case rowcodec.MatchUnroutable:
+		return unconstrained, nil
+	}
+	return []alternative{{result}}, nil
+}
+
+// interval is the intersection of the constraints on one column.
+type interval struct {
+	lower, upper     rowcodec.Bound
+	isPoint, isEmpty bool
+}
+
+func (a alternative) getInterval(schema *rowcodec.Schema, columnIndex int) interval {
+	columnType := schema.Columns[columnIndex].Type
+	var result interval
+	tighten := func(current *rowcodec.Bound, bound rowcodec.Bound, direction int) {
+		if bound.Value.IsNull() {
+			return
+		}
+		order := direction * columnType.Compare(bound.Value, current.Value)
+		if current.Value.IsNull() || order > 0 || order == 0 && !bound.Inclusive {
+			*current = bound
+		}
+	}
+	for _, part := range a {
+		if part.columnIndex == columnIndex {
+			tighten(&result.lower, part.lower, 1)
+			tighten(&result.upper, part.upper, -1)
+		}
+	}
+	if !result.lower.Value.IsNull() && !result.upper.Value.IsNull() {
+		order := columnType.Compare(result.lower.Value, result.upper.Value)
+		result.isPoint = order == 0 && result.lower.Inclusive && result.upper.Inclusive
+		result.isEmpty = order >= 0 && !result.isPoint
+	}
+	return result
+}
+
+// listFixedValues returns the values of the leading columns that are points.
+func (a alternative) listFixedValues(schema *rowcodec.Schema, columnIndexes []int) []rowcodec.Value {
+	var values []rowcodec.Value
+	for _, columnIndex := range columnIndexes {
+		fixed := a.getInterval(schema, columnIndex)
+		if !fixed.isPoint {
+			break
+		}
+		values = append(values, fixed.lower.Value)
+	}
+	return values
+}
+
+// scoreKeyAccess rates, without evaluating anything, how far the equalities
+// among conditions narrow the keys to read. Zero means every partition.
+func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
+	if t.schema == nil {
+		return 0
+	}
+	isFixed := make([]bool, len(t.fields))
+	for _, condition := range conditions {
+		if condition.Operator != expression.Equal && condition.Operator != expression.In {
+			continue
+		}
+		column, other := condition.Operands[0], condition.Operands[1]
+		if !column.IsStoredColumnOf(t.source) && condition.Operator == expression.Equal {
+			column, other = other, column
+		}
+		// A string column cannot be searched for a number.
+		if column.IsStoredColumnOf(t.source) && other.IsIndependentOf(t.source) && (!column.Kind.IsString() || other.Kind.IsString()) {
+			isFixed[column.ColumnIndex] = true
+		}
+	}
+	countFixed := func(columnIndexes []int) int {
+		if count := slices.IndexFunc(columnIndexes, func(index int) bool { return !isFixed[index] }); count >= 0 {
+			return count
+		}
+		return len(columnIndexes)
+	}
+	const wholeKeyScore = 100
+	partitionScore, indexScore := countFixed(t.schema.PartitionColumns), 0
+	for _, index := range t.listIndexes() {
+		if partitionScore == 0 && index.Global == nil {
+			continue
+		}
+		count := countFixed(index.Columns)
+		if count == len(index.Columns) && (index.Unique || index == t.schema.Primary) {
+			return wholeKeyScore
+		}
+		indexScore = max(indexScore, count)
+	}
+	return partitionScore + indexScore
+}

@@ -1,0 +1,210 @@
+package query
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// accumulatorBytes estimates the memory of one aggregate of one group.
+const accumulatorBytes = 96
+
+// grouping is the GROUP BY and the aggregates of one query block.
+type grouping struct {
+	scope      *scope
+	keys       []*scalar.Expression
+	aggregates []*scalar.Aggregate
+	// results holds the aggregates' values for the current group.
+	results *scalar.Source
+	// retained lists the columns that are read after grouping. A group keeps
+	// their values from its first row.
+	retained []*scalar.Expression
+}
+
+type group struct {
+	// values holds the keys, then the retained columns.
+	values       []rowcodec.Value
+	accumulators []scalar.Accumulator
+}
+
+func newGrouping(s *scope) *grouping {
+	return &grouping{scope: s, results: scalar.NewSource("", 0)}
+}
+
+func (g *grouping) isNeeded() bool {
+	return len(g.keys) > 0 || len(g.aggregates) > 0
+}
+
+// CompileAggregate registers an aggregate and returns a reference to its result.
+func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
+	if owner := s.findAggregatingBlock(node); owner != s {
+		return s.importFrom(owner, owner.CompileAggregate(node))
+	}
+	if s.grouping == nil || s.insideAggregate {
+		return s.Fail(sqlerror.New(sqlerror.InvalidGroupFunction, "Invalid use of group function"))
+	}
+	s.insideAggregate = true
+	aggregate := s.getCompiler().NewAggregate(node)
+	s.insideAggregate = false
+	isOuter := len(aggregate.Sources) > 0 && !slices.ContainsFunc(s.from.tables, func(own *table) bool {
+		return slices.Contains(aggregate.Sources, own.source)
+	})
+	if isOuter && ContainsSubquery(node) {
+		return s.Fail(syntax.NewUnsupportedError("a subquery in an aggregate of only outer columns"))
+	}
+	g := s.grouping
+	g.aggregates = append(g.aggregates, aggregate)
+	g.results.Row = append(g.results.Row, rowcodec.Value{})
+	return aggregate.NewReference(g.results, len(g.aggregates)-1)
+}
+
+// findAggregatingBlock returns the block whose rows an aggregate runs over: of the blocks up to
+// the innermost that has one of its columns, the outermost whose current clause allows aggregates.
+func (s *scope) findAggregatingBlock(aggregate ast.Expr) *scope {
+	if s.parent == nil || ContainsSubquery(aggregate) {
+		return s
+	}
+	var names []*ast.ColName
+	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
+		if name, ok := node.(*ast.ColName); ok {
+			names = append(names, name)
+		}
+		return true, nil
+	}, aggregate)
+	outermostAllowed := s
+	for owner := s; owner != nil; owner = owner.parent {
+		if owner.grouping != nil && !owner.insideAggregate && owner.clause != groupClause {
+			outermostAllowed = owner
+		}
+		if slices.ContainsFunc(names, func(name *ast.ColName) bool { return len(owner.findColumns(name)) > 0 }) {
+			return outermostAllowed
+		}
+	}
+	return s
+}
+
+// run calls emit for each group, in the order of the keys.
+func (g *grouping) run(emit func() error) error {
+	if isCounted, err := g.countAtStores(); err != nil || isCounted {
+		if err != nil {
+			return err
+		}
+		return emit()
+	}
+	reservation := g.scope.NewReservation("GROUP BY")
+	defer reservation.Release()
+	groups, err := g.collectGroups(reservation)
+	if err != nil {
+		return err
+	}
+	order := make([]sortKey, len(g.keys))
+	for position, key := range g.keys {
+		order[position] = sortKey{Expression: key, position: position}
+	}
+	slices.SortFunc(groups, func(left, right *group) int { return compareRows(order, left.values, right.values) })
+	g.detachSources()
+	for _, current := range groups {
+		restoreColumns(g.retained, current.values[len(g.keys):])
+		for index, accumulator := range current.accumulators {
+			if g.results.Row[index], err = accumulator.GetResult(); err != nil {
+				return err
+			}
+		}
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*group, err error) {
+	groupsByKey, keyTypes := map[string]*group{}, scalar.ListTypes(g.keys)
+	values := make([]rowcodec.Value, len(g.keys)+len(g.retained))
+	var key []byte
+	addGroup := func() (*group, error) {
+		retained, err := reservation.RetainRow(values, len(key)+accumulatorBytes*len(g.aggregates))
+		added := &group{values: retained, accumulators: make([]scalar.Accumulator, len(g.aggregates))}
+		for index, aggregate := range g.aggregates {
+			added.accumulators[index] = aggregate.NewAccumulator(reservation)
+		}
+		groups, groupsByKey[string(key)] = append(groups, added), added
+		return added, err
+	}
+	err = g.scope.from.group.run(func() (err error) {
+		if err := scalar.EvaluateAll(g.keys, values); err != nil {
+			return err
+		}
+		key = scalar.AppendRowHashKey(key[:0], keyTypes, values)
+		current := groupsByKey[string(key)]
+		if current == nil {
+			saveColumns(g.retained, values[len(g.keys):])
+			if current, err = addGroup(); err != nil {
+				return err
+			}
+		}
+		for _, accumulator := range current.accumulators {
+			if err := accumulator.AddRow(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && len(groups) == 0 && len(g.keys) == 0 {
+		_, err = addGroup()
+	}
+	return groups, err
+}
+
+// pushHints lets a lone MIN or MAX of a column read only the first row in index order.
+func (g *grouping) pushHints() {
+	tables := g.scope.from.tables
+	if len(g.keys) > 0 || len(g.aggregates) != 1 || len(tables) != 1 || tables[0].schema == nil {
+		return
+	}
+	only, operand, isMaximum := tables[0], g.aggregates[0].ExtremeOperand, g.aggregates[0].IsMaximum
+	// An index has NULLs first, and enums in the order of their ordinals.
+	if operand != nil && operand.IsStoredColumnOf(only.source) && operand.Kind != rowcodec.KindEnum &&
+		(isMaximum || !only.schema.Columns[operand.ColumnIndex].Nullable) {
+		only.order, only.limit = []sortKey{{Expression: operand, isDescending: isMaximum}}, 1
+	}
+}
+
+// countAtStores answers a query whose only use of one table is COUNT(*).
+func (g *grouping) countAtStores() (bool, error) {
+	tables := g.scope.from.tables
+	if len(g.keys) > 0 || len(g.retained) > 0 || len(tables) != 1 || tables[0].schema == nil ||
+		len(tables[0].joinConditions) > 0 && !tables[0].isLookup ||
+		slices.ContainsFunc(g.aggregates, func(aggregate *scalar.Aggregate) bool { return !aggregate.CountsRows }) {
+		return false, nil
+	}
+	rowCount, ok, err := tables[0].countAtStores()
+	for index := range g.results.Row {
+		g.results.Row[index] = rowcodec.NewInt(int64(rowCount))
+	}
+	return ok, err
+}
+
+// detachSources gives each table a row that restoreColumns may overwrite. The
+// previous one may belong to a cache.
+func (g *grouping) detachSources() {
+	for _, joined := range g.scope.from.tables {
+		joined.source.Row = make([]rowcodec.Value, len(joined.fields))
+	}
+}
+
+func saveColumns(columns []*scalar.Expression, values []rowcodec.Value) {
+	for index, column := range columns {
+		values[index] = column.Source.Row[column.ColumnIndex]
+	}
+}
+
+func restoreColumns(columns []*scalar.Expression, values []rowcodec.Value) {
+	for index, column := range columns {
+		column.Source.Row[column.ColumnIndex] = values[index]
+	}
+}

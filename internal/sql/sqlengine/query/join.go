@@ -1,0 +1,155 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// joinGroup is an inner join of any number of members.
+type joinGroup struct {
+	members []*joinMember
+	// conditions are conjuncts. After planning, only those remain that no
+	// member checks, because the group has none.
+	conditions []*scalar.Expression
+}
+
+// joinMember is a table, or the optional side of an outer join, whose group
+// includes the ON conditions.
+type joinMember struct {
+	table    *table
+	optional *joinGroup
+	// conditions are checked after an optional member has produced a row.
+	conditions []*scalar.Expression
+}
+
+func (g *joinGroup) listTables() []*table {
+	var tables []*table
+	for _, member := range g.members {
+		tables = append(tables, member.listTables()...)
+	}
+	return tables
+}
+
+func (m *joinMember) listTables() []*table {
+	if m.table != nil {
+		return []*table{m.table}
+	}
+	return m.optional.listTables()
+}
+
+// plan orders the members greedily and gives each condition to the first member
+// at which all of its sources have a row. isRepeated says that the group runs
+// once for each row of other tables.
+func (g *joinGroup) plan(isRepeated bool) {
+	pending := g.members
+	g.members = nil
+	for len(pending) > 0 {
+		bestIndex, bestScore := 0, -1
+		for index, member := range pending {
+			if score := g.scoreMember(member, slices.Delete(slices.Clone(pending), index, index+1)); score > bestScore {
+				bestIndex, bestScore = index, score
+			}
+		}
+		member := pending[bestIndex]
+		pending = slices.Delete(slices.Clone(pending), bestIndex, bestIndex+1)
+		var ready []*scalar.Expression
+		ready, g.conditions = splitReadyConditions(g.conditions, pending)
+		if member.table != nil {
+			member.table.setConditions(ready, isRepeated)
+		} else {
+			member.conditions = ready
+			member.optional.plan(true)
+		}
+		g.members = append(g.members, member)
+		isRepeated = true
+	}
+}
+
+// scoreMember rates member as the next one to join. Optional members come last
+// and keep their written order, in which their ON conditions can be evaluated.
+func (g *joinGroup) scoreMember(member *joinMember, others []*joinMember) int {
+	if member.table == nil {
+		return 0
+	}
+	ready, _ := splitReadyConditions(g.conditions, others)
+	score := 1 + 4*member.table.scoreKeyAccess(ready)
+	for _, condition := range ready {
+		if slices.Contains(condition.Sources, member.table.source) && len(condition.Sources) > 1 {
+			return score + 2
+		}
+	}
+	if len(ready) > 0 {
+		score++
+	}
+	return score
+}
+
+// splitReadyConditions separates the conditions that read no pending member.
+// A volatile condition waits for all of them, so that it runs once for each row.
+func splitReadyConditions(conditions []*scalar.Expression, pending []*joinMember) (ready, waiting []*scalar.Expression) {
+	pendingTables := (&joinGroup{members: pending}).listTables()
+	for _, condition := range conditions {
+		isWaiting := slices.ContainsFunc(pendingTables, func(pendingTable *table) bool {
+			return condition.IsVolatile || slices.Contains(condition.Sources, pendingTable.source)
+		})
+		if isWaiting {
+			waiting = append(waiting, condition)
+		} else {
+			ready = append(ready, condition)
+		}
+	}
+	return ready, waiting
+}
+
+// run calls emit for each combination of rows that satisfies the conditions.
+func (g *joinGroup) run(emit func() error) error {
+	return runMembers(g.members, filterRows(g.conditions, emit))
+}
+
+func runMembers(members []*joinMember, emit func() error) error {
+	if len(members) == 0 {
+		return emit()
+	}
+	outer, last := members[:len(members)-1], members[len(members)-1]
+	runOuter := func(emit func() error) error { return runMembers(outer, emit) }
+	if len(outer) > 0 && last.getLookupTable() != nil {
+		return last.runInBatches((&joinGroup{members: outer}).listTables(), runOuter, emit)
+	}
+	return runOuter(func() error { return last.run(emit) })
+}
+
+func (m *joinMember) run(emit func() error) error {
+	if m.table != nil {
+		return m.table.run(emit)
+	}
+	emit = filterRows(m.conditions, emit)
+	hasMatch := false
+	err := m.optional.run(func() error {
+		hasMatch = true
+		return emit()
+	})
+	if err != nil || hasMatch {
+		return err
+	}
+	for _, unmatched := range m.listTables() {
+		unmatched.source.Row = make([]rowcodec.Value, len(unmatched.fields))
+	}
+	return emit()
+}
+
+// filterRows returns a callback that calls emit if all conditions are true.
+func filterRows(conditions []*scalar.Expression, emit func() error) func() error {
+	if len(conditions) == 0 {
+		return emit
+	}
+	return func() error {
+		for _, condition := range conditions {
+			if isTrue, err := condition.Test(); err != nil || !isTrue {
+				return err
+			}
+		}
+		return emit()
+	}
+}

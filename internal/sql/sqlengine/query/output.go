@@ -1,0 +1,231 @@
+package query
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// noLimit leaves room to add an offset and to double the sum.
+const noLimit = math.MaxInt >> 3
+
+// sortKey is one item of ORDER BY.
+type sortKey struct {
+	*scalar.Expression
+	// position is the key's index in a projected row.
+	position     int
+	isDescending bool
+}
+
+func compareRows(keys []sortKey, left, right []rowcodec.Value) int {
+	for _, key := range keys {
+		if order := key.Compare(left[key.position], right[key.position]); order != 0 {
+			if key.isDescending {
+				return -order
+			}
+			return order
+		}
+	}
+	return 0
+}
+
+// output is the last stage of a query block: projection, DISTINCT, ORDER BY and LIMIT.
+type output struct {
+	*Statement
+	runInput func(emit func() error) error
+	// projections holds the fieldCount selected columns, then extra sort keys, then
+	// carriedCount columns that are emitted after the selected ones; see insertSource.
+	projections   []*scalar.Expression
+	fieldCount    int
+	carriedCount  int
+	order         []sortKey
+	offset, limit int
+	isDistinct    bool
+	// isOutermost makes run set FoundRowCount, for which countsAllRows ignores the limit.
+	isOutermost, countsAllRows bool
+	// orderedTable, if set, may produce the rows in order.
+	orderedTable *table
+}
+
+// compileOutput compiles ORDER BY and LIMIT over the scope's select list.
+func (s *scope) compileOutput(orderBy ast.OrderBy, limit *ast.Limit) *output {
+	result := &output{Statement: s.Statement, fieldCount: len(s.selectList), limit: noLimit}
+	result.isOutermost = s.isOutermost
+	result.countsAllRows = s.isOutermost && s.firstSelect != nil && s.firstSelect.QueryOpts.SQLCalcFoundRows
+	for _, field := range s.selectList {
+		result.projections = append(result.projections, field.Expression)
+	}
+	s.clause, s.aliasRule = "order clause", aliasesLast
+	for _, item := range orderBy {
+		position := s.findSortItem(item.Expr)
+		if position < 0 {
+			position = len(result.projections)
+			result.projections = append(result.projections, s.compile(item.Expr))
+		}
+		if key := result.projections[position]; !key.IsConstant() {
+			result.order = append(result.order, sortKey{key, position, item.Direction == ast.DescScr})
+		}
+	}
+	if limit != nil {
+		result.offset, result.limit = s.compileRowCount(limit.Offset, 0), s.compileRowCount(limit.Rowcount, noLimit)
+	}
+	return result
+}
+
+// pushHints offers the order and the limit to the first table of a planned
+// join. keepsEveryRow says that nothing filters between the join and o.
+func (o *output) pushHints(group *joinGroup, keepsEveryRow bool) {
+	if len(group.members) == 0 || group.members[0].table == nil {
+		return
+	}
+	first := group.members[0].table
+	if first.schema == nil || slices.ContainsFunc(o.order, func(key sortKey) bool { return !key.IsStoredColumnOf(first.source) }) {
+		return
+	}
+	o.orderedTable, first.order = first, o.order
+	isLeftJoin := !slices.ContainsFunc(group.members[1:], func(member *joinMember) bool {
+		return member.table != nil || len(member.conditions) > 0
+	})
+	if keepsEveryRow && isLeftJoin && !o.isDistinct && !o.countsAllRows && o.limit != noLimit {
+		first.limit = o.offset + o.limit
+	}
+}
+
+func (o *output) run(emit func([]rowcodec.Value) error) error {
+	if o.limit == 0 && !o.countsAllRows {
+		return nil
+	}
+	// Each run has its own sentinel, because limits nest.
+	errLimitReached := errors.New("limit reached")
+	rowCount := 0
+	emitWithinLimit := func(row []rowcodec.Value) error {
+		if rowCount++; rowCount > o.offset && rowCount <= o.offset+o.limit {
+			if err := o.emitRow(row, emit); err != nil {
+				return err
+			}
+		}
+		if rowCount == o.offset+o.limit && !o.countsAllRows {
+			return errLimitReached
+		}
+		return nil
+	}
+
+	buffer := sorter{keys: o.order, maxRowCount: o.offset + o.limit, reservation: o.NewReservation("sort")}
+	defer buffer.reservation.Release()
+	if o.countsAllRows {
+		buffer.maxRowCount = noLimit
+	}
+	err := o.projectRows(func(row []rowcodec.Value) error {
+		if len(o.order) == 0 || o.orderedTable != nil && o.orderedTable.isOrdered {
+			return emitWithinLimit(row)
+		}
+		return buffer.addRow(row)
+	})
+	if err == nil {
+		err = buffer.emitRows(emitWithinLimit)
+	}
+	if o.isOutermost {
+		o.FoundRowCount = int64(rowCount)
+	}
+	if errors.Is(err, errLimitReached) {
+		return nil
+	}
+	return err
+}
+
+func (o *output) emitRow(row []rowcodec.Value, emit func([]rowcodec.Value) error) error {
+	if o.carriedCount > 0 {
+		return emit(slices.Concat(row[:o.fieldCount], row[len(row)-o.carriedCount:]))
+	}
+	return emit(row[:o.fieldCount])
+}
+
+func (o *output) projectRows(emit func([]rowcodec.Value) error) error {
+	row := make([]rowcodec.Value, len(o.projections))
+	var seen *rowCounter
+	if o.isDistinct {
+		seen = o.newRowCounter(scalar.ListTypes(o.projections[:o.fieldCount]))
+		defer seen.reservation.Release()
+	}
+	return o.runInput(func() error {
+		if err := scalar.EvaluateAll(o.projections, row); err != nil {
+			return err
+		}
+		if seen != nil {
+			if count, err := seen.addRow(row, 1); err != nil || count > 1 {
+				return err
+			}
+		}
+		return emit(row)
+	})
+}
+
+// sorter keeps the first maxRowCount rows in the order of keys. It is stable.
+type sorter struct {
+	keys        []sortKey
+	maxRowCount int
+	reservation *scalar.Reservation
+	rows        [][]rowcodec.Value
+	// isTruncated says that rows[maxRowCount-1] bounds the result.
+	isTruncated bool
+}
+
+func (s *sorter) addRow(row []rowcodec.Value) error {
+	if s.isTruncated && compareRows(s.keys, row, s.rows[s.maxRowCount-1]) >= 0 {
+		return nil
+	}
+	retained, err := s.reservation.RetainRow(row, 0)
+	if s.rows = append(s.rows, retained); len(s.rows) > 2*s.maxRowCount {
+		s.sortRows()
+		for _, dropped := range s.rows[s.maxRowCount:] {
+			s.reservation.ReleaseRow(dropped)
+		}
+		s.rows, s.isTruncated = slices.Delete(s.rows, s.maxRowCount, len(s.rows)), true
+	}
+	return err
+}
+
+func (s *sorter) sortRows() {
+	slices.SortStableFunc(s.rows, func(left, right []rowcodec.Value) int { return compareRows(s.keys, left, right) })
+}
+
+func (s *sorter) emitRows(emit func([]rowcodec.Value) error) error {
+	s.sortRows()
+	for _, row := range s.rows {
+		if err := emit(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rowCounter counts rows that are equal under their columns' collations.
+type rowCounter struct {
+	types       []scalar.Type
+	counts      map[string]int
+	key         []byte
+	reservation *scalar.Reservation
+}
+
+func (s *Statement) newRowCounter(types []scalar.Type) *rowCounter {
+	return &rowCounter{types: types, counts: map[string]int{}, reservation: s.NewReservation("DISTINCT")}
+}
+
+// addRow adds delta to the count of row and returns the new count.
+func (c *rowCounter) addRow(row []rowcodec.Value, delta int) (count int, err error) {
+	c.key = scalar.AppendRowHashKey(c.key[:0], c.types, row)
+	count, exists := c.counts[string(c.key)]
+	if !exists && delta <= 0 {
+		return delta, nil
+	}
+	if !exists {
+		err = c.reservation.AddEntry(len(c.key))
+	}
+	c.counts[string(c.key)] = count + delta
+	return count + delta, err
+}

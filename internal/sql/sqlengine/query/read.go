@@ -1,0 +1,168 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// A multi-key read holds one batch of rows in memory. Batches grow while their rows are small.
+const (
+	minLookupBatchSize = 256
+	maxLookupBatchSize = 4096
+	smallBatchBytes    = 1 << 20
+)
+
+// compileFilter returns the code of the conditions that stores can evaluate
+// exactly, and the remaining conditions.
+func (t *table) compileFilter(conditions []*scalar.Expression) (filter []byte, residual []*scalar.Expression, err error) {
+	var accepted []*expression.Node
+	for _, condition := range conditions {
+		node, err := condition.ToStoreNode(t.source, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		if node != nil && len(accepted) < expression.MaxDepth {
+			extended := append(slices.Clip(accepted), node)
+			if code, err := expression.CompileFilter(nil, t.schema, expression.NewCall(expression.And, extended...), nil); err == nil {
+				filter, accepted = code, extended
+				continue
+			}
+		}
+		residual = append(residual, condition)
+	}
+	return filter, residual, nil
+}
+
+// readStoredRows calls emit for each row of path that satisfies its conditions.
+func (t *table) readStoredRows(path *accessPath, emit func() error) error {
+	if path.isDescending {
+		slices.Reverse(path.ranges)
+	}
+	if path.isLookup {
+		return t.getRows(path, t.newConsumer(path.conditions, emit))
+	}
+	scan, residual, err := t.newScan(path)
+	if err != nil {
+		return err
+	}
+	consume := t.newConsumer(residual, emit)
+	for _, current := range path.ranges {
+		scan.Range = current.Range
+		if err := t.scanRange(scan, consume); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newConsumer returns a callback that makes an encoded row current and calls
+// emit if conditions are true.
+func (t *table) newConsumer(conditions []*scalar.Expression, emit func() error) func([]byte) error {
+	var row []rowcodec.Value
+	emit = filterRows(conditions, emit)
+	return func(encoded []byte) (err error) {
+		if row, err = t.schema.DecodeRow(row[:0], encoded); err != nil {
+			return err
+		}
+		t.source.Row = row
+		return emit()
+	}
+}
+
+// consumeRows skips the nil entries of absent rows.
+func consumeRows(rows [][]byte, consume func([]byte) error) error {
+	for _, encoded := range rows {
+		if encoded == nil {
+			continue
+		}
+		if err := consume(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newScan returns the scan of path, without its range, and the conditions left to check.
+func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, error) {
+	filter, residual, err := t.compileFilter(path.conditions)
+	scan := kvclient.Scan{Schema: t.schema, Filter: filter, Order: kvclient.Unordered}
+	if path.index.Global != nil && t.QueryText != "" && t.readOptions.Lock == kvclient.NoLock {
+		scan.UnusedColumns = findUnusedColumns(t.schema, t.QueryText)
+	}
+	if len(residual) == 0 {
+		scan.Limit = path.limit
+	} else if !path.hasFewBuckets {
+		path.isOrdered, t.isOrdered = false, false
+	}
+	switch {
+	case path.isOrdered && path.isDescending:
+		scan.Order = kvclient.Descending
+	case path.isOrdered:
+		scan.Order = kvclient.Ascending
+	case len(t.order) > 0:
+		scan.Limit = 0
+	}
+	return scan, residual, err
+}
+
+func (t *table) scanRange(scan kvclient.Scan, consume func([]byte) error) error {
+	scan.Memory = t.Memory.Account
+	scanner := t.getExecutor().Scan(t.Context, scan)
+	defer scanner.Close()
+	for row, ok := scanner.Next(); ok; row, ok = scanner.Next() {
+		if err := consume(row.Value); err != nil {
+			return err
+		}
+	}
+	return scanner.Err()
+}
+
+func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
+	reservation := t.NewReservation("a read by key")
+	defer reservation.Release()
+	ctx := kvclient.WithRowMeter(t.Context, reservation.AddEntry)
+	for rest, batchSize := path.ranges, minLookupBatchSize; len(rest) > 0; reservation.Release() {
+		batch := rest[:min(len(rest), batchSize)]
+		keys := make([][]byte, len(batch))
+		for index, current := range batch {
+			keys[index] = current.rowKey
+		}
+		rows, err := t.getExecutor().GetMany(ctx, t.schema, keys)
+		if err != nil {
+			return err
+		}
+		if err := consumeRows(rows, consume); err != nil {
+			return err
+		}
+		if rest = rest[len(batch):]; reservation.GetByteCount() < smallBatchBytes {
+			batchSize = min(4*batchSize, maxLookupBatchSize)
+		}
+	}
+	return nil
+}
+
+// countAtStores counts the table's matching rows without transferring them.
+// ok is false if the stores cannot evaluate all conditions.
+func (t *table) countAtStores() (rowCount uint64, ok bool, err error) {
+	path, err := t.planAccess(slices.Concat(t.localConditions, t.joinConditions), false)
+	if err != nil || path.isLookup {
+		return 0, false, err
+	}
+	scan, residual, err := t.newScan(path)
+	if err != nil || len(residual) > 0 {
+		return 0, false, err
+	}
+	for _, current := range path.ranges {
+		scan.Range = current.Range
+		count, err := t.getExecutor().Count(t.Context, scan)
+		if err != nil {
+			return 0, false, err
+		}
+		rowCount += count
+	}
+	return rowCount, true, nil
+}

@@ -1,0 +1,195 @@
+package query
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// rowBuilder completes, converts and buffers the new rows of an INSERT or LOAD DATA.
+type rowBuilder struct {
+	*Statement
+	schema *rowcodec.Schema
+	// defaults is compiled on first use, by column index.
+	defaults           []*scalar.Expression
+	autoIncrementIndex int
+	rows               [][]rowcodec.Value
+	// generatedRows are those of the latest takeMutations that got an AUTO_INCREMENT value.
+	generatedRows [][]rowcodec.Value
+	rowCount      int
+	reservation   *scalar.Reservation
+	result        WriteResult
+	// isBatched says that each writeRows must commit by itself in autocommit mode.
+	isBatched bool
+}
+
+func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
+	builder := &rowBuilder{
+		Statement: s, schema: schema, defaults: make([]*scalar.Expression, len(schema.Columns)),
+		autoIncrementIndex: -1, reservation: s.NewReservation("INSERT"),
+	}
+	for index, column := range schema.Columns {
+		if column.Definition.AutoIncrement {
+			builder.autoIncrementIndex = index
+		}
+	}
+	return builder
+}
+
+// resolveColumnList returns the indexes of names, or of all columns if there are none.
+func (s *scope) resolveColumnList(schema *rowcodec.Schema, names ast.Columns) []int {
+	var columnIndexes []int
+	isListed := make([]bool, len(schema.Columns))
+	for _, name := range names {
+		index := schema.FindColumn(name.String())
+		if index < 0 {
+			s.failUnknownColumn(&ast.ColName{Name: name})
+			return nil
+		}
+		if isListed[index] {
+			s.Fail(sqlerror.New(sqlerror.ColumnSpecifiedTwice, "Column '%s' specified twice", name.String()))
+		}
+		columnIndexes, isListed[index] = append(columnIndexes, index), true
+	}
+	if len(names) == 0 {
+		for index := range schema.Columns {
+			columnIndexes = append(columnIndexes, index)
+		}
+	}
+	return columnIndexes
+}
+
+// compileDefault returns the default of column, which fails when evaluated if there is none.
+func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
+	switch {
+	case column.Definition.DefaultSql != "":
+		node, err := syntax.ParseExpression(ddl.LocalizeDefault(column.Definition, s.Location))
+		if err != nil {
+			return scalar.NewFailure(err)
+		}
+		return s.newScope().compile(node)
+	case column.Nullable || column.Definition.AutoIncrement:
+		return scalar.NewNull()
+	case column.Kind == protocol.TypeKind_TYPE_ENUM:
+		return scalar.NewConstant(rowcodec.NewString(column.EnumValues[0]))
+	}
+	return scalar.NewFailure(sqlerror.New(sqlerror.NoDefault, "Field '%s' doesn't have a default value", column.Name))
+}
+
+// addRow buffers one row. values has one entry for each column; where isSet is
+// false, the column takes its default. addRow overwrites values.
+func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
+	b.rowCount++
+	for index, column := range b.schema.Columns {
+		if !isSet[index] {
+			if b.defaults[index] == nil {
+				b.defaults[index] = b.compileDefault(column)
+			}
+			if values[index], err = b.defaults[index].Evaluate(); err != nil {
+				return err
+			}
+		}
+		if index == b.autoIncrementIndex && values[index].IsNull() {
+			continue
+		}
+		if values[index], err = b.ConvertForStorage(column, values[index], b.rowCount); err != nil {
+			return err
+		}
+	}
+	b.rows, err = retainForWrite(b.reservation, b.rows, values)
+	return err
+}
+
+// takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows. The
+// result ends with one mutation for each row, after any assertions.
+func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
+	b.generatedRows = nil
+	if err := b.assignAutoIncrement(); err != nil {
+		return nil, err
+	}
+	var assertedRows [][]rowcodec.Value
+	if slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
+		assertedRows = b.generatedRows
+	}
+	b.GeneratedKeys = nil
+	for _, row := range assertedRows {
+		b.GeneratedKeys = append(b.GeneratedKeys, GeneratedKey{b.schema, b.schema.AppendKey(nil, row)})
+	}
+	// Another session may store a generated value before this commits. That row must
+	// not be taken for the duplicate to replace, update or keep.
+	if kind == kvclient.Insert {
+		assertedRows = nil
+	}
+	mutations := make([]kvclient.Mutation, len(assertedRows)+len(b.rows))
+	for index, row := range slices.Concat(assertedRows, b.rows) {
+		encoded, err := b.schema.AppendRow(nil, row)
+		if err != nil {
+			return nil, err
+		}
+		mutations[index] = kvclient.Mutation{Kind: kind, Schema: b.schema, Key: b.schema.AppendKey(nil, row), Row: encoded, Assignments: assignments}
+		if index < len(assertedRows) {
+			mutations[index].Kind, mutations[index].Assignments = protocol.MutationKind_MUTATION_ASSERT_ABSENT, nil
+		}
+	}
+	b.rows = nil
+	return mutations, nil
+}
+
+// assignAutoIncrement gives each run of rows without a value consecutive values,
+// above every explicit value before them.
+func (b *rowBuilder) assignAutoIncrement() error {
+	if b.autoIncrementIndex < 0 {
+		return nil
+	}
+	needsValue := func(row []rowcodec.Value) bool {
+		value := row[b.autoIncrementIndex]
+		return value.IsNull() || value.Uint() == 0 && !b.KeepsZeroID
+	}
+	for rows := b.rows; len(rows) > 0; {
+		runLength := 1
+		for runLength < len(rows) && needsValue(rows[runLength]) == needsValue(rows[0]) {
+			runLength++
+		}
+		process := b.observeValues
+		if needsValue(rows[0]) {
+			process = b.generateValues
+		}
+		if err := process(rows[:runLength]); err != nil {
+			return err
+		}
+		rows = rows[runLength:]
+	}
+	if len(b.rows) > 0 {
+		b.recordLastRow(b.rows[len(b.rows)-1])
+	}
+	return nil
+}
+
+func (b *rowBuilder) observeValues(rows [][]rowcodec.Value) error {
+	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, rows...)
+}
+
+func (b *rowBuilder) generateValues(rows [][]rowcodec.Value) error {
+	first, err := b.AutoIncrement.AllocateAutoIncrement(b.Context, b.schema.Table, len(rows))
+	if err != nil {
+		return err
+	}
+	if b.result.GeneratedID == 0 {
+		b.result.GeneratedID = first
+	}
+	b.generatedRows = append(b.generatedRows, rows...)
+	for offset, row := range rows {
+		if row[b.autoIncrementIndex], err = b.schema.Columns[b.autoIncrementIndex].Convert(rowcodec.NewUint(first+uint64(offset)), offset+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}

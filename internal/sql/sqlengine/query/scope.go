@@ -1,0 +1,208 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// aliasRule says how a name in the current clause may refer to the select list.
+type aliasRule uint8
+
+const (
+	aliasesHidden aliasRule = iota
+	// aliasesInSubqueries lets a subquery in the select list refer to the items before it.
+	aliasesInSubqueries
+	aliasesLast
+	aliasesFirst
+)
+
+// scope resolves the names of one query block. It implements scalar.Scope.
+type scope struct {
+	*Statement
+	parent       *scope
+	commonTables *commonTable
+	from         fromClause
+	// outerSources are the sources of enclosing blocks that this block reads.
+	outerSources []*scalar.Source
+
+	// clause names the clause being compiled, for error messages.
+	clause     string
+	selectList []scalar.Field
+	aliasRule  aliasRule
+	// grouping is set once the clauses that run before grouping are compiled.
+	grouping        *grouping
+	windows         *windowStage
+	insideAggregate bool
+	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
+	inserted *table
+	// insertTarget is set while the VALUES of an INSERT are compiled.
+	insertTarget *rowcodec.Schema
+	// insertSource is the query whose tables ON DUPLICATE KEY UPDATE may refer to, or nil.
+	insertSource *insertSource
+	// output is set once a block that is a plain SELECT is compiled.
+	output *output
+	// isOutermost says that the rows of this block are those of FOUND_ROWS().
+	isOutermost bool
+}
+
+func (s *Statement) newScope() *scope {
+	return &scope{Statement: s, clause: "field list"}
+}
+
+func (s *scope) newChild() *scope {
+	child := s.newScope()
+	child.parent, child.commonTables = s, s.commonTables
+	return child
+}
+
+func (s *scope) getCompiler() scalar.Compiler {
+	return scalar.Compiler{Environment: s.Environment, Scope: s}
+}
+
+func (s *scope) compile(node ast.Expr) *scalar.Expression {
+	return s.getCompiler().Compile(node)
+}
+
+func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Expression {
+	s.clause = clause
+	return scalar.SplitConjunction(s.getCompiler().CompileCondition(node))
+}
+
+func (s *scope) compileWhere(where *ast.Where) {
+	if where != nil {
+		s.from.group.conditions = append(s.from.group.conditions, s.compileCondition(where.Expr, "where clause")...)
+	}
+}
+
+// ResolveColumn searches this block, then the enclosing ones.
+func (s *scope) ResolveColumn(name *ast.ColName) *scalar.Expression {
+	for owner := s; owner != nil; owner = owner.parent {
+		if found := owner.findName(name, owner != s); found != nil {
+			return s.importFrom(owner, found)
+		}
+	}
+	if s.insertTarget != nil && s.insertTarget.FindColumn(name.Name.String()) >= 0 {
+		return s.Fail(syntax.NewUnsupportedError("a reference to column '%s' in VALUES", name.Name.String()))
+	}
+	return s.failUnknownColumn(name)
+}
+
+// importFrom records that this block, and those between it and owner, depend on an expression of owner.
+func (s *scope) importFrom(owner *scope, imported *scalar.Expression) *scalar.Expression {
+	for inner := s; inner != owner; inner = inner.parent {
+		inner.outerSources = scalar.MergeSources(inner.outerSources, imported.Sources)
+	}
+	return imported
+}
+
+func (s *scope) failUnknownColumn(name *ast.ColName) *scalar.Expression {
+	text := name.Name.String()
+	if !name.Qualifier.IsEmpty() {
+		text = name.Qualifier.Name.String() + "." + text
+	}
+	return s.Fail(sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", text, s.clause))
+}
+
+// findName returns nil if this block has no such column or select item.
+func (s *scope) findName(name *ast.ColName, isFromSubquery bool) *scalar.Expression {
+	rule, columns := s.aliasRule, s.findColumns(name)
+	if s.insideAggregate && rule != aliasesFirst || rule == aliasesInSubqueries && !isFromSubquery {
+		rule = aliasesHidden
+	}
+	if s.insertSource != nil {
+		columns = append(columns, s.insertSource.carryColumns(name)...)
+	}
+	switch {
+	case rule == aliasesFirst && !s.insideAggregate && !isFromSubquery:
+		return s.findHavingName(name, columns)
+	case len(columns) > 1:
+		return s.failAmbiguousColumn(name.Name.String())
+	case len(columns) == 1:
+		s.retainColumn(columns[0])
+		return columns[0]
+	case rule == aliasesHidden:
+		return nil
+	}
+	index := s.findSelectItem(name)
+	if index < 0 {
+		return nil
+	}
+	item := s.selectList[index].Expression
+	if (isFromSubquery && rule != aliasesFirst || s.insideAggregate) && s.isComputedFromGroups(item) {
+		return s.Fail(sqlerror.New(sqlerror.IllegalReference,
+			"Reference '%s' not supported (reference to group function)", name.Name.String()))
+	}
+	return item
+}
+
+func (s *scope) failAmbiguousColumn(name string) *scalar.Expression {
+	return s.Fail(sqlerror.New(sqlerror.AmbiguousColumn, "Column '%s' in %s is ambiguous", name, s.clause))
+}
+
+func (s *scope) findColumns(name *ast.ColName) []*scalar.Expression {
+	fields := s.from.fields
+	if !name.Qualifier.IsEmpty() {
+		fields = s.from.listQualifiedFields(name.Qualifier)
+	}
+	var columns []*scalar.Expression
+	for _, field := range fields {
+		if strings.EqualFold(field.Name, name.Name.String()) {
+			columns = append(columns, field.Expression)
+		}
+	}
+	return columns
+}
+
+// retainColumn notes that column is read after rows are grouped or buffered.
+func (s *scope) retainColumn(column *scalar.Expression) {
+	if s.grouping != nil && !s.insideAggregate && !slices.Contains(s.grouping.retained, column) {
+		s.grouping.retained = append(s.grouping.retained, column)
+	}
+}
+
+// ResolveInserted resolves VALUES(name).
+func (s *scope) ResolveInserted(name *ast.ColName) *scalar.Expression {
+	if s.inserted == nil {
+		return scalar.NewNull()
+	}
+	if index := findField(s.inserted.fields, name.Name.String()); index >= 0 {
+		return s.inserted.fields[index].Expression
+	}
+	return s.failUnknownColumn(name)
+}
+
+// CompileSubquery compiles a query that may read the current rows of this block.
+func (s *scope) CompileSubquery(node ast.SelectStatement) *scalar.Relation {
+	return s.newChild().compileQuery(node)
+}
+
+// compileSibling compiles a derived table or an operand of a set operation. It
+// sees the enclosing blocks but not the tables of this one.
+func (s *scope) compileSibling(node ast.SelectStatement, commonTables *commonTable) *scalar.Relation {
+	sibling := s.newScope()
+	sibling.parent, sibling.commonTables = s.parent, commonTables
+	relation := sibling.compileQuery(node)
+	s.outerSources = scalar.MergeSources(s.outerSources, relation.OuterSources)
+	return relation
+}
+
+func findField(fields []scalar.Field, name string) int {
+	return slices.IndexFunc(fields, func(field scalar.Field) bool { return strings.EqualFold(field.Name, name) })
+}
+
+// ContainsSubquery reports whether node has a subquery at any depth.
+func ContainsSubquery(node ast.SQLNode) (isFound bool) {
+	_ = ast.Walk(func(child ast.SQLNode) (bool, error) {
+		_, isSubquery := child.(*ast.Subquery)
+		isFound = isFound || isSubquery
+		return !isFound, nil
+	}, node)
+	return isFound
+}

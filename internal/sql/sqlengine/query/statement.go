@@ -1,0 +1,171 @@
+// Package query plans and runs SELECT, INSERT, UPDATE and DELETE.
+//
+// A statement is compiled for one execution, with its parameters as constants.
+// Rows flow through callbacks: each table in FROM owns a scalar.Source that
+// holds its current row, and expressions read from there. A row passed to a
+// callback is valid only during the call.
+//
+// Invariant: key ranges only narrow a scan. Every condition is also evaluated,
+// at the stores or here, so a result never depends on the access path.
+//
+// Compilation records its first error in the scalar.Environment and continues
+// with placeholders. See journal/sql-engine.md.
+package query
+
+import (
+	"context"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// Tables resolves table names for one session and checks its privileges.
+type Tables interface {
+	// ResolveTable returns a stored table.
+	ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error)
+	// ResolveSystemTable returns nil, nil unless name is in a system database.
+	ResolveSystemTable(name ast.TableName) (*scalar.Relation, error)
+}
+
+// AutoIncrement generates AUTO_INCREMENT values.
+type AutoIncrement interface {
+	AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error)
+	ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Schema, columnIndex int, rows ...[]rowcodec.Value) error
+}
+
+// RevokedError says that observing a value has changed the table's version, and
+// nothing else of its definition.
+type RevokedError struct{ Schema *rowcodec.Schema }
+
+func (e *RevokedError) Error() string {
+	return "the AUTO_INCREMENT blocks of table '" + e.Schema.Table.Name + "' were revoked"
+}
+
+// Unwrap makes the statement start again with the new version.
+func (e *RevokedError) Unwrap() error { return kvclient.ErrStaleSchema }
+
+// GeneratedKey is a primary key that contains a generated AUTO_INCREMENT value.
+type GeneratedKey struct {
+	Schema *rowcodec.Schema
+	Key    []byte
+}
+
+// Statement is the state of one execution of one statement.
+type Statement struct {
+	*scalar.Environment
+	Tables        Tables
+	AutoIncrement AutoIncrement
+	Client        *kvclient.Client
+	// Transaction is nil only for a query whose reads are not validated.
+	Transaction *kvclient.Transaction
+	// QueryText, if set for a SELECT, limits validation to the columns that it can read.
+	QueryText string
+	// IsAutocommit lets a write that reads nothing bypass Transaction.
+	IsAutocommit bool
+	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.
+	KeepsZeroID bool
+	// MaxRecursionDepth limits the iterations of a recursive common table.
+	MaxRecursionDepth int
+	// IsPreparing means that the parameters are placeholders and nothing will run.
+	IsPreparing bool
+
+	// IsLocking is set by compilation for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
+	IsLocking, IsForUpdate bool
+	// FoundRowCount includes the rows before an OFFSET, and with SQL_CALC_FOUND_ROWS those after the LIMIT.
+	FoundRowCount int64
+	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
+	GeneratedKeys []GeneratedKey
+
+	storedTables        []*table
+	commonTableUseCount int
+	// firstSelect is the only block that may have SQL_CALC_FOUND_ROWS.
+	firstSelect *ast.Select
+}
+
+// WriteResult describes a finished INSERT, UPDATE or DELETE.
+type WriteResult struct {
+	kvclient.Result
+	// GeneratedID is the first AUTO_INCREMENT value generated, or zero.
+	GeneratedID uint64
+	// InsertID is GeneratedID, or else the last explicit AUTO_INCREMENT value.
+	InsertID uint64
+	Info     string
+}
+
+// Write runs a compiled INSERT, UPDATE or DELETE.
+type Write func() (WriteResult, error)
+
+// CompileSelect compiles a query.
+func (s *Statement) CompileSelect(node ast.SelectStatement) (*scalar.Relation, error) {
+	block := s.newScope()
+	block.isOutermost, s.firstSelect = true, getFirstSelect(node)
+	relation := block.compileQuery(node)
+	return relation, s.Err()
+}
+
+// CompileWrite compiles an *ast.Insert, *ast.Update or *ast.Delete.
+func (s *Statement) CompileWrite(node ast.Statement) (Write, error) {
+	s.IsWrite = true
+	var write Write
+	switch node := node.(type) {
+	case *ast.Insert:
+		write = s.newScope().compileInsert(node)
+	case *ast.Update:
+		write = s.newScope().compileUpdate(node)
+	case *ast.Delete:
+		write = s.newScope().compileDelete(node)
+	}
+	return write, s.Err()
+}
+
+// Evaluate computes an expression that is outside any query.
+func (s *Statement) Evaluate(node ast.Expr) (rowcodec.Value, error) {
+	compiled := s.newScope().compile(node)
+	if err := s.Err(); err != nil {
+		return rowcodec.Value{}, err
+	}
+	return compiled.GetUnrounded().Evaluate()
+}
+
+// FilterRelation returns the rows of relation for which condition is true.
+func (s *Statement) FilterRelation(relation *scalar.Relation, condition ast.Expr) (*scalar.Relation, error) {
+	block, filtered := s.newScope(), s.newDerivedTable("", relation)
+	block.from = newSingleTableClause(filtered)
+	conditions := block.compileCondition(condition, "where clause")
+	return &scalar.Relation{Fields: relation.Fields, Run: func(emit rowCallback) error {
+		return filtered.readRows(conditions, false, func() error { return emit(filtered.source.Row) })
+	}}, s.Err()
+}
+
+// ReadsStoredTables reports whether the compiled statement reads from the stores.
+func (s *Statement) ReadsStoredTables() bool { return len(s.storedTables) > 0 }
+
+// retainForWrite appends a copy of row to rows. It refuses early a number of rows
+// that no transaction could hold.
+func retainForWrite(reservation *scalar.Reservation, rows [][]rowcodec.Value, row []rowcodec.Value) ([][]rowcodec.Value, error) {
+	const encodedBytesPerValue = 16
+	if len(rows) == kvclient.MaxScannedKeys {
+		return nil, sqlerror.New(sqlerror.TransactionTooLarge, "statement writes more than %d rows; not applied, use smaller statements", len(rows))
+	}
+	retained, err := reservation.RetainRow(row, encodedBytesPerValue*len(row))
+	return append(rows, retained), err
+}
+
+// mutateBlindly applies mutations that do not depend on a read. In autocommit
+// mode the stores evaluate them, so concurrent statements do not conflict.
+func (s *Statement) mutateBlindly(mutations []kvclient.Mutation) (kvclient.Result, error) {
+	switch {
+	case len(mutations) == 0:
+		return kvclient.Result{}, nil
+	case s.IsAutocommit:
+		return s.Client.Mutate(s.Context, mutations...)
+	default:
+		return s.Transaction.Mutate(s.Context, mutations...)
+	}
+}

@@ -1,0 +1,214 @@
+package query
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+const (
+	// After this many key lookups, a join tries once to cache the whole inner
+	// table, and keeps looking up if that needs more than maxOptionalCacheBytes.
+	lookupsBeforeCaching  = 1000
+	maxOptionalCacheBytes = 64 << 20
+)
+
+var errCacheTooLarge = errors.New("table exceeds the optional join cache")
+
+// table produces the rows of one stored or derived table in a FROM clause.
+type table struct {
+	*Statement
+	source *scalar.Source
+	fields []scalar.Field
+	// Exactly one of schema and relation is set.
+	schema   *rowcodec.Schema
+	relation *scalar.Relation
+
+	// localConditions read only this table; joinConditions also read others.
+	localConditions, joinConditions []*scalar.Expression
+	// isLookup says that joinConditions narrow the keys to read.
+	isLookup   bool
+	isRepeated bool
+
+	// order and limit are hints from the query block. The limit applies only
+	// if the rows come in that order. Zero means no limit.
+	order []sortKey
+	limit int
+	// isOrdered says that the current run produces rows in order.
+	isOrdered bool
+
+	readOptions      kvclient.ReadOptions
+	hasUnusedColumns bool // readOptions.UnusedColumns is computed.
+
+	runCount int
+	cache    *rowCache
+	// prefetched, if set, holds the rows of the next run.
+	prefetched *prefetchedRows
+
+	reservedAlternativeCount int
+}
+
+// rowCache holds the rows that satisfy a table's local conditions, hashed by
+// the table's side of the equalities among its join conditions.
+type rowCache struct {
+	rowsByKey map[string][][]rowcodec.Value
+	keys      []hashKey
+}
+
+type hashKey struct {
+	own, other *scalar.Expression
+	hashType   scalar.Type
+}
+
+func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table {
+	stored := &table{Statement: s, schema: schema, source: scalar.NewSource(alias, len(schema.Columns))}
+	stored.fields = make([]scalar.Field, len(schema.Columns))
+	for index, column := range schema.Columns {
+		stored.fields[index] = scalar.Field{Name: column.Name, Expression: s.NewStoredColumn(stored.source, schema, index)}
+	}
+	return stored
+}
+
+func (s *Statement) newDerivedTable(alias string, relation *scalar.Relation) *table {
+	derived := &table{Statement: s, relation: relation, source: scalar.NewSource(alias, len(relation.Fields))}
+	for index, field := range relation.Fields {
+		column := relation.NewDerivedColumn(derived.source, index)
+		derived.fields = append(derived.fields, scalar.Field{Name: field.Name, Expression: column})
+	}
+	return derived
+}
+
+func (t *table) setConditions(conditions []*scalar.Expression, isRepeated bool) {
+	for _, condition := range conditions {
+		if condition.ReadsOnly(t.source) {
+			t.localConditions = append(t.localConditions, condition)
+		} else {
+			t.joinConditions = append(t.joinConditions, condition)
+		}
+	}
+	t.isRepeated = isRepeated
+	t.isLookup = len(t.joinConditions) > 0 && t.scoreKeyAccess(conditions) > t.scoreKeyAccess(t.localConditions)
+}
+
+// run sets the source's row to each row that satisfies the conditions and calls emit.
+func (t *table) run(emit func() error) error {
+	t.runCount++
+	t.isOrdered = false
+	if t.cache == nil {
+		if err := t.considerCaching(); err != nil {
+			return err
+		}
+	}
+	if prefetched := t.prefetched; prefetched != nil {
+		t.prefetched = nil
+		return consumeRows(prefetched.rows, t.newConsumer(prefetched.conditions, emit))
+	}
+	if t.cache == nil {
+		return t.readRows(slices.Concat(t.localConditions, t.joinConditions), true, emit)
+	}
+	if err := t.CheckInterrupt(); err != nil {
+		return err
+	}
+	key, isNull, err := t.cache.encodeKey(false)
+	if err != nil || isNull {
+		return err
+	}
+	emit = filterRows(t.joinConditions, emit)
+	for _, row := range t.cache.rowsByKey[string(key)] {
+		t.source.Row = row
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *table) considerCaching() error {
+	switch {
+	case t.relation != nil && len(t.relation.OuterSources) > 0:
+	case t.isLookup && t.runCount == lookupsBeforeCaching:
+		if err := t.fillCache(maxOptionalCacheBytes); !errors.Is(err, errCacheTooLarge) {
+			return err
+		}
+	case !t.isLookup && (t.isRepeated || t.runCount > 1):
+		return t.fillCache(0)
+	}
+	return nil
+}
+
+// fillCache fails with errCacheTooLarge above maxBytes, unless that is zero.
+func (t *table) fillCache(maxBytes int) error {
+	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, keys: t.findHashKeys()}
+	reservation := t.NewReservation("join")
+	err := t.readRows(t.localConditions, false, func() error {
+		key, isNull, err := cache.encodeKey(true)
+		if err != nil || isNull {
+			return err
+		}
+		row, err := reservation.RetainRow(t.source.Row, len(key))
+		cache.rowsByKey[string(key)] = append(cache.rowsByKey[string(key)], row)
+		if maxBytes > 0 && (err != nil || reservation.GetByteCount() > maxBytes) {
+			return errCacheTooLarge
+		}
+		return err
+	})
+	if err != nil {
+		reservation.Release()
+		return err
+	}
+	t.cache = cache
+	return nil
+}
+
+func (t *table) findHashKeys() []hashKey {
+	var keys []hashKey
+	for _, condition := range t.joinConditions {
+		if condition.Operator != expression.Equal {
+			continue
+		}
+		own, other := condition.Operands[0], condition.Operands[1]
+		if !own.ReadsOnly(t.source) {
+			own, other = other, own
+		}
+		if hashType, ok := scalar.GetHashType(own.Type, other.Type); ok && own.ReadsOnly(t.source) && other.IsIndependentOf(t.source) {
+			keys = append(keys, hashKey{own, other, hashType})
+		}
+	}
+	return keys
+}
+
+// encodeKey evaluates the table's own side of the equalities, or the other side.
+func (c *rowCache) encodeKey(isOwnSide bool) (key []byte, isNull bool, err error) {
+	for _, part := range c.keys {
+		side := part.other
+		if isOwnSide {
+			side = part.own
+		}
+		value, err := side.Evaluate()
+		if err != nil || value.IsNull() {
+			return nil, true, err
+		}
+		key = part.hashType.AppendHashKey(key, value)
+	}
+	return key, false, nil
+}
+
+func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit func() error) error {
+	if t.schema != nil {
+		path, err := t.planAccess(conditions, usesHints)
+		if err != nil {
+			return err
+		}
+		t.isOrdered = path.isOrdered
+		return t.readStoredRows(path, emit)
+	}
+	emit = filterRows(conditions, emit)
+	return t.relation.Run(func(row []rowcodec.Value) error {
+		t.source.Row = row
+		return emit()
+	})
+}

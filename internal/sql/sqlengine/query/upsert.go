@@ -1,0 +1,214 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// upsert is a compiled ON DUPLICATE KEY UPDATE clause.
+type upsert struct {
+	*target
+	inserted *table
+	// selected is nil unless the assignments refer to the tables of INSERT ... SELECT.
+	selected *insertSource
+}
+
+func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema, values *ast.AliasedValues) *upsert {
+	existing := s.newStoredTable(node.Table.Name.String(), schema)
+	s.from = newSingleTableClause(existing)
+	s.inserted = s.newStoredTable("", schema)
+	if values != nil && !values.As.IsEmpty() {
+		if len(values.Columns) > 0 {
+			s.Fail(syntax.NewUnsupportedError(
+				"column aliases for the inserted row; write %s.column", values.As.String()))
+		}
+		s.inserted.source.Alias = values.As.String()
+		s.from.tables = append(s.from.tables, s.inserted)
+	}
+	targets := s.compileAssignments(ast.AssignmentExprs(node.OnDup), []*table{existing})
+	if s.Err() != nil {
+		return nil
+	}
+	if slices.ContainsFunc(targets[0].assignments, func(current assignment) bool {
+		return slices.Contains(current.value.Sources, existing.source)
+	}) {
+		// An error message, or the count of affected rows, would reveal the value.
+		if _, err := s.Tables.ResolveTable(node.Table, accounts.PrivilegeSelect); err != nil {
+			s.Fail(err)
+		}
+	}
+	compiled := &upsert{target: targets[0], inserted: s.inserted}
+	if s.insertSource != nil && s.insertSource.block.output.carriedCount > 0 {
+		compiled.selected = s.insertSource
+	}
+	return compiled
+}
+
+// compileForStores returns nil if the stores cannot evaluate the assignments.
+func (u *upsert) compileForStores() []byte {
+	if len(u.storedTables) > 0 || u.selected != nil {
+		return nil
+	}
+	return u.compileStoreAssignments(u.inserted.source)
+}
+
+// applyRows applies the rows in the statement's transaction. The stores' code for the assignments,
+// which may be nil, covers all rows but the last, whose id only the router can learn.
+func (u *upsert) applyRows(builder *rowBuilder, assignments []byte) (total kvclient.Result, err error) {
+	rows := builder.rows
+	mutations, err := builder.takeMutations(kvclient.Upsert, assignments)
+	if err != nil || len(rows) == 0 {
+		return total, err
+	}
+	if len(rows) == 1 && assignments != nil && u.IsAutocommit && !u.assigns(builder.autoIncrementIndex) {
+		if total, isApplied, err := u.applyAtStores(builder, rows[0], mutations); err != nil || isApplied {
+			return total, err
+		}
+	}
+	assertionCount, batchRowCount := len(mutations)-len(rows), 0
+	if assignments != nil {
+		batchRowCount = len(rows) - 1
+	}
+	if total, err = u.Transaction.Mutate(u.Context, mutations[:assertionCount+batchRowCount]...); err != nil {
+		return total, err
+	}
+	for index := batchRowCount; index < len(rows); index++ {
+		if u.selected != nil {
+			u.selected.carried.Row = u.selected.rows[index]
+		}
+		stored := rows[index]
+		counts, err := u.Transaction.Mutate(u.Context, toInsertIgnore(mutations[assertionCount+index]))
+		if err == nil && counts.AffectedRows == 0 {
+			counts, stored, err = u.updateDuplicate(rows[index], index+1)
+		}
+		if err != nil {
+			return total, err
+		}
+		total.Add(counts)
+		builder.recordLastRow(stored)
+	}
+	return total, builder.findFirstInsertedID()
+}
+
+func toInsertIgnore(mutation kvclient.Mutation) kvclient.Mutation {
+	mutation.Kind, mutation.Assignments = kvclient.InsertIgnore, nil
+	return mutation
+}
+
+func (t *target) assigns(columnIndex int) bool {
+	return slices.ContainsFunc(t.assignments, func(a assignment) bool { return a.columnIndex == columnIndex })
+}
+
+// applyAtStores upserts one row with a read for the duplicate's id and a write that the stores
+// evaluate, so that concurrent upserts of a hot row do not conflict. isApplied is false if the
+// duplicate appeared or disappeared in between. mutations ends with the one of row.
+func (u *upsert) applyAtStores(
+	builder *rowBuilder, row []rowcodec.Value, mutations []kvclient.Mutation,
+) (counts kvclient.Result, isApplied bool, err error) {
+	transaction := u.Transaction
+	u.Transaction = nil
+	existing, index, err := u.findDuplicate(row)
+	if u.Transaction = transaction; err != nil {
+		return counts, false, err
+	}
+	if last := len(mutations) - 1; existing == nil {
+		counts, err = u.mutateBlindly(append(mutations[:last:last], toInsertIgnore(mutations[last])))
+		return counts, counts.AffectedRows > 0, err
+	}
+	var conditions []*expression.Node
+	for _, columnIndex := range append([]int{builder.autoIncrementIndex}, index.Columns...) {
+		column, value := expression.NewColumn(columnIndex), expression.NewConstant(existing[columnIndex])
+		conditions = append(conditions, expression.NewCall(expression.Equal, column, value))
+	}
+	update := kvclient.Mutation{Kind: kvclient.Update, Schema: u.schema, Key: u.schema.AppendKey(nil, existing)}
+	u.inserted.source.Row = row
+	update.Filter, err = expression.CompileFilter(nil, u.schema, expression.NewCall(expression.And, conditions...), nil)
+	if update.Assignments = u.compileStoreAssignments(nil); update.Assignments == nil || err != nil {
+		return counts, false, nil //nolint:nilerr // The transaction evaluates what the stores cannot.
+	}
+	if counts, err = u.mutateBlindly([]kvclient.Mutation{update}); err != nil || counts.FoundRows == 0 {
+		return counts, false, err
+	}
+	builder.result.GeneratedID = 0
+	builder.recordLastRow(existing)
+	return kvclient.Result{AffectedRows: 2 * counts.AffectedRows, FoundRows: 1 + counts.AffectedRows}, true, nil
+}
+
+// findDuplicate returns the first stored row that has a unique key of row, or nil.
+func (u *upsert) findDuplicate(row []rowcodec.Value) (existing []rowcodec.Value, _ *rowcodec.Index, err error) {
+	for _, index := range listUniqueIndexes(u.schema) {
+		var key alternative
+		for _, columnIndex := range index.Columns {
+			if point := (rowcodec.Bound{Value: row[columnIndex], Inclusive: true}); !point.Value.IsNull() {
+				key = append(key, constraint{columnIndex, point, point})
+			}
+		}
+		if len(key) < len(index.Columns) {
+			continue
+		}
+		err := u.readStoredRows(u.buildPath(index, []alternative{key}), func() error {
+			existing = slices.Clone(u.source.Row)
+			return nil
+		})
+		if err != nil || existing != nil {
+			return existing, index, err
+		}
+	}
+	return nil, nil, nil
+}
+
+// updateDuplicate also returns the row as it is afterwards.
+func (u *upsert) updateDuplicate(row []rowcodec.Value, rowNumber int) (kvclient.Result, []rowcodec.Value, error) {
+	existing, _, err := u.findDuplicate(row)
+	if err == nil && existing == nil {
+		err = sqlerror.New(sqlerror.Retryable,
+			"the duplicate row in table '%s' changed concurrently; not applied, retry", u.schema.Table.Name)
+	}
+	if err != nil {
+		return kvclient.Result{}, nil, err
+	}
+	u.inserted.source.Row = row
+	mutations, err := u.appendUpdate(nil, existing, rowNumber)
+	if err != nil || len(mutations) == 0 {
+		return kvclient.Result{FoundRows: 1}, existing, err
+	}
+	updated, err := u.schema.DecodeRow(nil, mutations[len(mutations)-1].Row)
+	return kvclient.Result{AffectedRows: 2, FoundRows: 2}, updated, cmp.Or(err, u.applyChanges(mutations))
+}
+
+// insertSource is the query of INSERT ... SELECT. It carries the columns of its tables that
+// ON DUPLICATE KEY UPDATE refers to along with each selected row.
+type insertSource struct {
+	block *scope
+	// carried holds the columns for the row that is being applied, and rows those of all rows.
+	carried *scalar.Source
+	rows    [][]rowcodec.Value
+}
+
+func (i *insertSource) carryColumns(name *ast.ColName) (references []*scalar.Expression) {
+	for _, column := range i.block.findColumns(name) {
+		i.block.retainColumn(column)
+		output := i.block.output
+		references = append(references, scalar.NewColumn(i.carried, output.carriedCount, column.GetDerivedType()))
+		output.projections = append(output.projections, column)
+		output.carriedCount++
+	}
+	return references
+}
+
+func (i *insertSource) saveRow(carried []rowcodec.Value, reservation *scalar.Reservation) (err error) {
+	if len(carried) > 0 {
+		i.rows, err = retainForWrite(reservation, i.rows, carried)
+	}
+	return err
+}

@@ -1,0 +1,207 @@
+package query
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// windowStage computes the window functions of one query block. It supports
+// ranks, LAG, LEAD and aggregates whose frame starts at the first row.
+type windowStage struct {
+	scope       *scope
+	definitions ast.Window
+	functions   []*windowFunction
+	results     *scalar.Source
+	// A buffered row holds these keys, the retained columns, the aggregates'
+	// results and the window functions' results.
+	keys []*scalar.Expression
+}
+
+type windowFunction struct {
+	name             string
+	partition, order []sortKey
+	// countsPeers is false for a ROWS frame, which ends at the current row.
+	countsPeers bool
+	aggregate   *scalar.Aggregate
+	// The arguments of LAG and LEAD. offset is negative for LAG.
+	value, fallback *scalar.Expression
+	offset          int
+	resultType      scalar.Type
+}
+
+func newWindowStage(s *scope, definitions ast.Window) *windowStage {
+	return &windowStage{scope: s, definitions: definitions, results: scalar.NewSource("", 0)}
+}
+
+// CompileWindowFunction registers a window function and returns a reference to its result.
+func (s *scope) CompileWindowFunction(node *ast.FuncExpr) *scalar.Expression {
+	w := s.windows
+	if w == nil || s.insideAggregate || s.clause == "having clause" {
+		return s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use the window function '%s' in this context", node.Name.String()))
+	}
+	function := &windowFunction{name: node.Name.Lowered(), countsPeers: true, resultType: scalar.Type{Kind: rowcodec.KindInt}}
+	s.windows = nil
+	w.compileDefinition(function, (*ast.WindowDef)(node.Over), 0)
+	w.compileArguments(function, node)
+	s.windows = w
+	w.functions = append(w.functions, function)
+	w.results.Row = append(w.results.Row, rowcodec.Value{})
+	return scalar.NewColumn(w.results, len(w.functions)-1, function.resultType)
+}
+
+func (w *windowStage) compileDefinition(function *windowFunction, definition *ast.WindowDef, depth int) {
+	s := w.scope
+	if !definition.NameRef.IsEmpty() {
+		index := slices.IndexFunc(w.definitions, func(named *ast.WindowDef) bool { return named.Name.Equal(definition.NameRef) })
+		if index < 0 || depth > len(w.definitions) {
+			s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "Window name '%s' is not defined", definition.NameRef.String()))
+			return
+		}
+		w.compileDefinition(function, w.definitions[index], depth+1)
+	}
+	addKey := func(node ast.Expr, isDescending bool) sortKey {
+		w.keys = append(w.keys, s.compile(node))
+		return sortKey{w.keys[len(w.keys)-1], len(w.keys) - 1, isDescending}
+	}
+	for _, node := range definition.PartitionBy {
+		function.partition = append(function.partition, addKey(node, false))
+	}
+	for _, item := range definition.OrderBy {
+		function.order = append(function.order, addKey(item.Expr, item.Direction == ast.DescScr))
+	}
+	if frame := definition.Frame; frame != nil {
+		if extent := frame.Extent; extent.Start.Type != ast.UnboundedPreceding || extent.End != nil && extent.End.Type != ast.CurrentRow {
+			s.Fail(syntax.NewUnsupportedError("window frames other than UNBOUNDED PRECEDING to CURRENT ROW"))
+		}
+		function.countsPeers = frame.Unit == ast.RangeUnit
+	}
+}
+
+func (w *windowStage) compileArguments(function *windowFunction, node *ast.FuncExpr) {
+	s := w.scope
+	switch function.name {
+	case "row_number", "rank", "dense_rank":
+	case "lag", "lead":
+		arguments := s.getCompiler().CompileArguments(node, 1, 3)
+		function.value, function.fallback, function.offset = arguments[0], scalar.NewNull(), 1
+		if len(arguments) > 1 {
+			function.offset = s.compileRowCount(node.Exprs[1].(*ast.AliasedExpr).Expr, 1)
+		}
+		if len(arguments) > 2 {
+			function.fallback = arguments[2]
+		}
+		if function.name == "lag" {
+			function.offset = -function.offset
+		}
+		function.resultType = scalar.MergeTypes(function.value.Type, function.fallback.Type)
+	default:
+		function.aggregate = s.getCompiler().NewAggregate(node)
+		function.resultType = function.aggregate.Type
+	}
+}
+
+func (w *windowStage) run(runInput func(emit func() error) error, emit func() error) error {
+	g := w.scope.grouping
+	reservation := w.scope.NewReservation("window function")
+	defer reservation.Release()
+	aggregateStart := len(w.keys) + len(g.retained)
+	resultStart := aggregateStart + len(g.aggregates)
+	var rows [][]rowcodec.Value
+	values := make([]rowcodec.Value, resultStart+len(w.functions))
+	err := runInput(func() error {
+		if err := scalar.EvaluateAll(w.keys, values); err != nil {
+			return err
+		}
+		saveColumns(g.retained, values[len(w.keys):])
+		copy(values[aggregateStart:], g.results.Row)
+		row, err := reservation.RetainRow(values, 0)
+		rows = append(rows, row)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	g.detachSources()
+	restoreRow := func(row []rowcodec.Value) {
+		restoreColumns(g.retained, row[len(w.keys):])
+		copy(g.results.Row, row[aggregateStart:])
+		copy(w.results.Row, row[resultStart:])
+	}
+	for index, function := range w.functions {
+		keys := slices.Concat(function.partition, function.order)
+		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(keys, left, right) })
+		for rest := rows; len(rest) > 0; {
+			partition := rest[:countEqualRows(function.partition, rest)]
+			if err := function.computePartition(partition, resultStart+index, restoreRow, reservation); err != nil {
+				return err
+			}
+			rest = rest[len(partition):]
+		}
+	}
+	for _, row := range rows {
+		restoreRow(row)
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countEqualRows returns the number of leading rows that are equal in keys.
+func countEqualRows(keys []sortKey, rows [][]rowcodec.Value) int {
+	count := 1
+	for count < len(rows) && compareRows(keys, rows[0], rows[count]) == 0 {
+		count++
+	}
+	return count
+}
+
+// computePartition stores the function's value at position of each sorted row.
+func (f *windowFunction) computePartition(rows [][]rowcodec.Value, position int, restoreRow func([]rowcodec.Value), reservation *scalar.Reservation) (err error) {
+	var accumulator scalar.Accumulator
+	if f.aggregate != nil {
+		accumulator = f.aggregate.NewAccumulator(reservation)
+	}
+	for start, denseRank := 0, int64(1); start < len(rows); denseRank++ {
+		peers := rows[start : start+1]
+		if f.name == "rank" || f.name == "dense_rank" || f.aggregate != nil && f.countsPeers {
+			peers = rows[start : start+countEqualRows(f.order, rows[start:])]
+		}
+		result := rowcodec.NewInt(int64(start + 1))
+		switch {
+		case f.name == "dense_rank":
+			result = rowcodec.NewInt(denseRank)
+		case f.value != nil:
+			operand, index := f.value, start+f.offset
+			if index < 0 || index >= len(rows) {
+				operand, index = f.fallback, start
+			}
+			restoreRow(rows[index])
+			if result, err = operand.Evaluate(); err == nil {
+				result, err = f.resultType.Cast(result)
+			}
+		case accumulator != nil:
+			for _, row := range peers {
+				restoreRow(row)
+				if err := accumulator.AddRow(); err != nil {
+					return err
+				}
+			}
+			result, err = accumulator.GetResult()
+		}
+		if err != nil {
+			return err
+		}
+		for _, row := range peers {
+			row[position] = result
+		}
+		start += len(peers)
+	}
+	return nil
+}

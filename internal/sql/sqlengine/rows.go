@@ -1,0 +1,264 @@
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+var errServerFile = sqlerror.New(sqlerror.OptionPreventsStatement, "SQL has no access to the router's files; use LOAD DATA LOCAL INFILE, or write the result on the client")
+
+func (x *execution) runSelect(node ast.SelectStatement) (err error) {
+	into := node.GetInto()
+	if into != nil && len(into.Variables) == 0 {
+		return errServerFile
+	}
+	x.applySelectLimit(node)
+	if timeout := cmp.Or(x.parsed.Timeout, x.GetQueryTimeout()); timeout > 0 {
+		unlimited := x.ctx
+		var cancel context.CancelFunc
+		x.ctx, cancel = context.WithTimeout(unlimited, timeout)
+		defer func() {
+			if err != nil && x.ctx.Err() != nil {
+				err = x.ctx.Err()
+			}
+			cancel()
+			x.ctx = unlimited
+		}()
+	}
+	statement := x.newStatement()
+	statement.QueryText = x.parsed.Text
+	relation, err := statement.CompileSelect(node)
+	if err != nil {
+		return err
+	}
+	return x.runQuery(node, statement, relation, func(statement *query.Statement, result *scalar.Relation) error {
+		if into != nil {
+			err := x.selectInto(result, into.Variables)
+			if err == nil && x.result.AffectedRows == 0 {
+				x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.NoData, "No data - zero rows selected"))
+			}
+			x.foundRows = max(int64(x.result.AffectedRows), statement.FoundRowCount)
+			return err
+		}
+		err := x.sendRelation(result)
+		x.foundRowCount = max(x.foundRowCount, statement.FoundRowCount)
+		return err
+	})
+}
+
+// readSerializably runs a locking read outside a transaction. It holds the rows
+// until they are validated, and reads them again after a conflict.
+func (x *execution) readSerializably(node ast.SelectStatement) (statement *query.Statement, result *scalar.Relation, err error) {
+	err = x.engine.kv.RunTransaction(x.ctx, func(transaction *kvclient.Transaction) error {
+		x.discardAttempt()
+		statement = x.newStatement()
+		statement.Transaction = transaction
+		relation, err := statement.CompileSelect(node)
+		if err != nil {
+			return err
+		}
+		var rows [][]rowcodec.Value
+		result = &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error { return scalar.EmitRows(rows, emit) }}
+		reservation := statement.NewReservation("a locking read outside a transaction")
+		return relation.Run(func(row []rowcodec.Value) error {
+			retained, err := reservation.RetainRow(row, 0)
+			rows = append(rows, retained)
+			return err
+		})
+	})
+	return statement, result, err
+}
+
+// applySelectLimit gives @@sql_select_limit to a query without a LIMIT.
+func (x *execution) applySelectLimit(node ast.SelectStatement) {
+	value, isSet := x.systemVariables["sql_select_limit"]
+	if !isSet {
+		return
+	}
+	limit := &ast.Limit{Rowcount: ast.NewIntVal(strconv.AppendUint(nil, value.Uint(), 10))}
+	if plain, ok := node.(*ast.Select); ok && plain.Limit == nil {
+		plain.Limit = limit
+	} else if combined, ok := node.(*ast.SetOp); ok && combined.Limit == nil {
+		combined.Limit = limit
+	}
+}
+
+// sendRelation sends the columns with the first row, so that the statement can
+// still be planned again until then.
+func (x *execution) sendRelation(relation *scalar.Relation) error {
+	sendColumns := func() error {
+		if x.result.HasRows {
+			return nil
+		}
+		x.result.HasRows = true
+		return x.sink.WriteColumns(describeFields(relation.Fields))
+	}
+	err := relation.Run(func(row []rowcodec.Value) error {
+		if err := sendColumns(); err != nil {
+			return err
+		}
+		x.foundRowCount++
+		return x.sink.WriteRow(row[:len(relation.Fields)])
+	})
+	if err != nil {
+		return err
+	}
+	return sendColumns()
+}
+
+func (x *execution) selectInto(relation *scalar.Relation, variables ast.Variables) error {
+	if len(variables) != len(relation.Fields) {
+		return sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns")
+	}
+	x.result.AffectedRows = 0
+	return relation.Run(func(row []rowcodec.Value) error {
+		if x.result.AffectedRows++; x.result.AffectedRows > 1 {
+			return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
+		}
+		for index, variable := range variables {
+			name, isVariable := strings.CutPrefix(variable.String(), "@")
+			if !isVariable {
+				return sqlerror.New(sqlerror.Syntax, "syntax error: INTO %s: expected a user variable", name)
+			}
+			if err := x.setUserVariable(name, row[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (x *execution) runWrite(node ast.Statement) error {
+	if x.tableLock != nil {
+		if err := x.admitUnderLock(!isBlindInsert(node), true); err != nil {
+			return err
+		}
+	}
+	return x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
+		write, err := statement.CompileWrite(node)
+		if err != nil {
+			return query.WriteResult{}, err
+		}
+		return write()
+	})
+}
+
+// writeAtomically runs write in the session's transaction and undoes it on an
+// error, or else runs it in a transaction of its own. That one is repeated after
+// a conflict if isRepeatable.
+func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Statement) (query.WriteResult, error)) (err error) {
+	if x.getCharacteristics().isReadOnly {
+		return errReadOnly
+	}
+	x.hasUsedTable = true
+	var result query.WriteResult
+	var statement *query.Statement
+	attemptCount := 0
+	attempt := func(transaction *kvclient.Transaction) (err error) {
+		if attemptCount++; attemptCount > 1 && !isRepeatable {
+			return sqlerror.New(sqlerror.Retryable, "the statement conflicts with another transaction; not applied, retry")
+		}
+		x.discardAttempt()
+		statement = x.newStatement()
+		statement.Transaction, statement.IsAutocommit = transaction, x.transaction == nil
+		result, err = write(statement)
+		return err
+	}
+	for blockCount := 1; ; blockCount++ {
+		if err = x.runAttempts(attempt); !x.engine.DiscardUsedBlocks(x.ctx, err, statement.GeneratedKeys) {
+			break
+		}
+		if !isRepeatable && x.getNumericVariable("hotsplit_load_batch_rows") > 0 {
+			return err // Earlier batches are applied, which error 1213 would deny.
+		}
+		if !isRepeatable || blockCount == maxBlocksPerStatement {
+			return errGeneratedIDUsed
+		}
+	}
+	if err == nil {
+		x.RecordGeneratedKeys(statement.GeneratedKeys)
+	}
+	x.result, x.generatedID = Result{AffectedRows: result.AffectedRows, LastInsertID: result.InsertID, Info: result.Info}, result.GeneratedID
+	if x.assignedID != nil && x.generatedID == 0 {
+		x.result.LastInsertID = *x.assignedID
+	}
+	if x.options.FoundRows {
+		x.result.AffectedRows = result.FoundRows
+	}
+	return err
+}
+
+// runAttempts calls attempt once in the open transaction, or else until it commits.
+func (x *execution) runAttempts(attempt func(*kvclient.Transaction) error) error {
+	transaction := x.GetTransaction()
+	if transaction == nil {
+		return x.engine.kv.RunTransaction(x.ctx, attempt)
+	}
+	start := transaction.GetSavepoint()
+	err := attempt(transaction)
+	if err != nil {
+		transaction.RollbackTo(start)
+	}
+	return err
+}
+
+var errReadOnly = sqlerror.New(sqlerror.ReadOnlyTransaction, "Cannot execute statement in a READ ONLY transaction")
+
+func (x *execution) loadData(node *ast.Load) error {
+	if !node.Local {
+		return errServerFile
+	}
+	if x.options.OpenLocalFile == nil {
+		return sqlerror.New(sqlerror.LocalFileDisabled, "LOAD DATA LOCAL is disabled; enable local files in the client")
+	}
+	if err := x.admitUnderLock(false, true); err != nil {
+		return err
+	}
+	// The file can be read only once, so the catalog must be current beforehand.
+	x.refreshCatalog()
+	return x.writeAtomically(false, func(statement *query.Statement) (query.WriteResult, error) {
+		load, err := statement.CompileLoad(node)
+		if err != nil {
+			return query.WriteResult{}, err
+		}
+		file, err := x.options.OpenLocalFile(node.Infile)
+		if err != nil {
+			return query.WriteResult{}, err
+		}
+		defer file.Close()
+		return load.Run(file, int(x.getNumericVariable("hotsplit_load_batch_rows")))
+	})
+}
+
+func (x *execution) explain(node *ast.Explain) (err error) {
+	statement := x.newStatement()
+	switch explained := node.Statement.(type) {
+	case ast.SelectStatement:
+		statement.QueryText = ast.String(explained)
+		_, err = statement.CompileSelect(explained)
+	default:
+		_, err = statement.CompileWrite(explained)
+	}
+	if err != nil {
+		return err
+	}
+	if node.Analyze {
+		return syntax.NewUnsupportedError("EXPLAIN ANALYZE")
+	}
+	relation, err := statement.Explain()
+	if err != nil {
+		return err
+	}
+	return x.sendRelation(relation)
+}

@@ -1,0 +1,327 @@
+package scalar
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// Aggregate is a compiled aggregate function.
+type Aggregate struct {
+	Type
+	// Sources are the tables that the arguments read.
+	Sources []*Source
+	// CountsRows is set for COUNT(*) and its equivalents.
+	CountsRows bool
+	// ExtremeOperand is the argument of MIN, or of MAX if IsMaximum.
+	ExtremeOperand *Expression
+	IsMaximum      bool
+
+	// operands holds argumentCount arguments, then the sort keys of GROUP_CONCAT.
+	operands      []*Expression
+	argumentCount int
+	isDistinct    bool
+	values        []Value
+	// hasExtraDigits says that finish can exceed Scale, and keepsDigits that GetResult does not round them off.
+	hasExtraDigits, keepsDigits bool
+	// add receives the operands of a row that has no NULL argument.
+	add    func(state *accumulator, values []Value) error
+	finish func(state *accumulator) (Value, error)
+}
+
+// Accumulator computes an aggregate for one group.
+type Accumulator interface {
+	// AddRow adds the current rows of the aggregate's sources.
+	AddRow() error
+	GetResult() (Value, error)
+}
+
+type accumulator struct {
+	aggregate   *Aggregate
+	reservation *Reservation
+	seen        map[string]struct{}
+	// rowCount includes the row being added.
+	rowCount int64
+	value    Value
+	// mean and squares are the running sums of Welford's variance algorithm.
+	mean, squares float64
+	rows          [][]Value
+}
+
+var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xor std stddev stddev_pop stddev_samp variance var_pop var_samp")
+
+func isAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
+
+// NewAggregate compiles a call of an aggregate function.
+func (c Compiler) NewAggregate(node ast.Expr) *Aggregate {
+	a := &Aggregate{}
+	switch node := node.(type) {
+	case *ast.GroupConcatExpr:
+		c.compileGroupConcat(a, node)
+	case *ast.FuncExpr:
+		c.compileAggregateCall(a, node)
+	}
+	for _, operand := range a.operands {
+		a.Sources = MergeSources(a.Sources, operand.Sources)
+	}
+	a.values = make([]Value, len(a.operands))
+	return a
+}
+
+func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.FuncExpr) {
+	name, maxArgumentCount := node.Name.Lowered(), 1
+	if !isAggregate(name) {
+		c.Fail(syntax.NewUnsupportedError("the window function %.64s", name))
+		return
+	}
+	if a.isDistinct = node.Distinct; name == "count" && a.isDistinct {
+		maxArgumentCount = anyCount
+	}
+	if text := ast.String(node.Exprs); name == "count" && !a.isDistinct && (text == "*" || text == "1") {
+		a.CountsRows = true
+	} else {
+		a.operands = c.CompileArguments(node, 1, maxArgumentCount)
+	}
+	a.argumentCount = len(a.operands)
+	a.finish = func(state *accumulator) (Value, error) { return state.value, nil }
+	switch name {
+	case "count":
+		a.Type, a.add = integerType, func(*accumulator, []Value) error { return nil }
+		a.finish = func(state *accumulator) (Value, error) { return rowcodec.NewInt(state.rowCount), nil }
+	case "sum", "avg":
+		if a.isDistinct && a.operands[0].isTemporal() {
+			c.Fail(syntax.NewUnsupportedError("SUM or AVG of DISTINCT dates or times"))
+		}
+		a.operands[0] = c.toNumeric(a.operands[0])
+		a.defineSum(name == "avg")
+	case "min", "max":
+		a.defineExtreme(name == "max")
+	case "bit_and", "bit_or", "bit_xor":
+		c.refuseBitString(a.operands[0])
+		a.operands[0] = c.toBits(a.operands[0])
+		a.defineBitAggregate(name)
+	default:
+		a.operands[0] = c.toDouble(a.operands[0])
+		a.defineVariance(strings.HasSuffix(name, "_samp"), strings.HasPrefix(name, "std"))
+	}
+}
+
+// defineSum adds exact numbers as decimals, so that no digit is lost.
+func (a *Aggregate) defineSum(isAverage bool) {
+	zero := rowcodec.NewDouble(0)
+	if a.Type = a.operands[0].getNumericType(); a.Kind.IsExact() {
+		a.Kind, zero = rowcodec.KindDecimal, rowcodec.NewDecimal(0, 0)
+	}
+	if isAverage && !a.isFloating() {
+		a.Scale = min(a.Scale+rowcodec.DivisionScaleIncrement, rowcodec.MaxDecimalScale)
+	}
+	a.hasExtraDigits = a.Kind == rowcodec.KindDecimal && (isAverage || a.operands[0].unrounded != nil)
+	if !a.isDistinct {
+		a.operands[0] = a.operands[0].GetUnrounded()
+	}
+	a.add = func(state *accumulator, values []Value) (err error) {
+		if state.rowCount == 1 {
+			state.value = zero
+		}
+		state.value, err = rowcodec.Add(state.value, values[0])
+		return err
+	}
+	a.finish = func(state *accumulator) (result Value, err error) {
+		if result = state.value; isAverage && state.rowCount > 0 {
+			result, err = divideUnrounded(result, rowcodec.NewInt(state.rowCount))
+		}
+		return result, err
+	}
+}
+
+// defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
+func (a *Aggregate) defineExtreme(isMaximum bool) {
+	a.Type, a.ExtremeOperand, a.IsMaximum = MergeTypes(a.operands[0].Type), a.operands[0], isMaximum
+	a.hasExtraDigits, a.operands[0] = a.operands[0].unrounded != nil, a.operands[0].GetUnrounded()
+	a.add = func(state *accumulator, values []Value) error {
+		if state.rowCount > 1 {
+			order, _ := rowcodec.Compare(values[0], state.value, a.Collation)
+			if a.IsJSON {
+				order = compareJSON(values[0], state.value)
+			}
+			if order == 0 || order > 0 != isMaximum {
+				return nil
+			}
+		}
+		growth := len(values[0].Text()) - len(state.value.Text())
+		state.value = CloneValue(values[0])
+		return state.reservation.addBytes(growth)
+	}
+}
+
+func (a *Aggregate) defineBitAggregate(name string) {
+	var initial uint64
+	if name == "bit_and" {
+		initial = math.MaxUint64
+	}
+	operation := bitOperations[map[string]string{"bit_and": ast.BitAndStr, "bit_or": ast.BitOrStr, "bit_xor": ast.BitXorStr}[name]]
+	a.Type = unsignedType
+	a.finish = func(state *accumulator) (Value, error) {
+		if state.value.IsNull() {
+			return rowcodec.NewUint(initial), nil
+		}
+		return state.value, nil
+	}
+	a.add = func(state *accumulator, values []Value) error {
+		previous, err := a.finish(state)
+		state.value = rowcodec.NewUint(operation(previous.Uint(), values[0].Uint()))
+		return err
+	}
+}
+
+func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
+	a.Type = doubleType
+	a.add = func(state *accumulator, values []Value) error {
+		number := values[0].ToDouble()
+		deviation := number - state.mean
+		state.mean += deviation / float64(state.rowCount)
+		state.squares += deviation * (number - state.mean)
+		if math.IsNaN(state.squares) || math.IsInf(state.squares, 0) {
+			return errDoubleOverflow
+		}
+		return nil
+	}
+	a.finish = func(state *accumulator) (Value, error) {
+		divisor := state.rowCount
+		if isSample {
+			divisor--
+		}
+		switch {
+		case divisor <= 0:
+			return Value{}, nil
+		case takesRoot:
+			return rowcodec.NewDouble(math.Sqrt(state.squares / float64(divisor))), nil
+		}
+		return rowcodec.NewDouble(state.squares / float64(divisor)), nil
+	}
+}
+
+func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
+	a.operands = c.CompileArguments(&ast.FuncExpr{Name: ast.NewColIdent("group_concat"), Exprs: node.Exprs}, 1, anyCount)
+	arguments := slices.Clone(a.operands)
+	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.Distinct != "", c.unifyStrings(a.operands)
+	for _, item := range node.OrderBy {
+		key := c.Compile(item.Expr)
+		if index := c.FindPosition(item.Expr, a.argumentCount, "order clause"); index >= 0 {
+			key = arguments[index]
+		}
+		if key.IsJSON {
+			c.Fail(syntax.NewUnsupportedError("JSON in the ORDER BY of GROUP_CONCAT; CAST it to a number or a string"))
+		}
+		a.operands = append(a.operands, key)
+	}
+	if a.isDistinct || len(node.OrderBy) > 0 {
+		for index, operand := range a.operands {
+			a.operands[index] = operand.Materialize()
+		}
+	}
+	separator := node.Separator.SeparatorString
+	if node.Separator.DefaultSeparator {
+		separator = ","
+	}
+	a.add = func(state *accumulator, values []Value) error {
+		row, err := state.reservation.RetainRow(values, 0)
+		state.rows = append(state.rows, row)
+		return err
+	}
+	a.finish = func(state *accumulator) (_ Value, err error) {
+		if len(state.rows) == 0 {
+			return Value{}, nil
+		}
+		slices.SortStableFunc(state.rows, func(left, right []Value) int {
+			for position, item := range node.OrderBy {
+				index := a.argumentCount + position
+				if order := a.operands[index].Compare(left[index], right[index]); order != 0 && item.Direction == ast.DescScr {
+					return -order
+				} else if order != 0 {
+					return order
+				}
+			}
+			return 0
+		})
+		texts := make([]Value, len(state.rows))
+		for index, row := range state.rows {
+			if texts[index], err = a.joinTexts(row[:a.argumentCount], ""); err != nil {
+				return Value{}, err
+			}
+		}
+		joined, err := a.joinTexts(texts, separator)
+		if err != nil {
+			return Value{}, err
+		}
+		return c.truncateGroup(a.Type, joined)
+	}
+}
+
+// truncateGroup applies @@group_concat_max_len.
+func (c Compiler) truncateGroup(resultType Type, joined Value) (Value, error) {
+	maxLength := cmp.Or(c.MaxGroupBytes, MaxStringBytes)
+	if len(joined.Text()) <= maxLength {
+		return joined, nil
+	}
+	for joined.Kind() == rowcodec.KindString && maxLength > 0 && !utf8.RuneStart(joined.Text()[maxLength]) {
+		maxLength--
+	}
+	if err := c.warn(sqlerror.GroupTruncated, "GROUP_CONCAT() was cut at group_concat_max_len"); err != nil {
+		return Value{}, err
+	}
+	return resultType.newText(joined.Text()[:maxLength])
+}
+
+// NewAccumulator starts a group. Its memory is charged to reservation.
+func (a *Aggregate) NewAccumulator(reservation *Reservation) Accumulator {
+	state := &accumulator{aggregate: a, reservation: reservation}
+	if a.isDistinct {
+		state.seen = map[string]struct{}{}
+	}
+	return state
+}
+
+func (s *accumulator) AddRow() error {
+	a := s.aggregate
+	if err := EvaluateAll(a.operands, a.values); err != nil || slices.ContainsFunc(a.values[:a.argumentCount], Value.IsNull) {
+		return err
+	}
+	if a.isDistinct {
+		var key []byte
+		for index, value := range a.values[:a.argumentCount] {
+			key = a.operands[index].AppendHashKey(key, value)
+		}
+		if _, isSeen := s.seen[string(key)]; isSeen {
+			return nil
+		}
+		s.seen[string(key)] = struct{}{}
+		if err := s.reservation.AddEntry(len(key)); err != nil {
+			return err
+		}
+	}
+	s.rowCount++
+	return a.add(s, a.values)
+}
+
+func (s *accumulator) GetResult() (Value, error) {
+	result, err := s.aggregate.finish(s)
+	if err != nil || s.aggregate.keepsDigits {
+		return result, err
+	}
+	return s.aggregate.Cast(result)
+}
+
+// NewReference returns the aggregate's value, given that source.Row[index] holds the result of an Accumulator.
+func (a *Aggregate) NewReference(source *Source, index int) *Expression {
+	a.keepsDigits = a.hasExtraDigits
+	return newRoundedIf(a.keepsDigits, NewColumn(source, index, a.Type))
+}

@@ -1,0 +1,234 @@
+package scalar
+
+import (
+	"math/big"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// MySQL computes decimals in groups of digits, before and after the point.
+const (
+	digitGroupLength   = 9
+	maxDigitGroupCount = 9
+)
+
+func (c Compiler) compileBinary(node *ast.BinaryExpr) *Expression {
+	if interval, ok := node.Right.(*ast.IntervalExpr); ok &&
+		(node.Operator == ast.PlusStr || node.Operator == ast.MinusStr) {
+		return c.newDateAdd(
+			c.Compile(node.Left),
+			c.Compile(interval.Expr),
+			interval.Unit,
+			node.Operator == ast.MinusStr,
+		)
+	}
+	if interval, ok := node.Left.(*ast.IntervalExpr); ok && node.Operator == ast.PlusStr {
+		return c.newDateAdd(c.Compile(node.Right), c.Compile(interval.Expr), interval.Unit, false)
+	}
+	operands := c.compileAll(node.Left, node.Right)
+	switch node.Operator {
+	case ast.JSONExtractOp:
+		return c.newCall(builtins["json_extract"], operands...)
+	case ast.JSONUnquoteExtractOp:
+		return newJSONUnquote(c, []*Expression{c.newCall(builtins["json_extract"], operands...)})
+	}
+	if bitOperations[node.Operator] != nil {
+		return c.newBitOperation(node.Operator, operands[0], operands[1])
+	}
+	return c.newArithmetic(node.Operator, operands[0], operands[1])
+}
+
+var arithmeticOperations = map[string]struct {
+	// operator is zero if the stores do not have the operation.
+	operator expression.Operator
+	compute  func(left, right Value) (Value, error)
+}{
+	ast.PlusStr: {expression.Add, rowcodec.Add}, ast.MinusStr: {expression.Subtract, rowcodec.Subtract},
+	ast.MultStr: {expression.Multiply, rowcodec.Multiply}, ast.DivStr: {0, divideUnrounded},
+	ast.IntDivStr: {0, rowcodec.IntegerDivide}, ast.ModStr: {0, rowcodec.Modulo},
+}
+
+func getArithmeticType(operatorText string, left, right Type) Type {
+	result := Type{Kind: rowcodec.GetArithmeticKind(left.Kind, right.Kind), Scale: max(left.Scale, right.Scale)}
+	switch {
+	case operatorText == ast.IntDivStr && (left.Kind == rowcodec.KindUint || right.Kind == rowcodec.KindUint):
+		return unsignedType
+	case operatorText == ast.IntDivStr:
+		return integerType
+	case left.isFloating() || right.isFloating():
+		return doubleType
+	case operatorText == ast.DivStr && result.Kind == rowcodec.KindDouble:
+		result.Scale += rowcodec.DivisionScaleIncrement
+	case operatorText == ast.DivStr:
+		result = Type{Kind: rowcodec.KindDecimal, Scale: left.Scale + rowcodec.DivisionScaleIncrement}
+	case operatorText == ast.MultStr && result.Kind == rowcodec.KindDecimal:
+		result.Scale = left.Scale + right.Scale
+	case operatorText == ast.ModStr && result.Kind.IsInteger():
+		result.Kind = left.Kind
+	}
+	if result.Scale > rowcodec.MaxDecimalScale && result.Kind == rowcodec.KindDouble {
+		return doubleType
+	}
+	result.Scale = min(result.Scale, rowcodec.MaxDecimalScale)
+	return result
+}
+
+func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *Expression {
+	operation, found := arithmeticOperations[operatorText]
+	if !found {
+		return c.Fail(syntax.NewUnsupportedError("the operator %s", operatorText))
+	}
+	operands, hasExtraDigits := []*Expression{left, right}, false
+	for index, operand := range operands {
+		if operatorText == ast.IntDivStr && operand.getNumericType().isFloating() {
+			operand = c.toDecimal(operand)
+		} else if operatorText == ast.DivStr && operand.Kind == rowcodec.KindDecimal {
+			operand = operand.getBranchValue() // Its own scale decides the digits of the quotient.
+		}
+		operand = c.toNumeric(operand)
+		operands[index], hasExtraDigits = operand.GetUnrounded(), hasExtraDigits || operand.unrounded != nil
+	}
+	resultType := getArithmeticType(operatorText, operands[0].getNumericType(), operands[1].getNumericType())
+	result := newFunction(resultType, operands, func(values []Value) (Value, error) {
+		if values[0].IsNull() || values[1].IsNull() {
+			return Value{}, nil
+		}
+		if resultType.Kind == rowcodec.KindDecimal && values[0].Kind().IsInteger() {
+			values[0] = values[0].Rescale(0)
+		}
+		switch value, err := operation.compute(values[0], values[1]); {
+		case err != nil:
+			return Value{}, err
+		case value.IsNull():
+			return value, c.warn(sqlerror.DivisionByZero, "Division by 0")
+		case resultType.Kind == rowcodec.KindDouble:
+			return resultType.Cast(value)
+		default:
+			return value, checkDigitCount(value)
+		}
+	})
+	switch {
+	case resultType.Kind == rowcodec.KindDouble && resultType.Scale > 0:
+		return result
+	case operatorText == ast.DivStr || hasExtraDigits ||
+		resultType.Scale == rowcodec.MaxDecimalScale:
+		return newRoundedIf(resultType.Kind == rowcodec.KindDecimal, result)
+	case resultType.Kind == rowcodec.KindDecimal:
+		// An operand from IF can have fewer digits than its type.
+		rounded := newUnaryFunction(resultType, result, resultType.Cast)
+		rounded.Operands, result = operands, rounded
+	}
+	return result.withOperator(operation.operator)
+}
+
+// checkDigitCount refuses a decimal that MySQL would cut off, because it exceeds maxDigitGroupCount.
+func checkDigitCount(value Value) error {
+	if value.Text() != "" &&
+		countDigitGroups(value.CountDigits()-value.Scale())+countDigitGroups(value.Scale()) > maxDigitGroupCount {
+		return sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range: %s", value)
+	}
+	return nil
+}
+
+func countDigitGroups(digitCount int) int {
+	return (digitCount + digitGroupLength - 1) / digitGroupLength
+}
+
+// newRoundedIf rounds a decimal to its type's scale if hasExtraDigits, and keeps those for GetUnrounded.
+func newRoundedIf(hasExtraDigits bool, unrounded *Expression) *Expression {
+	if !hasExtraDigits {
+		return unrounded
+	}
+	result := newUnaryFunction(unrounded.Type, unrounded, unrounded.Cast)
+	result.unrounded = unrounded
+	return result
+}
+
+// divideUnrounded truncates a decimal quotient at a whole number of digit groups.
+func divideUnrounded(left, right Value) (Value, error) {
+	if !left.Kind().IsExact() || !right.Kind().IsExact() || !right.IsTrue() {
+		return rowcodec.Divide(left, right)
+	}
+	if !left.IsTrue() {
+		return rowcodec.NewDecimal(0, 0), nil
+	}
+	roundUp := func(scale int) int { return countDigitGroups(scale) * digitGroupLength }
+	scale := max(
+		roundUp(left.Scale())+roundUp(right.Scale()),
+		roundUp(left.Scale()+right.Scale()+rowcodec.DivisionScaleIncrement),
+	)
+	scale = min(scale, roundUp(rowcodec.MaxDecimalScale))
+	dividend := new(big.Int).Mul(left.GetCoefficient(), getPowerOfTen(scale+right.Scale()))
+	divisor := new(big.Int).Mul(right.GetCoefficient(), getPowerOfTen(left.Scale()))
+	quotient := rowcodec.NewBigDecimal(dividend.Quo(dividend, divisor), scale)
+	if quotient.CountDigits()-scale > rowcodec.MaxDecimalPrecision {
+		return Value{}, sqlerror.New(
+			sqlerror.ArithmeticOverflow,
+			"DECIMAL value is out of range in '%s / %s'",
+			left,
+			right,
+		)
+	}
+	return quotient, nil
+}
+
+func getPowerOfTen(exponent int) *big.Int {
+	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
+}
+
+func (c Compiler) compileUnary(node *ast.UnaryExpr) *Expression {
+	operand := c.Compile(node.Expr)
+	switch operator := strings.TrimSpace(strings.ToLower(node.Operator)); operator {
+	case ast.UPlusStr:
+		return operand
+	case ast.UMinusStr:
+		return c.newNegation(c.toUnaryOperand(operand))
+	case ast.BangStr:
+		return newNot(c.toCondition(operand))
+	case ast.TildaStr:
+		return c.newComplement(operand)
+	case "binary":
+		return c.newCharacterSetCast(operand, operator, coercibilityColumn)
+	default:
+		characterSet, isIntroducer := strings.CutPrefix(operator, "_")
+		if !isIntroducer || characterSet == "latin1" {
+			return c.failUnsupported(node)
+		}
+		if operand.coercibility == coercibilityExplicit {
+			if characterSet == "binary" {
+				return c.failUnsupported(node)
+			}
+			return operand
+		}
+		return c.newCharacterSetCast(operand, characterSet, coercibilityLiteral)
+	}
+}
+
+func (c Compiler) newNegation(operand *Expression) *Expression {
+	resultType := operand.getNumericType()
+	if operand.Kind.IsInteger() {
+		// MySQL makes room for the negation of a constant whose highest bit is set.
+		if resultType = integerType; c.getConstantValue(operand).Int() < 0 {
+			resultType.Kind = rowcodec.KindDecimal
+		}
+	}
+	negation := newUnaryFunction(resultType, operand.GetUnrounded(), func(value Value) (Value, error) {
+		switch resultType.Kind {
+		case rowcodec.KindDouble:
+			return rowcodec.NewFixedDouble(-value.Float(), resultType.Scale), nil
+		case rowcodec.KindDecimal:
+			value = value.Rescale(max(value.Scale(), resultType.Scale))
+		}
+		return rowcodec.Negate(value)
+	})
+	if operand.unrounded != nil {
+		return newRoundedIf(true, negation)
+	}
+	return negation.withOperator(expression.Negate)
+}

@@ -1,0 +1,53 @@
+package scalar
+
+import (
+	"math/bits"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+var bitOperations = map[string]func(left, right uint64) uint64{
+	ast.BitAndStr:     func(left, right uint64) uint64 { return left & right },
+	ast.BitOrStr:      func(left, right uint64) uint64 { return left | right },
+	ast.BitXorStr:     func(left, right uint64) uint64 { return left ^ right },
+	ast.ShiftLeftStr:  func(left, right uint64) uint64 { return left << right },
+	ast.ShiftRightStr: func(left, right uint64) uint64 { return left >> right },
+}
+
+// refuseBitString fails if MySQL would apply a bit operation to each byte of operands, not to their numbers.
+func (c Compiler) refuseBitString(operands ...*Expression) {
+	isBytes := func(operand *Expression) bool { return operand.Kind == rowcodec.KindBytes }
+	isOther := func(operand *Expression) bool { return operand.Collation != rowcodec.BinaryCollation }
+	if slices.ContainsFunc(operands, isBytes) && !slices.ContainsFunc(operands, isOther) {
+		c.Fail(syntax.NewUnsupportedError("bit operations on binary strings"))
+	}
+}
+
+func (c Compiler) newBitOperation(operator string, left, right *Expression) *Expression {
+	if operator == ast.ShiftLeftStr || operator == ast.ShiftRightStr {
+		c.refuseBitString(left)
+	}
+	c.refuseBitString(left, right)
+	operation, operands := bitOperations[operator], []*Expression{c.toBits(left), c.toBits(right)}
+	return newStrictFunction(unsignedType, operands, func(values []Value) (Value, error) {
+		return rowcodec.NewUint(operation(values[0].Uint(), values[1].Uint())), nil
+	})
+}
+
+func (c Compiler) newComplement(operand *Expression) *Expression {
+	c.refuseBitString(operand)
+	return newUnaryFunction(unsignedType, c.toBits(operand), func(value Value) (Value, error) {
+		return rowcodec.NewUint(^value.Uint()), nil
+	})
+}
+
+func newBitCount(c Compiler, arguments []*Expression) *Expression {
+	c.refuseBitString(arguments[0])
+	return newUnaryFunction(integerType, c.toBits(arguments[0]), func(value Value) (Value, error) {
+		return rowcodec.NewInt(int64(bits.OnesCount64(value.Uint()))), nil
+	})
+}

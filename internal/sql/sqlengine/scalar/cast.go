@@ -1,0 +1,190 @@
+package scalar
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
+)
+
+func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
+	operand := c.Compile(node.Expr)
+	length, scale := parseLength(node.Type.Length, -1), parseLength(node.Type.Scale, 0)
+	switch strings.ToLower(node.Type.Type) {
+	case "signed":
+		return newUnaryFunction(integerType, c.toBits(operand), func(value Value) (Value, error) {
+			return rowcodec.NewInt(value.Int()), nil
+		})
+	case "unsigned":
+		return c.newUnsignedCast(operand)
+	case "double", "real":
+		return c.toDouble(operand)
+	case "float":
+		const singlePrecisionBits = 24
+		if length > singlePrecisionBits {
+			return c.toDouble(operand)
+		}
+		return newUnaryFunction(Type{Kind: rowcodec.KindFloat}, c.toDouble(operand), castToFloat)
+	case "decimal":
+		return c.newDecimalCast(operand, length, scale)
+	case "char", "nchar":
+		characterSet := node.Type.Charset
+		if characterSet == "" {
+			characterSet = c.Collation.CharacterSet
+		}
+		text := c.newCharacterSetCast(operand, characterSet, coercibilityColumn)
+		if length < 0 {
+			return text
+		}
+		return c.newTruncation(text, length)
+	case "binary":
+		data := c.newCharacterSetCast(operand, "binary", coercibilityColumn)
+		if length < 0 {
+			return data
+		}
+		return newPadding(false)(c, []*Expression{
+			c.newTruncation(
+				data,
+				length,
+			),
+			NewConstant(rowcodec.NewInt(int64(length))),
+			NewConstant(rowcodec.NewBytes([]byte{0})),
+		})
+	case "date":
+		return c.newTemporalCast(c.toDateTime(operand), dateType)
+	case "datetime":
+		return c.newTemporalCast(c.toDateTime(operand), c.newTemporalType(rowcodec.KindDateTime, max(length, 0)))
+	case "time":
+		return c.newTemporalCast(c.toTime(operand), c.newTemporalType(rowcodec.KindTime, max(length, 0)))
+	case "json":
+		return c.newJSONCast(operand)
+	}
+	return c.failUnsupported(node)
+}
+
+// newUnsignedCast differs from toBits in that a decimal can exceed math.MaxInt64.
+func (c Compiler) newUnsignedCast(operand *Expression) *Expression {
+	if operand.Kind == rowcodec.KindDecimal {
+		operand = newConversion(textType, operand, func(value Value) (Value, error) {
+			return textType.Cast(value.Rescale(0))
+		})
+	}
+	return c.toBits(operand)
+}
+
+func castToFloat(value Value) (Value, error) {
+	if math.Abs(value.Float()) > math.MaxFloat32 {
+		return Value{}, errDoubleOverflow
+	}
+	return rowcodec.NewFloat(float32(value.Float())), nil
+}
+
+func parseLength(literal *ast.SQLVal, defaultLength int) int {
+	if literal == nil {
+		return defaultLength
+	}
+	// ParseInt saturates, and every caller refuses a length that large.
+	length, _ := strconv.ParseInt(string(literal.Val), 10, 32)
+	return int(length)
+}
+
+func (c Compiler) newTemporalType(kind rowcodec.Kind, scale int) Type {
+	if scale < 0 || scale > temporal.MaxScale {
+		c.Fail(sqlerror.New(sqlerror.PrecisionTooBig, "Too big precision %d. Maximum is %d", scale, temporal.MaxScale))
+		scale = 0
+	}
+	return Type{Kind: kind, Scale: scale}
+}
+
+func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Expression {
+	const defaultPrecision = 10
+	if precision <= 0 {
+		precision = defaultPrecision
+	}
+	if _, err := rowcodec.NewType(
+		&protocol.ColumnType{Kind: protocol.TypeKind_TYPE_DECIMAL, Length: uint64(precision), Scale: uint32(scale)},
+	); err != nil {
+		return c.Fail(err)
+	}
+	resultType := Type{Kind: rowcodec.KindDecimal, Scale: scale}
+	return newUnaryFunction(resultType, c.toDecimal(operand), func(value Value) (Value, error) {
+		if decimal, err := resultType.Cast(value); err == nil && decimal.CountDigits() <= precision {
+			return decimal, nil
+		}
+		return newLargestDecimal(value, precision, scale),
+			c.warn(sqlerror.OutOfRange, "Out of range value for DECIMAL(%d,%d): '%.70s'", precision, scale, value)
+	})
+}
+
+func (c Compiler) newCharacterSetCast(operand *Expression, characterSet string, coercibility int) *Expression {
+	collation, err := rowcodec.LookupCharacterSet(characterSet)
+	if err != nil {
+		return c.Fail(err)
+	}
+	if collation.CharacterSet == c.Collation.CharacterSet {
+		collation = c.Collation
+	}
+	return c.newCollationCast(operand, collation, coercibility)
+}
+
+func (c Compiler) compileCollate(node *ast.CollateExpr) *Expression {
+	collation, err := rowcodec.LookupCollation(node.Collation)
+	if err != nil {
+		return c.Fail(err)
+	}
+	operand := c.Compile(node.Expr)
+	if operand.Collation != nil && operand.Collation.CharacterSet != collation.CharacterSet && !operand.IsConstant() ||
+		operand.Collation == rowcodec.BinaryCollation && collation != operand.Collation {
+		return c.Fail(sqlerror.New(sqlerror.CollationMismatch,
+			"COLLATION '%s' is not valid for CHARACTER SET '%s'", collation.Name, operand.Collation.CharacterSet))
+	}
+	return c.newCollationCast(operand, collation, coercibilityExplicit)
+}
+
+// newCollationCast replaces a character that the character set lacks by "?". Invalid bytes give NULL.
+func (c Compiler) newCollationCast(operand *Expression, collation *rowcodec.Collation, coercibility int) *Expression {
+	resultType := newStringType(collation, coercibility)
+	if collation == rowcodec.BinaryCollation {
+		operand = c.toBytes(operand)
+	}
+	return newUnaryFunction(resultType, c.toText(operand), func(value Value) (Value, error) {
+		text := collation.DecodeText(value)
+		switch {
+		case collation.CanRepresent(text):
+		case value.Kind() == rowcodec.KindBytes && collation.CharacterSet == "ascii":
+			// MySQL would keep the bytes.
+			return Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid ascii character string: %.40q", text)
+		case value.Kind() == rowcodec.KindBytes || !utf8.ValidString(text):
+			return Value{}, c.warn(sqlerror.InvalidCharacterString,
+				"Invalid %s character string: %.40q", collation.CharacterSet, text)
+		default:
+			text = strings.Map(func(character rune) rune {
+				if collation.CanRepresent(string(character)) {
+					return character
+				}
+				return '?'
+			}, text)
+		}
+		return resultType.newText(text)
+	})
+}
+
+// newTruncation keeps the first length characters, with a warning if there are more.
+func (c Compiler) newTruncation(operand *Expression, length int) *Expression {
+	return newUnaryFunction(operand.Type, operand, func(value Value) (Value, error) {
+		head, tail := operand.cutCharacters(value.Text(), int64(length))
+		if tail != "" {
+			if err := c.warnTruncated("CHAR", value); err != nil {
+				return Value{}, err
+			}
+		}
+		return operand.newText(head)
+	})
+}

@@ -1,0 +1,224 @@
+package scalar
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// convertComparands converts the two operands of a comparison, in place, to JSON or to kinds
+// that rowcodec.Compare orders, and returns the collation if they are strings. A column
+// is wrapped only if MySQL converts it, so that keys and stores see the other columns.
+func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation {
+	dominant, other := &operands[0], &operands[1]
+	if getComparandRank(*dominant) < getComparandRank(*other) {
+		dominant, other = other, dominant
+	}
+	switch kind, otherKind := (*dominant).Kind, (*other).Kind; {
+	case otherKind == rowcodec.KindNull || kind == rowcodec.KindTime && otherKind == kind:
+	case (*dominant).IsJSON && (*dominant).IsConstant() && (*other).isColumn() && otherKind.IsExact():
+		*dominant = newUnaryFunction(Type{Kind: rowcodec.KindDecimal}, *dominant, convertJSONToRank)
+	case (*dominant).IsJSON:
+		*other = c.toJSONValue(*other)
+		c.refuseOpaqueComparison(operands...)
+	case otherKind == rowcodec.KindTime && (*other).isColumn() && (*dominant).isKnown():
+		*other, *dominant = c.convertTemporalConstant(*other, *dominant)
+	case kind == rowcodec.KindDate && otherKind.IsString() && !(*dominant).IsConstant() && !(*other).IsConstant():
+		*other = c.newTemporalCast(c.toDateComparand(*other), dateType)
+	case kind.HasDate() && !otherKind.IsNumber():
+		*other = c.toDateComparand(*other)
+		*dominant, *other = c.compareAsStored(*dominant, *other)
+		*other, *dominant = c.compareAsStored(*other, *dominant)
+	case (*dominant).isTemporal() && (*dominant).isColumn() && (*other).isKnown():
+		*dominant, *other = c.convertTemporalConstant(*dominant, *other)
+	case kind.IsNumber() && otherKind.IsNumber():
+		*dominant, *other = (*dominant).GetUnrounded(), (*other).GetUnrounded()
+	case comparesExactly(*dominant, *other) && (kind == rowcodec.KindDecimal || !c.isBlankLiteral(*other)):
+		*dominant, *other = c.toDecimal(*dominant), c.toDecimal(*other)
+	case kind.IsNumber():
+		*dominant, *other = (*dominant).GetUnrounded(), c.toDouble(*other)
+	case otherKind.IsNumber():
+		*dominant, *other = c.toDouble(*dominant), (*other).GetUnrounded()
+	case kind == rowcodec.KindTime:
+		*dominant = newUnaryFunction(newStringType((*other).Collation, coercibilityLiteral), *dominant, textType.Cast)
+		fallthrough
+	default:
+		return c.resolveCollation(operands)
+	}
+	return nil
+}
+
+// getComparandRank is higher for the operand whose type decides how the other is converted.
+func getComparandRank(operand *Expression) int {
+	switch {
+	case operand.IsJSON:
+		return 5
+	case operand.Kind.HasDate():
+		return 4
+	case operand.Kind == rowcodec.KindTime:
+		return 3
+	case operand.Kind.IsNumber():
+		return 2
+	case operand.Kind.IsString():
+		return 1
+	}
+	return 0
+}
+
+// comparesExactly reports whether MySQL compares number with text as decimals, not
+// as doubles. It does for a constant text, and for any text that it looks up in an index.
+func comparesExactly(number, text *Expression) bool {
+	switch {
+	case !number.Kind.IsExact() || number.IsConstant():
+		return false
+	case text.IsConstant():
+		return number.isColumn() || number.Kind == rowcodec.KindDecimal
+	}
+	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, number.SchemaColumnIndex) }
+	return number.isColumn() &&
+		(hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.AllIndexes, hasColumn))
+}
+
+// isBlankLiteral reports whether operand is a string that, as a double, is 0 without a warning.
+func (c Compiler) isBlankLiteral(operand *Expression) bool {
+	return len(operand.Operands) == 0 && isBlank(c.getConstantValue(operand))
+}
+
+// convertJSONToRank returns a decimal that compares with a numeric column as the JSON
+// value does, so that the column stays usable as a key.
+func convertJSONToRank(value Value) (Value, error) {
+	number := rowcodec.NewInt(int64(cmp.Compare(getJSONNode(value).Kind, jsondoc.Number)))
+	if !number.IsTrue() {
+		number = value.GetJSONScalar()
+		if decimal, ok := number.ToDecimal(); ok {
+			return decimal, nil
+		}
+	}
+	return newLargestDecimal(number, rowcodec.MaxDecimalPrecision+1, 0), nil
+}
+
+// invalidDate is what MySQL compares in place of a row's string that is no date. It is below all dates.
+var invalidDate = rowcodec.NewDateTime(time.UnixMicro(math.MinInt64/2), 0)
+
+// toDateComparand converts a string or time that is compared with a date. An invalid
+// constant is an error, because the comparison would select all rows or none.
+func (c Compiler) toDateComparand(operand *Expression) *Expression {
+	if operand.Kind.HasDate() {
+		return operand
+	}
+	return newUnaryFunction(fullDateTimeType, operand, func(value Value) (Value, error) {
+		converted, err := c.readDateTime(value)
+		switch {
+		case err != nil || !converted.IsNull():
+			return converted, err
+		case operand.IsConstant():
+			return Value{}, sqlerror.New(sqlerror.InvalidLiteral, "Incorrect DATETIME value: '%.60s'", value)
+		}
+		return invalidDate, nil
+	})
+}
+
+// compareAsStored moves the time zone conversion from a TIMESTAMP column to a constant, so
+// that keys and stores can be used. That is exact unless the clock skips or repeats the constant.
+func (c Compiler) compareAsStored(column, constant *Expression) (_, _ *Expression) {
+	// The row of LOAD DATA holds unconverted fields.
+	if !column.isConverted || c.FieldVariables != nil {
+		return column, constant
+	}
+	value := c.getConstantValue(constant)
+	first, exists := temporal.ToInstant(value.Time(), c.Location, false)
+	second, _ := temporal.ToInstant(value.Time(), c.Location, true)
+	if value.IsNull() || !exists || !first.Equal(second) {
+		return column, constant
+	}
+	stored := NewColumn(column.Source, column.ColumnIndex, column.Type)
+	stored.location = nil
+	return stored, NewConstant(rowcodec.NewDateTime(first, temporal.MaxScale))
+}
+
+// convertTemporalConstant converts a number that is compared with a date or time column, or a
+// string that is compared with a time column. An invalid one is an error.
+func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *Expression) {
+	read := Value.ReadDateTime
+	if column.Kind == rowcodec.KindTime {
+		read = Value.ReadTime
+	}
+	value := c.getConstantValue(constant)
+	if value.IsNull() {
+		return column, NewNull()
+	}
+	converted, status := read(value, c.Location)
+	_, isPlain := column.Schema.Columns[column.SchemaColumnIndex].ConvertComparand(value)
+	switch {
+	case value.Kind().HasDate() || column.Kind == rowcodec.KindDate && status == temporal.Valid:
+		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
+	case status == temporal.Valid && (isPlain || column.Kind == rowcodec.KindDateTime || value.Kind().IsInteger()):
+		return column, NewConstant(converted)
+	case constant.Kind.IsNumber() && !value.IsTrue():
+		return c.toDouble(column), constant
+	}
+	return column, c.Fail(sqlerror.New(sqlerror.InvalidLiteral, "Incorrect date or time value: '%.60s'", value))
+}
+
+// convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
+func (c Compiler) convertListOperands(operands []*Expression) {
+	var hasDate, hasNumber, hasJSON bool
+	for _, operand := range operands {
+		hasDate, hasNumber = hasDate || operand.Kind.HasDate(), hasNumber || operand.Kind.IsNumber()
+		hasJSON = hasJSON || operand.IsJSON
+	}
+	for index, operand := range operands {
+		switch {
+		case len(operands) == 2 && hasJSON:
+		case hasJSON && !operands[0].IsJSON && operands[0].Kind != rowcodec.KindNull:
+			c.Fail(syntax.NewUnsupportedError("JSON in an IN list for a value that is not JSON; use ->>"))
+		case hasJSON:
+			operands[index] = c.toJSONValue(operand)
+		case hasDate && !hasNumber:
+			operands[index] = c.toDateComparand(operand)
+		}
+	}
+}
+
+// convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
+func (c Compiler) convertRangeOperands(operands []*Expression) {
+	var hasNumber, hasInexact, hasString, hasDate bool
+	for index, operand := range operands {
+		hasNumber, hasDate = hasNumber || operand.Kind.IsNumber(), hasDate || operand.Kind.HasDate()
+		hasInexact = hasInexact || !operand.Kind.IsExact() && operand.Kind != rowcodec.KindNull
+		hasString = hasString || operand.Kind.IsString()
+		operands[index] = operand.GetUnrounded()
+	}
+	subject := operands[0]
+	// Each bound is converted for the column, which stays usable as a key.
+	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() &&
+		operands[2].IsConstant()
+	hasJSONBound := operands[1].IsJSON || operands[2].IsJSON
+	if hasJSONBound && keepsColumn || (hasJSONBound || subject.IsJSON) && hasDate {
+		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
+	}
+	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind)
+	for index, operand := range operands {
+		switch {
+		case hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):
+			operands[index] = c.toDouble(operand)
+		case hasDate && !hasNumber:
+			operands[index] = c.toDateComparand(operand)
+		case operand.IsJSON || operand.Kind == rowcodec.KindTime && hasString && !keepsColumn:
+			operands[index] = c.toText(operand)
+		}
+	}
+	if operands[0].Kind.IsString() {
+		if collation := c.resolveCollation(operands); collation != operands[0].Collation {
+			stringType := newStringType(collation, coercibilityExplicit)
+			operands[0] = newUnaryFunction(stringType, operands[0], stringType.Cast)
+		}
+	}
+}

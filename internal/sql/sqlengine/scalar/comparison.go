@@ -1,0 +1,254 @@
+package scalar
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// minHashedCandidateCount is the length from which an IN list is hashed.
+const minHashedCandidateCount = 8
+
+var comparisonOperators = map[string]expression.Operator{
+	ast.EqualStr:         expression.Equal,
+	ast.NotEqualStr:      expression.NotEqual,
+	ast.NullSafeEqualStr: expression.NullSafeEqual,
+	ast.LessThanStr:      expression.Less,
+	ast.LessEqualStr:     expression.LessOrEqual,
+	ast.GreaterThanStr:   expression.Greater,
+	ast.GreaterEqualStr:  expression.GreaterOrEqual,
+}
+
+func (c Compiler) compileComparison(node *ast.ComparisonExpr) *Expression {
+	operator, isNegated := strings.CutPrefix(node.Operator, "not ")
+	switch operator {
+	case ast.InStr:
+		return negateIf(isNegated, c.compileIn(node))
+	case ast.LikeStr:
+		return negateIf(isNegated, c.compileLike(node))
+	case ast.RegexpStr:
+		return negateIf(isNegated, newRegexpLike(c, c.compileAll(node.Left, node.Right)))
+	}
+	if comparisonOperators[operator] == 0 {
+		return c.failUnsupported(node)
+	}
+	if subquery, isAll := getQuantifiedSubquery(node.Right); subquery != nil {
+		return c.compileQuantifiedComparison(comparisonOperators[operator], node.Left, subquery, isAll)
+	}
+	return c.newRowComparison(comparisonOperators[operator], c.compileRow(node.Left), c.compileRow(node.Right))
+}
+
+// compileRow compiles a row constructor, or a single value as a row of one.
+func (c Compiler) compileRow(node ast.Expr) []*Expression {
+	switch node := node.(type) {
+	case *ast.ParenExpr:
+		return c.compileRow(node.Expr)
+	case *ast.Subquery:
+		return c.compileRowSubquery(node)
+	case ast.ValTuple:
+		if len(node) == 1 {
+			return c.compileRow(node[0])
+		}
+		return c.compileAll(node...)
+	}
+	return c.compileAll(node)
+}
+
+// keepsColumnCollations reports whether every operand that is not a constant is
+// compared in its own collation, as keys and stores compare it.
+func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression) bool {
+	return !slices.ContainsFunc(operands, func(operand *Expression) bool {
+		return !operand.IsConstant() && operand.Collation != nil && operand.Collation != collation
+	})
+}
+
+// NewComparison returns a comparison of two values.
+func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
+	operands := []*Expression{left, right}
+	collation := c.convertComparands(operands)
+	for _, operand := range operands {
+		// An invalid literal fails the statement, even if no row reaches this comparison.
+		literal := operand
+		for len(literal.Operands) == 1 {
+			literal = literal.Operands[0]
+		}
+		if literal != operand && len(literal.Operands) == 0 {
+			c.getConstantValue(operand)
+		}
+	}
+	isJSON, tolerance := operands[0].IsJSON, getTolerance(operands[0].Type, operands[1].Type)
+	compare := func(values []Value) (Value, error) {
+		var order int
+		switch {
+		case values[0].IsNull() || values[1].IsNull():
+			return rowcodec.NewBoolean(values[0].IsNull() == values[1].IsNull()), nil
+		case isJSON:
+			order = compareJSON(values[0], values[1])
+		case tolerance == 0 || math.Abs(values[0].ToDouble()-values[1].ToDouble()) >= tolerance:
+			order, _ = rowcodec.Compare(values[0], values[1], collation)
+		}
+		return rowcodec.NewBoolean(satisfies(operator, order)), nil
+	}
+	build := newStrictFunction
+	if operator == expression.NullSafeEqual {
+		build = newFunction
+	}
+	comparison := build(booleanType, operands, compare)
+	if tolerance == 0 && keepsColumnCollations(collation, operands) {
+		comparison.Operator = operator
+	}
+	return comparison
+}
+
+// getTolerance returns the difference below which MySQL takes two numbers for equal:
+// half a unit of the last digit if one is a double and both have fixed scales.
+func getTolerance(left, right Type) float64 {
+	if left.Kind != rowcodec.KindDouble && right.Kind != rowcodec.KindDouble || left.isFloating() ||
+		right.isFloating() {
+		return 0
+	}
+	return 0.5 / math.Pow10(max(left.Scale, right.Scale))
+}
+
+func satisfies(operator expression.Operator, order int) bool {
+	switch operator {
+	case expression.NotEqual:
+		return order != 0
+	case expression.Less:
+		return order < 0
+	case expression.LessOrEqual:
+		return order <= 0
+	case expression.Greater:
+		return order > 0
+	case expression.GreaterOrEqual:
+		return order >= 0
+	}
+	return order == 0
+}
+
+// newRowComparison compares two rows in lexicographic order.
+func (c Compiler) newRowComparison(operator expression.Operator, left, right []*Expression) *Expression {
+	switch {
+	case len(left) != len(right):
+		return c.failColumnCount(len(left))
+	case len(left) == 1:
+		return c.NewComparison(operator, left[0], right[0])
+	case operator == expression.NotEqual:
+		return newNot(c.newRowComparison(expression.Equal, left, right))
+	case operator == expression.Equal || operator == expression.NullSafeEqual:
+		equalities := make([]*Expression, len(left))
+		for index := range left {
+			equalities[index] = c.NewComparison(operator, left[index], right[index])
+		}
+		return newLogical(expression.And, equalities...)
+	}
+	strictOperator := expression.Less
+	if satisfies(operator, 1) {
+		strictOperator = expression.Greater
+	}
+	return newWithSharedOperands(slices.Concat(left, right), func(operands []*Expression) *Expression {
+		left, right := operands[:len(left)], operands[len(left):]
+		last := len(left) - 1
+		result := c.NewComparison(operator, left[last], right[last])
+		for index := last - 1; index >= 0; index-- {
+			tie := newLogical(expression.And, c.NewComparison(expression.Equal, left[index], right[index]), result)
+			result = newLogical(expression.Or, c.NewComparison(strictOperator, left[index], right[index]), tie)
+		}
+		return result
+	})
+}
+
+func (c Compiler) newBetween(arguments []*Expression) *Expression {
+	c.convertRangeOperands(arguments)
+	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
+		return newLogical(expression.And,
+			c.NewComparison(expression.GreaterOrEqual, operands[0], operands[1]),
+			c.NewComparison(expression.LessOrEqual, operands[0], operands[2]))
+	})
+}
+
+func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
+	left := c.compileRow(node.Left)
+	list, isList := node.Right.(ast.ValTuple)
+	if subquery := unwrapSubquery(node.Right); subquery != nil {
+		return c.newInSubquery(left, c.Scope.CompileSubquery(subquery.Select))
+	} else if !isList {
+		return c.failUnsupported(node)
+	}
+	candidates := make([][]*Expression, len(list))
+	for index, item := range list {
+		if candidates[index] = c.compileRow(item); len(candidates[index]) != len(left) || c.err != nil {
+			return c.failColumnCount(len(left))
+		}
+	}
+	if len(left) == 1 {
+		operands := slices.Concat(left, slices.Concat(candidates...))
+		c.convertListOperands(operands)
+		left, candidates = operands[:1:1], slices.Collect(slices.Chunk(operands[1:], 1))
+	}
+	result := newWithSharedOperands(left, func(operands []*Expression) *Expression {
+		equalities := make([]*Expression, len(candidates))
+		for index, candidate := range candidates {
+			equalities[index] = c.newRowComparison(expression.Equal, operands, candidate)
+		}
+		return newLogical(expression.Or, equalities...)
+	})
+	isStorable := !slices.ContainsFunc(result.Operands, func(equality *Expression) bool {
+		return equality.Operator != expression.Equal || equality.Operands[0] != left[0]
+	})
+	if isStorable && !result.IsVolatile {
+		for index, equality := range result.Operands {
+			candidates[index] = equality.Operands[1:] // As converted for left.
+		}
+		result.Operator, result.Operands = expression.In, slices.Concat(left, slices.Concat(candidates...))
+	}
+	isRounded := func(operand *Expression) bool { return operand.unrounded != nil }
+	if len(candidates) >= minHashedCandidateCount && !slices.ContainsFunc(left, isRounded) {
+		c.hashCandidates(result, left, candidates)
+	}
+	return result
+}
+
+// hashCandidates gives in a hash lookup if its candidates are constants of one kind of type.
+func (c Compiler) hashCandidates(in *Expression, left []*Expression, candidates [][]*Expression) {
+	hashTypes := getHashTypes(ListTypes(left), ListTypes(candidates[0]))
+	for _, candidate := range candidates {
+		if hashTypes == nil || !slices.Equal(hashTypes, getHashTypes(ListTypes(left), ListTypes(candidate))) ||
+			slices.ContainsFunc(
+				candidate,
+				func(item *Expression) bool { return !item.IsConstant() || item.unrounded != nil },
+			) {
+			return
+		}
+	}
+	in.Evaluate = c.newMembershipTest(left, ListTypes(candidates[0]), memoize(func() (*rowSet, error) {
+		set := c.newRowSet(hashTypes)
+		row := make([]Value, len(left))
+		for _, candidate := range candidates {
+			if err := EvaluateAll(candidate, row); err != nil {
+				return nil, err
+			}
+			if err := set.addRow(row); err != nil {
+				return nil, err
+			}
+		}
+		return set, nil
+	})).Evaluate
+}
+
+// getHashTypes returns nil unless each pair of types has a hash type.
+func getHashTypes(left, right []Type) []Type {
+	hashTypes := make([]Type, len(left))
+	for index := range left {
+		var ok bool
+		if hashTypes[index], ok = GetHashType(left[index], right[index]); !ok {
+			return nil
+		}
+	}
+	return hashTypes
+}

@@ -1,0 +1,284 @@
+package scalar
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+var controlFunctions = map[string]builtin{
+	"if":        {"aaa", newIf},
+	"ifnull":    {"aa", newCoalesce},
+	"coalesce":  {"a*", newCoalesce},
+	"any_value": {"a", newCoalesce},
+	"nullif":    {"aa", newNullIf},
+	"isnull": {"a", func(c Compiler, arguments []*Expression) *Expression {
+		return c.newIs(arguments[0], ast.IsNullStr)
+	}},
+	"greatest":       {"aa*", newExtreme(1)},
+	"least":          {"aa*", newExtreme(-1)},
+	"field":          {"aa*", newFieldSearch},
+	"last_insert_id": {"u", newLastInsertID},
+	"sleep":          {"f", newSleep},
+}
+
+// newChoice returns an operation whose value is that of one of branches, in their merged type.
+// choose evaluates the one of its operands, which stand for branches, that applies.
+func (c Compiler) newChoice(
+	conditions, branches []*Expression, choose func([]*Expression) (Value, error),
+) (result *Expression) {
+	resultType := MergeTypes(ListTypes(branches)...)
+	if resultType.Kind.IsString() && resultType.coercibility == coercibilityNumber {
+		resultType = c.getTextType()
+	}
+	converted, unrounded, uncast := slices.Clone(branches), slices.Clone(branches), slices.Clone(branches)
+	for index, branch := range branches {
+		if branch.uncast != nil {
+			uncast[index] = branch.uncast
+		}
+		if unrounded[index] = branch.GetUnrounded(); resultType.Kind.IsString() {
+			converted[index] = convertCharacterSet(branch, resultType)
+		} else if resultType.Kind.HasDate() {
+			converted[index] = c.toDateTime(branch)
+		}
+	}
+	operands := slices.Concat(conditions, converted)
+	result = newOperation(resultType, operands, func() (Value, error) {
+		value, err := choose(converted)
+		if err != nil {
+			return Value{}, err
+		}
+		return resultType.Cast(value)
+	})
+	if isDecimal := resultType.Kind == rowcodec.KindDecimal; isDecimal && !slices.Equal(unrounded, branches) {
+		result.unrounded = newOperation(resultType, operands, func() (Value, error) { return choose(unrounded) })
+	} else if isDecimal || resultType.Kind.IsString() && !resultType.IsJSON {
+		result.uncast = newOperation(resultType, operands, func() (Value, error) { return choose(uncast) })
+	}
+	return result
+}
+
+// newBranch returns IF or CASE. findBranch returns an index of branches, or -1 for NULL.
+func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func() (int, error)) *Expression {
+	choose := func(operands []*Expression) (Value, error) {
+		index, err := findBranch()
+		if err != nil || index < 0 {
+			return Value{}, err
+		}
+		return operands[index].Evaluate()
+	}
+	result := c.newChoice(conditions, branches, choose)
+	if result.Kind == rowcodec.KindDecimal {
+		// MySQL shows the scale of the branch.
+		result.Evaluate = func() (Value, error) {
+			value, err := choose(branches)
+			if value.Kind().IsInteger() {
+				value = value.Rescale(0)
+			}
+			return value, err
+		}
+	}
+	return result
+}
+
+// newTextBranch returns a date or time as text from which, as from IF, any number is read without parsing.
+func (c Compiler) newTextBranch(operand *Expression) *Expression {
+	text := c.toText(operand)
+	text.uncast = newOperation(text.Type, []*Expression{operand}, operand.Evaluate)
+	return text
+}
+
+func newIf(c Compiler, arguments []*Expression) *Expression {
+	condition := c.toNumeric(arguments[0]).GetUnrounded()
+	return c.newBranch([]*Expression{condition}, arguments[1:], func() (int, error) {
+		if isTrue, err := condition.Test(); err != nil || isTrue {
+			return 0, err
+		}
+		return 1, nil
+	}).withOperator(expression.If)
+}
+
+func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
+	var operands, conditions, branches []*Expression
+	var subject sharedOperands
+	if node.Expr != nil {
+		operands = c.compileAll(node.Expr)
+		subject = shareOperands(operands)
+	}
+	for _, when := range node.Whens {
+		operand := c.Compile(when.Cond)
+		if operands, branches = append(operands, operand), append(branches, c.Compile(when.Val)); node.Expr != nil {
+			operand = c.newCaseEquality(subject.references[0], operand)
+		}
+		conditions = append(conditions, c.toNumeric(operand).GetUnrounded())
+	}
+	elseIndex := -1
+	if node.Else != nil {
+		elseIndex, branches = len(branches), append(branches, c.Compile(node.Else))
+	}
+	return c.newBranch(operands, branches, func() (int, error) {
+		if err := subject.refresh(); err != nil {
+			return -1, err
+		}
+		for index, condition := range conditions {
+			if isTrue, err := condition.Test(); err != nil || isTrue {
+				return index, err
+			}
+		}
+		return elseIndex, nil
+	})
+}
+
+// newCaseEquality differs from "=" in that it compares JSON as a number or as text.
+func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
+	if subject.IsJSON || candidate.IsJSON {
+		convert := c.toText
+		if subject.Kind.IsNumber() || candidate.Kind.IsNumber() {
+			convert = c.toDouble
+		}
+		subject, candidate = convert(subject), convert(candidate)
+	}
+	operands := []*Expression{subject, candidate}
+	c.convertListOperands(operands)
+	return c.NewComparison(expression.Equal, operands[0], operands[1])
+}
+
+func newCoalesce(c Compiler, arguments []*Expression) *Expression {
+	result := c.newChoice(nil, arguments, func(operands []*Expression) (value Value, err error) {
+		for _, operand := range operands {
+			if value, err = operand.Evaluate(); err != nil || !value.IsNull() {
+				break
+			}
+		}
+		return value, err
+	})
+	if result.Kind.IsString() {
+		result.uncast = nil
+	}
+	return result.withOperator(expression.Coalesce)
+}
+
+func newNullIf(c Compiler, arguments []*Expression) *Expression {
+	shared := shareOperands(arguments[:1])
+	operands := []*Expression{shared.references[0], arguments[1]}
+	c.convertListOperands(operands)
+	equality := c.NewComparison(expression.Equal, operands[0], operands[1])
+	result := c.newBranch(arguments, shared.references, func() (int, error) {
+		if err := shared.refresh(); err != nil {
+			return -1, err
+		}
+		if isEqual, err := equality.Test(); err != nil || isEqual {
+			return -1, err
+		}
+		return 0, nil
+	})
+	if result.isTemporal() {
+		return c.newTextBranch(result)
+	}
+	return result
+}
+
+// newExtreme builds GREATEST for direction 1 and LEAST for -1.
+func newExtreme(direction int) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		resultType := MergeTypes(ListTypes(arguments)...)
+		dates := slices.DeleteFunc(ListTypes(arguments), func(t Type) bool { return !t.Kind.HasDate() })
+		var collation *rowcodec.Collation
+		hasTime := false
+		switch {
+		case slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.IsJSON }):
+			return c.Fail(syntax.NewUnsupportedError("JSON in LEAST or GREATEST; CAST it to a number or a string"))
+		case resultType.Kind.IsString() && len(dates) > 0:
+			return c.newTextBranch(newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...))))
+		case resultType.Kind.IsString():
+			for index, argument := range arguments {
+				hasTime, arguments[index] = hasTime || argument.Kind == rowcodec.KindTime, c.toText(argument)
+			}
+			collation = c.resolveCollation(arguments)
+		}
+		result := c.newChoice(nil, arguments, func(operands []*Expression) (extreme Value, _ error) {
+			for index, operand := range operands {
+				value, err := operand.Evaluate()
+				if err != nil || value.IsNull() {
+					return Value{}, err
+				}
+				if order, _ := rowcodec.Compare(value, extreme, collation); index == 0 || order < 0 == (direction < 0) {
+					extreme = value
+				}
+			}
+			return extreme, nil
+		})
+		if hasTime {
+			refusal := NewFailure(syntax.NewUnsupportedError("converting LEAST or GREATEST of a time and a string"))
+			result.uncast.Evaluate = refusal.Evaluate
+		}
+		return result
+	}
+}
+
+// requireDates converts operands to dateType. An invalid value is an error.
+func (c Compiler) requireDates(operands []*Expression, dateType Type) (dates []*Expression) {
+	for _, operand := range operands {
+		if dateType.Kind == rowcodec.KindDateTime {
+			dateType.Scale = max(dateType.Scale, c.toDateTime(operand).Scale)
+		}
+	}
+	for _, operand := range operands {
+		dates = append(dates, newUnaryFunction(dateType, operand, func(value Value) (Value, error) {
+			date, err := c.readDateTime(value)
+			if date.IsNull() || value.Kind().IsNumber() {
+				return date, sqlerror.New(sqlerror.IncorrectTemporalValue, "Incorrect datetime value: '%.60s'", value)
+			}
+			return dateType.truncateTemporal(date), err
+		}))
+	}
+	return dates
+}
+
+// newFieldSearch builds FIELD, which compares dates as text.
+func newFieldSearch(c Compiler, arguments []*Expression) *Expression {
+	var collation *rowcodec.Collation
+	convert := c.toDouble
+	if !slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.Kind.IsNumber() }) {
+		convert, collation = c.toText, c.adoptFirstCollation(arguments).Collation
+	} else if MergeTypes(ListTypes(arguments)...).Kind.IsExact() {
+		convert = c.toDecimal
+	}
+	for index, argument := range arguments {
+		arguments[index] = convert(argument)
+	}
+	return newFunction(integerType, arguments, func(values []Value) (Value, error) {
+		return rowcodec.NewInt(1 + int64(slices.IndexFunc(values[1:], func(candidate Value) bool {
+			order, ok := rowcodec.Compare(values[0], candidate, collation)
+			return ok && order == 0
+		}))), nil
+	})
+}
+
+func newLastInsertID(c Compiler, arguments []*Expression) *Expression {
+	return newFunction(unsignedType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
+		c.Session.SetLastInsertID(values[0].Uint())
+		return values[0], nil
+	})
+}
+
+func newSleep(c Compiler, arguments []*Expression) *Expression {
+	return newFunction(integerType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
+		if values[0].IsNull() || values[0].Float() < 0 {
+			return Value{}, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to sleep: %s", values[0])
+		}
+		select {
+		case <-time.After(time.Duration(min(values[0].Float(), math.MaxInt32) * float64(time.Second))):
+			return rowcodec.NewInt(0), nil
+		case <-c.Context.Done():
+			return Value{}, c.Context.Err()
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package scalar
+
+import (
+	"context"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
+)
+
+// Session is the connection state that expressions read and change.
+type Session interface {
+	GetVariable(name string, scope ast.SetScope) (Value, error)
+	// GetInformation returns the result of a function without arguments, such
+	// as DATABASE or ROW_COUNT. name is in lower case.
+	GetInformation(name string) (value Value, found bool)
+	SetLastInsertID(id uint64)
+	// AssignsLastInsertID reports whether the statement may call SetLastInsertID.
+	AssignsLastInsertID() bool
+	GetNamedLocks() (*namedlock.Set, error)
+	// AddWarnings records count warnings, all described by warning.
+	AddWarnings(count int, warning *sqlerror.Error)
+}
+
+// Environment is shared by the expressions of one execution of a statement.
+type Environment struct {
+	Context    context.Context
+	Session    Session
+	Parameters []Value
+	Now        time.Time
+	// Location is the session's time zone.
+	Location *time.Location
+	// Collation is the collation of string literals.
+	Collation *rowcodec.Collation
+	Memory    *MemoryBudget
+	// MaxGroupBytes is @@group_concat_max_len, or zero for the default.
+	MaxGroupBytes int
+	// IsWrite turns warnings about bad values into errors, as strict mode does.
+	IsWrite bool
+	// FieldVariables are the user variables, with their "@", that LOAD DATA sets for each record.
+	FieldVariables []Field
+	// VolatileNodeCount counts the volatile expressions compiled so far.
+	VolatileNodeCount int
+
+	err           error
+	reservedBytes int
+	checkCount    int
+	nodeCount     int
+}
+
+// Fail records a compilation error and returns a placeholder.
+func (e *Environment) Fail(err error) *Expression {
+	if e.err == nil {
+		e.err = err
+	}
+	return NewFailure(err)
+}
+
+// Err returns the first compilation error.
+func (e *Environment) Err() error { return e.err }
+
+// CheckInterrupt ends a loop that does not otherwise use the context.
+func (e *Environment) CheckInterrupt() error {
+	const checkInterval = 64
+	if e.checkCount++; e.checkCount%checkInterval != 0 {
+		return nil
+	}
+	return e.Context.Err()
+}
+
+// warn records a warning, or returns it as an error in a write.
+func (e *Environment) warn(code sqlerror.Code, format string, arguments ...any) error {
+	return e.addWarning(sqlerror.New(code, format, arguments...))
+}
+
+func (e *Environment) addWarning(warning *sqlerror.Error) error {
+	if e.IsWrite {
+		return warning
+	}
+	e.Session.AddWarnings(1, warning)
+	return nil
+}
+
+// IsUTC reports whether TIMESTAMP values are shown as stored.
+func (e *Environment) IsUTC() bool { return e.Location == time.UTC }
+
+// GetNow returns the statement's start in the session's time zone.
+func (e *Environment) GetNow(scale int) Value {
+	return rowcodec.NewLocalDateTime(e.Now.Truncate(getScaleUnit(scale)), e.Location, scale)
+}
+
+// NewStoredColumn refers to a column of a stored table.
+func (e *Environment) NewStoredColumn(source *Source, schema *rowcodec.Schema, columnIndex int) *Expression {
+	column := schema.Columns[columnIndex]
+	result := NewColumn(source, columnIndex, Type{
+		Kind: column.ValueKind, Scale: column.Scale, Collation: column.Collation, coercibility: coercibilityColumn,
+		IsJSON: column.Kind == protocol.TypeKind_TYPE_JSON, Schema: schema, SchemaColumnIndex: columnIndex,
+	})
+	if column.Kind == protocol.TypeKind_TYPE_TIMESTAMP && !e.IsUTC() {
+		result.isConverted, result.location = true, e.Location
+	}
+	if result.isConverted || result.IsJSON {
+		result.Evaluate = func() (Value, error) { return e.convertFromStorage(column, source.Row[columnIndex]), nil }
+	}
+	return result
+}
+
+func (e *Environment) convertFromStorage(column *rowcodec.Column, value Value) Value {
+	switch {
+	case value.IsNull():
+	case column.Kind == protocol.TypeKind_TYPE_TIMESTAMP:
+		return rowcodec.NewLocalDateTime(value.Time(), e.Location, value.Scale())
+	case column.Kind == protocol.TypeKind_TYPE_JSON:
+		return rowcodec.NewJSON(value.Text())
+	}
+	return value
+}
+
+// ReadAsStored returns what the session would read after storing value in column.
+func (e *Environment) ReadAsStored(column *rowcodec.Column, value Value, rowNumber int) (Value, error) {
+	stored, err := e.ConvertForStorage(column, value, rowNumber)
+	return e.convertFromStorage(column, stored), err
+}
+
+// ConvertForStorage converts value to column's type, and a TIMESTAMP to UTC.
+func (e *Environment) ConvertForStorage(column *rowcodec.Column, value Value, rowNumber int) (Value, error) {
+	if value.Kind() == rowcodec.KindTime && column.ValueKind.HasDate() {
+		value, _ = e.readDateTime(value)
+	}
+	return column.ConvertInput(value, e.Location, rowNumber)
+}

@@ -1,0 +1,277 @@
+// Package scalar compiles SQL expressions to closures over rowcodec values.
+//
+// Comparison, arithmetic and collations come from package rowcodec, which also
+// orders the keys, so a condition means the same here and at the stores.
+// Each implicit conversion is a node of its own, chosen from the operand types.
+//
+// Invariant: an expression evaluates to NULL or to a value of its Type's kind,
+// because result metadata, hashing and sorting rely on the static type.
+package scalar
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// Value is an SQL value.
+type Value = rowcodec.Value
+
+// Source holds the current row of a table in a FROM clause.
+type Source struct {
+	Alias string
+	Row   []Value
+	// IsOptional is set on the side of an outer join that can be all NULL.
+	IsOptional bool
+}
+
+// NewSource returns a Source whose row is all NULL.
+func NewSource(alias string, columnCount int) *Source {
+	return &Source{Alias: alias, Row: make([]Value, columnCount)}
+}
+
+// MergeSources returns the union of two sets. It modifies neither.
+func MergeSources(left, right []*Source) []*Source {
+	if len(left) == 0 {
+		return right
+	}
+	for _, source := range right {
+		if !slices.Contains(left, source) {
+			left = append(slices.Clip(left), source)
+		}
+	}
+	return left
+}
+
+// Expression is a compiled expression.
+type Expression struct {
+	Type
+	Evaluate func() (Value, error)
+	// Sources are the tables whose current rows the expression reads.
+	Sources []*Source
+	// IsVolatile means that the result can differ for the same rows.
+	IsVolatile bool
+
+	// Operator, if nonzero, applied to Operands by the rules of package
+	// expression gives the same result as Evaluate.
+	Operator expression.Operator
+	Operands []*Expression
+	// ListCandidates is set for "Operands[0] IN (uncorrelated subquery)".
+	ListCandidates func() ([]*Expression, error)
+
+	// Source and ColumnIndex are set for a column reference.
+	Source      *Source
+	ColumnIndex int
+	// isConverted marks a TIMESTAMP column read in a time zone other than UTC.
+	isConverted bool
+	// unrounded keeps the extra digits of a division, as MySQL does internally.
+	unrounded *Expression
+	// uncast is set for a string, such as the result of IF, that MySQL does not parse
+	// for a number. It takes that from the hexadecimal literal or date behind the string.
+	uncast      *Expression
+	isParameter bool
+	// hasSubquery keeps even a constant from being evaluated during compilation.
+	hasSubquery bool
+}
+
+// NewConstant returns a literal.
+func NewConstant(value Value) *Expression {
+	return &Expression{Type: getValueType(value), Evaluate: func() (Value, error) { return value, nil }}
+}
+
+// NewNull returns the NULL literal.
+func NewNull() *Expression { return NewConstant(Value{}) }
+
+// NewFailure returns an expression whose evaluation fails with err.
+func NewFailure(err error) *Expression {
+	return &Expression{Evaluate: func() (Value, error) { return Value{}, err }}
+}
+
+// NewColumn refers to a column of source.
+func NewColumn(source *Source, columnIndex int, columnType Type) *Expression {
+	return &Expression{
+		Type: columnType, Sources: []*Source{source}, Source: source, ColumnIndex: columnIndex,
+		Evaluate: func() (Value, error) { return source.Row[columnIndex], nil },
+	}
+}
+
+// newOperation returns an expression that depends on operands. A constant one
+// is evaluated at most once.
+func newOperation(resultType Type, operands []*Expression, evaluate func() (Value, error)) *Expression {
+	result := &Expression{Type: resultType, Operands: operands, Evaluate: evaluate}
+	for _, operand := range operands {
+		result.Sources = MergeSources(result.Sources, operand.Sources)
+		result.IsVolatile = result.IsVolatile || operand.IsVolatile
+		result.hasSubquery = result.hasSubquery || operand.hasSubquery
+	}
+	if result.IsConstant() {
+		result.Evaluate = memoize(evaluate)
+	}
+	return result
+}
+
+func memoize[Result any](compute func() (Result, error)) func() (Result, error) {
+	var result Result
+	var isComputed bool
+	return func() (_ Result, err error) {
+		if !isComputed {
+			result, err = compute()
+			isComputed = err == nil
+		}
+		return result, err
+	}
+}
+
+// newFunction returns an operation that evaluates all operands first.
+func newFunction(resultType Type, operands []*Expression, compute func(values []Value) (Value, error)) *Expression {
+	values := make([]Value, len(operands))
+	return newOperation(resultType, operands, func() (Value, error) {
+		if err := EvaluateAll(operands, values); err != nil {
+			return Value{}, err
+		}
+		return compute(values)
+	})
+}
+
+// newStrictFunction is newFunction, but stops with a NULL result at the first NULL operand.
+func newStrictFunction(resultType Type, operands []*Expression, compute func(values []Value) (Value, error)) *Expression {
+	values := make([]Value, len(operands))
+	return newOperation(resultType, operands, func() (_ Value, err error) {
+		for index, operand := range operands {
+			if values[index], err = operand.Evaluate(); err != nil || values[index].IsNull() {
+				return Value{}, err
+			}
+		}
+		return compute(values)
+	})
+}
+
+// newUnaryFunction is newStrictFunction for one operand.
+func newUnaryFunction(resultType Type, operand *Expression, compute func(Value) (Value, error)) *Expression {
+	return newStrictFunction(resultType, []*Expression{operand}, func(values []Value) (Value, error) { return compute(values[0]) })
+}
+
+// newVolatileOperand is an extra operand that keeps an operation from being a constant.
+func newVolatileOperand() *Expression {
+	operand := NewConstant(rowcodec.NewInt(0))
+	operand.IsVolatile = true
+	return operand
+}
+
+func (e *Expression) withOperator(operator expression.Operator) *Expression {
+	e.Operator = operator
+	return e
+}
+
+// EvaluateAll stores the value of each expression at the same index of values.
+func EvaluateAll(expressions []*Expression, values []Value) (err error) {
+	for index, current := range expressions {
+		if values[index], err = current.Evaluate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Test reports whether e is true.
+func (e *Expression) Test() (bool, error) {
+	value, err := e.GetUnrounded().Evaluate()
+	return value.IsTrue(), err
+}
+
+// GetUnrounded returns e with the digits that a division computes beyond its scale.
+func (e *Expression) GetUnrounded() *Expression {
+	if e.unrounded != nil {
+		return e.unrounded
+	}
+	return e
+}
+
+// Materialize returns e as MySQL stores it in a temporary table: a decimal from IF gets the scale of its type.
+func (e *Expression) Materialize() *Expression {
+	if e.Kind != rowcodec.KindDecimal || e.Source != nil {
+		return e
+	}
+	return newUnaryFunction(e.Type, e, e.Cast)
+}
+
+// PrepareForColumn returns e as MySQL reads it for an assignment to column.
+func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
+	if column.ValueKind == rowcodec.KindBytes && e.Kind.IsString() {
+		return convertCharacterSet(e, bytesType).GetUnrounded()
+	}
+	return e.GetUnrounded()
+}
+
+// IsConstant reports whether e has one value during the whole statement.
+func (e *Expression) IsConstant() bool { return len(e.Sources) == 0 && !e.IsVolatile }
+
+// isKnown reports whether e can be evaluated during compilation.
+func (e *Expression) isKnown() bool { return e.IsConstant() && !e.hasSubquery }
+
+// IsIndependentOf reports whether e has the same value for all rows of source.
+func (e *Expression) IsIndependentOf(source *Source) bool {
+	return !e.IsVolatile && !slices.Contains(e.Sources, source)
+}
+
+// ReadsOnly reports whether the row of source determines e.
+func (e *Expression) ReadsOnly(source *Source) bool {
+	return e.IsConstant() || !e.IsVolatile && len(e.Sources) == 1 && e.Sources[0] == source
+}
+
+// IsStoredColumnOf reports whether e is a column of source, exactly as stored.
+func (e *Expression) IsStoredColumnOf(source *Source) bool {
+	return e.Source != nil && e.Source == source && !e.isConverted
+}
+
+// isColumn reports whether e is a column of a stored table, possibly read through a derived table.
+func (e *Expression) isColumn() bool { return e.Source != nil && e.Schema != nil }
+
+// SplitConjunction returns the operands of nested ANDs.
+func SplitConjunction(condition *Expression) []*Expression {
+	if condition.Operator != expression.And {
+		return []*Expression{condition}
+	}
+	var conjuncts []*Expression
+	for _, operand := range condition.Operands {
+		conjuncts = append(conjuncts, SplitConjunction(operand)...)
+	}
+	return conjuncts
+}
+
+// maxStoreNodeCount limits the size of an expression that is sent to the stores.
+const maxStoreNodeCount = 2048
+
+// ToStoreNode translates e for evaluation on the rows of source, with the
+// current values of everything else as constants. inserted is the proposed row
+// of an upsert, or nil. The result is nil if there is no translation.
+func (e *Expression) ToStoreNode(source, inserted *Source) (*expression.Node, error) {
+	nodeCount := 0
+	var translate func(*Expression) (*expression.Node, error)
+	translate = func(current *Expression) (*expression.Node, error) {
+		switch nodeCount++; {
+		case nodeCount > maxStoreNodeCount:
+			return nil, nil
+		case current.IsIndependentOf(source) && current.IsIndependentOf(inserted):
+			value, err := current.Evaluate()
+			return expression.NewConstant(value), err
+		case current.IsStoredColumnOf(source):
+			return expression.NewColumn(current.ColumnIndex), nil
+		case current.IsStoredColumnOf(inserted):
+			return expression.NewInserted(current.ColumnIndex), nil
+		case current.Operator == 0:
+			return nil, nil
+		}
+		operands := make([]*expression.Node, len(current.Operands))
+		for index, operand := range current.Operands {
+			node, err := translate(operand)
+			if node == nil || err != nil {
+				return nil, err
+			}
+			operands[index] = node
+		}
+		return expression.NewCall(current.Operator, operands...), nil
+	}
+	return translate(e)
+}

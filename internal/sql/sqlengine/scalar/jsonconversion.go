@@ -1,0 +1,135 @@
+package scalar
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// opaqueTypes is a set of SQL types that MySQL remembers inside a document. A
+// document here is text, in which they look like other numbers and strings.
+type opaqueTypes uint8
+
+const (
+	opaqueNumber opaqueTypes = 1 << iota
+	opaqueTemporal
+	// opaqueSigned matters from 2^32, where MySQL takes a parsed integer for unsigned.
+	opaqueSigned
+)
+
+// getJSONType returns the type of a document made from operands.
+func getJSONType(operands ...*Expression) Type {
+	resultType := jsonType
+	for _, operand := range operands {
+		resultType.opaqueTypes |= operand.opaqueTypes
+	}
+	return resultType
+}
+
+func (c Compiler) refuseOpaqueComparison(operands ...*Expression) {
+	if getJSONType(operands...).opaqueTypes&opaqueTemporal != 0 {
+		c.Fail(syntax.NewUnsupportedError("comparing a date or time as JSON; compare the result of ->> instead"))
+	}
+}
+
+var errBinaryJSON = sqlerror.New(sqlerror.BinaryJSONArgument,
+	"Cannot create a JSON value from a string with CHARACTER SET 'binary'")
+
+// toJSONDocument fails for a value other than JSON or text. Value.ParseJSON parses the result.
+func (c Compiler) toJSONDocument(operand *Expression) *Expression {
+	switch {
+	case operand.Collation == rowcodec.BinaryCollation:
+		return newUnaryFunction(textType, operand, func(Value) (Value, error) { return Value{}, errBinaryJSON })
+	case operand.Kind == rowcodec.KindString || operand.Kind == rowcodec.KindNull:
+		return operand
+	}
+	return c.Fail(sqlerror.New(sqlerror.WrongJSONArgumentType,
+		"Invalid data type for JSON data; a JSON string or JSON type is required"))
+}
+
+// toJSONValue converts an SQL value to a JSON scalar. Unlike CAST, it takes text for a string.
+func (c Compiler) toJSONValue(operand *Expression) *Expression {
+	resultType := jsonType
+	switch {
+	case operand.IsJSON:
+		return operand
+	case operand.isTemporal():
+		resultType.opaqueTypes = opaqueTemporal
+	case operand.Kind == rowcodec.KindDecimal || operand.Kind == rowcodec.KindUint:
+		resultType.opaqueTypes = opaqueNumber
+	case operand.Kind == rowcodec.KindInt:
+		resultType.opaqueTypes = opaqueSigned
+	}
+	source := operand.GetUnrounded()
+	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {
+		source = source.uncast
+	}
+	return newUnaryFunction(resultType, source, func(value Value) (Value, error) {
+		switch kind := value.Kind(); {
+		case kind == rowcodec.KindDecimal && !value.IsTrue() &&
+			(operand.Operator == expression.Multiply || operand.Operator == expression.Subtract ||
+				value.Scale() > operand.Scale):
+			return rowcodec.NewJSON("0"), nil
+		case operand.isBoolean:
+			return rowcodec.NewJSON(strconv.FormatBool(value.IsTrue())), nil
+		case kind.IsExact():
+			return rowcodec.NewJSON(value.String()), nil
+		case kind.IsNumber():
+			return rowcodec.NewJSON(rowcodec.FormatJSONDouble(value.Float())), nil
+		case kind == rowcodec.KindDateTime:
+			value = fullDateTimeType.truncateTemporal(value)
+		case kind == rowcodec.KindTime:
+			value = fullTimeType.truncateTemporal(value)
+		case operand.Collation == rowcodec.BinaryCollation || !jsonType.Collation.CanRepresent(value.Text()):
+			return Value{}, syntax.NewUnsupportedError("a binary string inside JSON; use HEX or TO_BASE64")
+		}
+		return jsonType.newText(string(jsondoc.AppendQuoted(nil, getText(value))))
+	})
+}
+
+func (c Compiler) newJSONCast(operand *Expression) *Expression {
+	if operand.IsJSON || operand.Kind != rowcodec.KindString {
+		return c.toJSONValue(operand)
+	}
+	return newDocumentFunction(jsonType, []*Expression{operand}, func(document *jsondoc.Node, _ []Value) (Value, error) {
+		return newJSONResult(document)
+	})
+}
+
+func newJSONResult(document *jsondoc.Node) (Value, error) {
+	if document.GetDepth() > jsondoc.MaxDepth {
+		return Value{}, jsondoc.ErrTooDeep
+	}
+	return jsonType.newText(document.String())
+}
+
+// getJSONNode parses a value of the JSON type, which is always valid. NULL becomes null.
+func getJSONNode(value Value) jsondoc.Node {
+	text := cmp.Or(value.Text(), "null")
+	// A sort comes here for each comparison, mostly with plain scalars.
+	switch first := text[0]; {
+	case first == '-' || first-'0' <= 9:
+		return jsondoc.Node{Kind: jsondoc.Number, Text: text}
+	case first == '"' && !strings.Contains(text, `\`):
+		return jsondoc.Node{Kind: jsondoc.String, Text: strings.Trim(text, `"`)}
+	}
+	node, _ := jsondoc.Parse(text, nil)
+	return node
+}
+
+func compareJSON(left, right Value) int {
+	return jsondoc.Compare(getJSONNode(left), getJSONNode(right))
+}
+
+// compareJSONForSort differs from compareJSON in that MySQL sorts arrays by their length.
+func compareJSONForSort(left, right Value) int {
+	first, second := getJSONNode(left), getJSONNode(right)
+	return cmp.Or(cmp.Compare(first.Kind, second.Kind), len(first.Children)-len(second.Children),
+		jsondoc.Compare(first, second))
+}

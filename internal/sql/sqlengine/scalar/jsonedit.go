@@ -1,0 +1,106 @@
+package scalar
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+func newJSONArray(_ Compiler, arguments []*Expression) *Expression {
+	return newFunction(getJSONType(arguments...), arguments, func(values []Value) (Value, error) {
+		elements := make([]jsondoc.Node, len(values))
+		for index, value := range values {
+			elements[index] = getJSONNode(value)
+		}
+		return newJSONResult(&jsondoc.Node{Kind: jsondoc.Array, Children: elements})
+	})
+}
+
+// convertJSONPairs converts, in place, pairs of a name or path and a value.
+func (c Compiler) convertJSONPairs(pairs []*Expression) {
+	if len(pairs)%2 != 0 {
+		c.failArgumentCount("JSON function")
+	}
+	for index, operand := range pairs {
+		pairs[index] = c.convertArgument(operand, "sv"[index%2])
+	}
+}
+
+func newJSONObject(c Compiler, arguments []*Expression) *Expression {
+	c.convertJSONPairs(arguments)
+	return newFunction(getJSONType(arguments...), arguments, func(values []Value) (Value, error) {
+		members := make([]jsondoc.Node, len(values)/2)
+		for index := range members {
+			switch name := values[2*index]; {
+			case name.IsNull():
+				return Value{}, sqlerror.New(sqlerror.NullJSONKey, "JSON documents may not contain NULL member names")
+			case name.Kind() == rowcodec.KindBytes || !jsonType.Collation.CanRepresent(name.Text()):
+				return Value{}, errBinaryJSON
+			}
+			members[index] = getJSONNode(values[2*index+1])
+			members[index].Name = values[2*index].Text()
+		}
+		object := jsondoc.NewObject(members)
+		return newJSONResult(&object)
+	})
+}
+
+func newJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node)) callBuilder {
+	return newFallibleJSONEdit(func(document *jsondoc.Node, path jsondoc.Path, value jsondoc.Node) error {
+		edit(document, path, value)
+		return nil
+	})
+}
+
+// newFallibleJSONEdit builds a function of a document and pairs of a path and a value.
+func newFallibleJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node) error) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		c.convertJSONPairs(arguments[1:])
+		cache, resultType := pathCache{}, getJSONType(arguments...)
+		return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+			for index := 0; index < len(values); index += 2 {
+				path, ok, err := cache.getPath(values, index, false)
+				if ok {
+					err = edit(document, path, getJSONNode(values[index+1]))
+				}
+				if !ok || err != nil {
+					return Value{}, err
+				}
+			}
+			return newJSONResult(document)
+		})
+	}
+}
+
+func newJSONRemove(_ Compiler, arguments []*Expression) *Expression {
+	cache, resultType := pathCache{}, getJSONType(arguments[0])
+	return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		for index := range values {
+			path, ok, err := cache.getPath(values, index, false)
+			if ok {
+				err = document.Remove(path)
+			}
+			if !ok || err != nil {
+				return Value{}, err
+			}
+		}
+		return newJSONResult(document)
+	})
+}
+
+func newJSONMerge(_ Compiler, arguments []*Expression) *Expression {
+	resultType := getJSONType(arguments...)
+	return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		for _, value := range values {
+			if value.IsNull() {
+				return Value{}, nil
+			}
+			other, err := value.ParseJSON()
+			if err != nil {
+				return Value{}, err
+			}
+			document.Merge(other)
+		}
+		return newJSONResult(document)
+	})
+}

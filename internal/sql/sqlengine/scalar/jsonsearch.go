@@ -1,0 +1,92 @@
+package scalar
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+func newJSONContains(c Compiler, arguments []*Expression) *Expression {
+	c.refuseOpaqueComparison(arguments...)
+	cache := pathCache{}
+	return newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		if values[0].IsNull() {
+			return Value{}, nil
+		}
+		candidate, err := values[0].ParseJSON()
+		if err == nil {
+			document, err = cache.findOptional(document, values[1:], true)
+		}
+		if err != nil || document == nil {
+			return Value{}, err
+		}
+		isContained := document.Contains(&candidate, func() bool {
+			if err == nil {
+				err = c.CheckInterrupt()
+			}
+			return err != nil
+		})
+		return rowcodec.NewBoolean(isContained), err
+	})
+}
+
+// parseQuantifier parses 'one' or 'all'. ok is false for NULL and for an error.
+func parseQuantifier(value Value) (isAll, ok bool, err error) {
+	isAll = strings.EqualFold(value.Text(), "all")
+	if ok = isAll || strings.EqualFold(value.Text(), "one"); !ok && !value.IsNull() {
+		err = sqlerror.New(sqlerror.WrongJSONQuantifier, "Expected 'one' or 'all' instead of '%.60s'", value)
+	}
+	return isAll, ok, err
+}
+
+func newJSONContainsPath(_ Compiler, arguments []*Expression) *Expression {
+	cache := pathCache{}
+	return newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		isAll, ok, err := parseQuantifier(values[0])
+		for index := 1; ok && index < len(values); index++ {
+			var path jsondoc.Path
+			if path, ok, err = cache.getPath(values, index, true); ok && len(document.Find(path)) > 0 != isAll {
+				return rowcodec.NewBoolean(!isAll), nil
+			}
+		}
+		if !ok {
+			return Value{}, err
+		}
+		return rowcodec.NewBoolean(isAll), nil
+	})
+}
+
+// newJSONSearch builds JSON_SEARCH(document, quantifier, pattern[, escape[, path...]]).
+func newJSONSearch(c Compiler, arguments []*Expression) *Expression {
+	defaults := []*Expression{NewNull(), NewConstant(rowcodec.NewString("$"))}
+	arguments = slices.Concat(arguments, defaults[min(len(arguments)-3, len(defaults)):])
+	cache, matcher := pathCache{}, characterMatcher{c.Environment, c.getResultType(arguments[0], arguments[2]).Collation}
+	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		isAll, ok, err := parseQuantifier(values[0])
+		if !ok || values[1].IsNull() {
+			return Value{}, err
+		}
+		paths, _, err := cache.listPaths(values[3:])
+		var locations []jsondoc.Node
+		document.VisitStrings(paths, func(location []byte, content string) {
+			isMatch := false
+			if err == nil {
+				isMatch, err = matcher.matchLike(content, values[1].Text(), cmp.Or(values[2].Text(), `\`))
+			}
+			if isMatch {
+				locations = append(locations, jsondoc.Node{Kind: jsondoc.String, Text: string(location)})
+			}
+		})
+		switch {
+		case err != nil || len(locations) == 0:
+			return Value{}, err
+		case len(locations) == 1 || !isAll:
+			return newJSONResult(&locations[0])
+		}
+		return newJSONResult(&jsondoc.Node{Kind: jsondoc.Array, Children: locations})
+	})
+}

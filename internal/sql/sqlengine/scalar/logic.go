@@ -1,0 +1,58 @@
+package scalar
+
+import (
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// newLogical returns AND or OR in three-valued logic.
+func newLogical(operator expression.Operator, operands ...*Expression) *Expression {
+	decisive := operator == expression.Or
+	return newOperation(booleanType, operands, func() (Value, error) {
+		result := rowcodec.NewBoolean(!decisive)
+		for _, operand := range operands {
+			value, err := operand.Evaluate()
+			switch {
+			case err != nil:
+				return Value{}, err
+			case value.IsNull():
+				result = value
+			case value.IsTrue() == decisive:
+				return rowcodec.NewBoolean(decisive), nil
+			}
+		}
+		return result, nil
+	}).withOperator(operator)
+}
+
+func newNot(operand *Expression) *Expression {
+	return newUnaryFunction(booleanType, operand, func(value Value) (Value, error) {
+		return rowcodec.NewBoolean(!value.IsTrue()), nil
+	}).withOperator(expression.Not)
+}
+
+func negateIf(isNegated bool, operand *Expression) *Expression {
+	if isNegated {
+		return newNot(operand)
+	}
+	return operand
+}
+
+func (c Compiler) newIs(operand *Expression, operator string) *Expression {
+	testsNull, testsTrue := strings.HasSuffix(operator, "null"), strings.HasSuffix(operator, "true")
+	if !testsNull {
+		operand = c.toCondition(operand)
+	}
+	test := newFunction(booleanType, []*Expression{operand}, func(values []Value) (Value, error) {
+		if testsNull || values[0].IsNull() {
+			return rowcodec.NewBoolean(testsNull && values[0].IsNull()), nil
+		}
+		return rowcodec.NewBoolean(values[0].IsTrue() == testsTrue), nil
+	})
+	if testsNull {
+		test.Operator = expression.IsNull
+	}
+	return negateIf(strings.Contains(operator, "not"), test)
+}

@@ -1,0 +1,133 @@
+package scalar
+
+import (
+	"bytes"
+	"strings"
+	"unsafe"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// entryOverheadBytes estimates the bookkeeping of one map or slice entry.
+const entryOverheadBytes = 48
+
+// MemoryBudget bounds the rows that a session's statements hold in sorts, joins, groups and
+// pending writes.
+type MemoryBudget struct {
+	// StatementBytes limits one statement.
+	StatementBytes int
+	*memorybudget.Account
+}
+
+// Reservation is the memory of one operator.
+type Reservation struct {
+	environment *Environment
+	operation   string
+	byteCount   int
+}
+
+// NewReservation returns an empty reservation. operation appears in errors.
+func (e *Environment) NewReservation(operation string) *Reservation {
+	return &Reservation{environment: e, operation: operation}
+}
+
+// ReleaseMemory ends all reservations of the statement.
+func (e *Environment) ReleaseMemory() {
+	_ = e.Memory.Add(-e.reservedBytes)
+	e.reservedBytes = 0
+}
+
+func (r *Reservation) addBytes(byteCount int) error {
+	environment, budget := r.environment, r.environment.Memory
+	r.byteCount += byteCount
+	environment.reservedBytes += byteCount
+	if err := budget.Add(byteCount); environment.reservedBytes <= budget.StatementBytes {
+		return err
+	}
+	return sqlerror.New(sqlerror.CapacityExceeded,
+		"%s exceeds the limit of %d MiB of router memory for one statement; "+
+			"not applied, select fewer rows or add a LIMIT", r.operation, budget.StatementBytes>>20)
+}
+
+// AddEntry reserves one map entry with a key of keyBytes.
+func (r *Reservation) AddEntry(keyBytes int) error { return r.addBytes(entryOverheadBytes + keyBytes) }
+
+// RetainRow reserves and returns a copy of row that aliases no scan buffer. The
+// copy is valid even with an error.
+func (r *Reservation) RetainRow(row []Value, extraBytes int) ([]Value, error) {
+	retained := make([]Value, len(row))
+	for index, value := range row {
+		retained[index] = CloneValue(value)
+	}
+	return retained, r.addBytes(getRowBytes(row) + extraBytes)
+}
+
+// ReleaseRow undoes RetainRow.
+func (r *Reservation) ReleaseRow(row []Value) { _ = r.addBytes(-getRowBytes(row)) }
+
+// Release returns all memory of the reservation, which stays usable.
+func (r *Reservation) Release() { _ = r.addBytes(-r.byteCount) }
+
+// GetByteCount returns the reserved size.
+func (r *Reservation) GetByteCount() int { return r.byteCount }
+
+func getRowBytes(row []Value) int {
+	byteCount := entryOverheadBytes + len(row)*int(unsafe.Sizeof(Value{}))
+	for _, value := range row {
+		byteCount += len(value.Text())
+	}
+	return byteCount
+}
+
+// CloneValue returns value without aliases of the buffer that it was decoded from.
+func CloneValue(value Value) Value {
+	switch value.Kind() {
+	case rowcodec.KindString:
+		if value.IsJSON() {
+			return rowcodec.NewJSON(strings.Clone(value.Text()))
+		}
+		return rowcodec.NewString(strings.Clone(value.Text()))
+	case rowcodec.KindBytes:
+		return rowcodec.NewBytes(bytes.Clone(value.Bytes()))
+	case rowcodec.KindDecimal:
+		if _, isSmall := value.GetSmallCoefficient(); !isSmall {
+			return rowcodec.NewBigDecimal(value.GetCoefficient(), value.Scale())
+		}
+	}
+	return value
+}
+
+// minReservedResultBytes is the size of a computed string that compiledNodeBytes does not cover.
+const minReservedResultBytes = 1 << 10
+
+// reserveResult charges the largest string that an operation has computed. The caller's
+// argument buffer, or the cache of a constant, holds that until the statement ends.
+func (e *Environment) reserveResult(operation *Expression) *Expression {
+	if len(operation.Operands) == 0 || !operation.Kind.IsString() {
+		return operation
+	}
+	evaluate, reservation := operation.Evaluate, e.NewReservation("the size of computed strings")
+	operation.Evaluate = func() (Value, error) {
+		value, err := evaluate()
+		if growth := len(value.Text()) - reservation.byteCount; growth > minReservedResultBytes && err == nil {
+			err = reservation.addBytes(growth)
+		}
+		return value, err
+	}
+	return operation
+}
+
+// buildText reserves byteCount while build allocates a string of that size, so that concurrent
+// statements cannot each exceed the budget by one string.
+func (e *Environment) buildText(resultType Type, byteCount int, build func() string) (Value, error) {
+	if byteCount > minReservedResultBytes {
+		reservation := e.NewReservation("the size of computed strings")
+		defer reservation.Release()
+		if err := reservation.addBytes(byteCount); err != nil {
+			return Value{}, err
+		}
+	}
+	return resultType.newText(build())
+}

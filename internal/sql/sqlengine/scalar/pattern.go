@@ -1,0 +1,139 @@
+package scalar
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// characterMatcher compares strings character by character, without padding.
+type characterMatcher struct {
+	*Environment
+	collation *rowcodec.Collation
+}
+
+func (m characterMatcher) cutCharacter(text string) (character, rest string) {
+	size := min(1, len(text))
+	if m.collation != rowcodec.BinaryCollation {
+		_, size = utf8.DecodeRuneInString(text)
+	}
+	return text[:size], text[size:]
+}
+
+func (m characterMatcher) areEqual(left, right string) bool {
+	return left == right || left != "" && m.collation.Compare(left, right) == 0
+}
+
+// matchLike backtracks only to the latest "%", which is sufficient.
+func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) {
+	var hasWildcard bool
+	var retryText, retryPattern string
+	for text != "" || pattern != "" {
+		actual, restText := m.cutCharacter(text)
+		expected, restPattern := m.cutCharacter(pattern)
+		isEscaped := expected == escape && restPattern != ""
+		if isEscaped {
+			expected, restPattern = m.cutCharacter(restPattern)
+		}
+		switch {
+		case expected == "%" && !isEscaped:
+			hasWildcard, retryText, retryPattern, pattern = true, text, restPattern, restPattern
+		case actual != "" && expected != "" && (expected == "_" && !isEscaped || m.areEqual(actual, expected)):
+			text, pattern = restText, restPattern
+		case hasWildcard && retryText != "":
+			if err := m.CheckInterrupt(); err != nil {
+				return false, err
+			}
+			_, retryText = m.cutCharacter(retryText)
+			text, pattern = retryText, retryPattern
+		default:
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func (c Compiler) compileLike(node *ast.ComparisonExpr) *Expression {
+	operands := append(c.compileAll(node.Left, node.Right), NewConstant(rowcodec.NewString(`\`)))
+	if node.Escape != nil {
+		operands[2] = c.Compile(node.Escape)
+	}
+	matcher := characterMatcher{c.Environment, c.resolveCollation(operands[:2])}
+	return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
+		escape := getText(values[2])
+		if utf8.RuneCountInString(escape) > 1 {
+			return Value{}, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to ESCAPE")
+		}
+		isMatch, err := matcher.matchLike(getText(values[0]), getText(values[1]), escape)
+		return rowcodec.NewBoolean(isMatch), err
+	})
+}
+
+// newLocate compares, as MySQL does, search with each substring that has as many bytes.
+func newLocate(c Compiler, arguments []*Expression) *Expression {
+	textType := arguments[1].Type
+	arguments[0] = convertCharacterSet(arguments[0], textType)
+	matcher := characterMatcher{c.Environment, textType.Collation}
+	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
+		search, text, start := values[0].Text(), values[1].Text(), int64(1)
+		if len(values) > 2 {
+			start = values[2].Int()
+		}
+		for position := int64(1); start > 0; position++ {
+			if position >= start && matcher.hasPrefix(text, search) {
+				return rowcodec.NewInt(position), nil
+			}
+			if err := c.CheckInterrupt(); err != nil || text == "" {
+				return rowcodec.NewInt(0), err
+			}
+			_, text = matcher.cutCharacter(text)
+		}
+		return rowcodec.NewInt(0), nil
+	})
+}
+
+func (m characterMatcher) hasPrefix(text, prefix string) bool {
+	length := len(prefix)
+	if m.collation.CharacterSet == "latin1" {
+		head, _ := textType.cutCharacters(text, textType.countCharacters(prefix))
+		if length = len(head); textType.countCharacters(head) < textType.countCharacters(prefix) {
+			return false
+		}
+	}
+	isWhole := length == len(text) || length < len(text) && utf8.RuneStart(text[length])
+	return strings.HasPrefix(text, prefix) || isWhole && m.collation.Compare(text[:length], prefix) == 0
+}
+
+func newStringOrder(c Compiler, arguments []*Expression) *Expression {
+	// MySQL first converts a constant to the type of such an operand.
+	if slices.ContainsFunc(
+		arguments,
+		func(e *Expression) bool { return e.Kind.HasDate() || e.isColumn() && e.Collation == nil },
+	) {
+		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date, or of a column that is not a string"))
+	}
+	collation := c.resolveCollation(arguments)
+	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
+		return rowcodec.NewInt(int64(min(max(collation.Compare(getText(values[0]), getText(values[1])), -1), 1))), nil
+	})
+}
+
+func newFindInSet(c Compiler, arguments []*Expression) *Expression {
+	collation := c.resolveCollation(arguments)
+	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
+		if getText(values[1]) == "" {
+			return rowcodec.NewInt(0), nil
+		}
+		return rowcodec.NewInt(
+			1 + int64(slices.IndexFunc(strings.Split(getText(values[1]), ","), func(item string) bool {
+				return collation.Compare(item+",", getText(values[0])+",") == 0 // Trailing spaces count.
+			})),
+		), nil
+	})
+}

@@ -1,0 +1,124 @@
+package scalar
+
+import (
+	"errors"
+	"regexp"
+	regexpsyntax "regexp/syntax"
+	"strings"
+	"unicode"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// MySQL matches with ICU, whose character classes and line ends cover all of
+// Unicode. Patterns are translated to RE2, whose time is linear in the text.
+
+const (
+	lineEnds       = `\n\v\f\r\x{85}\x{2028}\x{2029}`
+	letters        = `\pL\p{Nl}`
+	spaces         = `\t\pZ` + lineEnds
+	wordCharacters = letters + `\pM\p{Nd}\p{Pc}`
+)
+
+var (
+	characterClasses = map[string]string{
+		`\d`: `\p{Nd}`, `\s`: spaces, `\w`: wordCharacters, `\h`: `\t\p{Zs}`, `\v`: lineEnds,
+		"[:alpha:]": letters, "[:digit:]": `\p{Nd}`, "[:alnum:]": letters + `\p{Nd}`, "[:word:]": wordCharacters,
+		"[:lower:]": `\p{Ll}`, "[:upper:]": `\p{Lu}`, "[:punct:]": `\pP`, "[:cntrl:]": `\p{Cc}`,
+		"[:space:]": spaces, "[:blank:]": `\t\p{Zs}`, "[:xdigit:]": `\p{Nd}a-fA-F`,
+		"[:graph:]": `\pL\pM\pN\pP\pS\p{Cf}\p{Co}`, "[:print:]": `\pL\pM\pN\pP\pS\p{Cf}\p{Co}\p{Zs}`,
+	}
+	regexpTokenPattern = regexp.MustCompile(
+		`(?s)\\[pPx]\{\w+\}|\{\d+,?\d*\}|\\Q.*?(\\E|$)|\\.|\[:[^\]]+:\]|\(\?[a-z-]+[:)]|\[\^?\]?|&&|--|.`)
+)
+
+// translateRegexp reports false for a construct that RE2 would read differently from ICU.
+func translateRegexp(pattern, flags string) (translated string, ok bool) {
+	isInClass, ok := false, true
+	translated = regexpTokenPattern.ReplaceAllStringFunc(pattern, func(token string) string {
+		class, complement := characterClasses[token], characterClasses[strings.ToLower(token)]
+		switch {
+		case class != "" && isInClass:
+			return class
+		case class != "":
+			return "[" + class + "]"
+		case complement != "" && !isInClass:
+			return "[^" + complement + "]"
+		case isInClass:
+			ok = ok && complement == "" && token[0] != '[' && token != "&&" && token != "--"
+			isInClass = token != "]"
+		case token[0] == '[':
+			isInClass, ok = true, ok && !strings.HasPrefix(token, "[:")
+		case strings.HasPrefix(token, "(?"):
+			ok = ok && !strings.ContainsAny(token, "ms")
+		case token == "{" || token == "}":
+			ok = false
+		case token == "." && !strings.Contains(flags, "s"):
+			return "[^" + lineEnds + "]"
+		case token == "$":
+			return `(?:(?:\r\n|[` + lineEnds + `])?$)`
+		}
+		return token
+	})
+	return "(?" + flags + ")" + translated, ok
+}
+
+func compileRegexp(pattern, matchType string, ignoresCase bool) (*regexp.Regexp, error) {
+	if strings.Trim(matchType, "cimnu") != "" {
+		return nil, sqlerror.New(sqlerror.WrongArguments, "Incorrect match type %.20q for regexp_like", matchType)
+	}
+	if index := strings.LastIndexAny(matchType, "ci"); index >= 0 {
+		ignoresCase = matchType[index] == 'i'
+	}
+	flags := strings.NewReplacer("n", "s", "c", "", "i", "").Replace(matchType) + "-i"
+	if ignoresCase {
+		flags = strings.Replace(flags, "-", "", 1)
+	}
+	translated, isSupported := translateRegexp(pattern, flags)
+	compiled, err := regexp.Compile(translated)
+	if problem, ok := errors.AsType[*regexpsyntax.Error](err); ok {
+		switch problem.Code {
+		case regexpsyntax.ErrMissingParen, regexpsyntax.ErrUnexpectedParen, regexpsyntax.ErrMissingBracket,
+			regexpsyntax.ErrMissingRepeatArgument, regexpsyntax.ErrTrailingBackslash:
+		default:
+			isSupported = false
+		}
+	}
+	switch {
+	case !isSupported:
+		return nil, syntax.NewUnsupportedError("the regular expression %.60q", pattern)
+	case err != nil || pattern == "":
+		return nil, sqlerror.New(sqlerror.InvalidRegexp, "Invalid regular expression %.60q", pattern)
+	}
+	return compiled, nil
+}
+
+func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
+	if left, right := arguments[0].Collation, arguments[1].Collation; left != nil && right != nil &&
+		(left == rowcodec.BinaryCollation) != (right == rowcodec.BinaryCollation) {
+		return c.Fail(syntax.NewUnsupportedError("REGEXP with a binary and a character string"))
+	}
+	collation := c.resolveCollation(arguments[:2])
+	if len(arguments) == 2 {
+		arguments = append(arguments, NewConstant(rowcodec.NewString("")))
+	}
+	var compiled *regexp.Regexp
+	var pattern, matchType string
+	return newStrictFunction(booleanType, arguments, func(values []Value) (_ Value, err error) {
+		if compiled == nil || pattern != getText(values[1]) || matchType != values[2].Text() {
+			pattern, matchType = strings.Clone(getText(values[1])), strings.Clone(values[2].Text())
+			if compiled, err = compileRegexp(pattern, matchType, strings.HasSuffix(collation.Name, "_ci")); err != nil {
+				return Value{}, err
+			}
+		}
+		text := getText(values[0])
+		needsASCII := collation == rowcodec.BinaryCollation || strings.Contains(pattern, `\b`) ||
+			strings.Contains(pattern, `\B`)
+		if needsASCII && strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII }) {
+			return Value{}, syntax.NewUnsupportedError("a word boundary or a binary pattern on text that is not ASCII")
+		}
+		return rowcodec.NewBoolean(compiled.MatchString(text)), nil
+	})
+}

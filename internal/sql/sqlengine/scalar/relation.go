@@ -1,0 +1,109 @@
+package scalar
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// Field is a named result column.
+type Field struct {
+	Name string
+	*Expression
+}
+
+// NewField returns a field that only describes a column.
+func NewField(name string, fieldType Type) Field {
+	return Field{name, &Expression{Type: fieldType}}
+}
+
+// Relation is a compiled query.
+type Relation struct {
+	Fields []Field
+	// Projections, unless nil, are the expressions that Run evaluates for Fields.
+	Projections []*Expression
+	// IsMergeable says that MySQL would evaluate Fields in the enclosing query instead of storing rows.
+	IsMergeable bool
+	// OuterSources are the tables of enclosing queries that the rows depend on.
+	OuterSources []*Source
+	// Run calls emit for each row. The row is valid only during the call.
+	Run func(emit func(row []Value) error) error
+}
+
+// ReplaceField makes the rows hold convert(field) in place of the field at index, if r has Projections.
+func (r *Relation) ReplaceField(index int, convert func(*Expression) *Expression) {
+	if r.Projections != nil {
+		r.Projections[index] = convert(r.Projections[index])
+	}
+}
+
+// NewDerivedColumn refers to the field at index of a derived table whose rows r puts in source.
+func (r *Relation) NewDerivedColumn(source *Source, index int) *Expression {
+	keepsDigits := r.IsMergeable && r.Fields[index].unrounded != nil
+	if keepsDigits {
+		r.ReplaceField(index, (*Expression).GetUnrounded)
+	}
+	return newRoundedIf(keepsDigits, NewColumn(source, index, r.Fields[index].GetDerivedType()))
+}
+
+// NewValue converts nil, a Value, a Go number, bool, string, byte slice or time.
+func NewValue(native any) Value {
+	switch native := native.(type) {
+	case nil:
+		return Value{}
+	case Value:
+		return native
+	case bool:
+		return rowcodec.NewBoolean(native)
+	case string:
+		return rowcodec.NewString(native)
+	case []byte:
+		return rowcodec.NewBytes(native)
+	case float32:
+		return rowcodec.NewDouble(float64(native))
+	case float64:
+		return rowcodec.NewDouble(native)
+	case time.Time:
+		return rowcodec.NewDateTime(native, 0)
+	case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64:
+		number, _ := rowcodec.ParseNumber(fmt.Sprint(native))
+		return number
+	}
+	return rowcodec.NewString(fmt.Sprint(native))
+}
+
+// NewTable returns a relation of rows of NewValue operands, with inferred types.
+func NewTable(columnNames []string, nativeRows [][]any) *Relation {
+	types := make([]Type, len(columnNames))
+	rows := make([][]Value, len(nativeRows))
+	for rowIndex, nativeRow := range nativeRows {
+		rows[rowIndex] = make([]Value, len(columnNames))
+		for index, native := range nativeRow {
+			rows[rowIndex][index] = NewValue(native)
+			types[index] = MergeTypes(types[index], getValueType(rows[rowIndex][index]))
+		}
+	}
+	relation := &Relation{Run: func(emit func([]Value) error) error { return EmitRows(rows, emit) }}
+	for index, name := range columnNames {
+		if types[index].Kind == rowcodec.KindNull {
+			types[index] = textType
+		}
+		for _, row := range rows {
+			// Only a double beyond the range of DECIMAL can fail, and doubles merge to DOUBLE.
+			row[index], _ = types[index].Cast(row[index])
+		}
+		relation.Fields = append(relation.Fields, NewField(name, types[index]))
+	}
+	return relation
+}
+
+// EmitRows calls emit for each row.
+func EmitRows(rows [][]Value, emit func([]Value) error) error {
+	for _, row := range rows {
+		if err := emit(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}

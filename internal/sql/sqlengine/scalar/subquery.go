@@ -1,0 +1,290 @@
+package scalar
+
+import (
+	"errors"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// newOuterOperand stands for the rows of enclosing queries that relation reads.
+func newOuterOperand(relation *Relation) []*Expression {
+	return []*Expression{{Sources: relation.OuterSources, hasSubquery: true}}
+}
+
+func unwrapSubquery(node ast.Expr) *ast.Subquery {
+	subquery, _ := StripParentheses(node).(*ast.Subquery)
+	return subquery
+}
+
+func (c Compiler) compileScalarSubquery(node *ast.Subquery) *Expression {
+	columns := c.compileRowSubquery(node)
+	if len(columns) != 1 {
+		return c.failColumnCount(1)
+	}
+	return columns[0]
+}
+
+// compileRowSubquery returns the columns of a subquery that has at most one row.
+func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
+	relation := c.Scope.CompileSubquery(node.Select)
+	values := make([]Value, len(relation.Fields))
+	readRow := func() ([]Value, error) {
+		clear(values)
+		rowCount := 0
+		return values, relation.Run(func(row []Value) error {
+			if rowCount++; rowCount > 1 {
+				return sqlerror.New(sqlerror.SubqueryRowCount, "Subquery returns more than 1 row")
+			}
+			for index := range values {
+				values[index] = CloneValue(row[index])
+			}
+			return nil
+		})
+	}
+	if len(relation.OuterSources) == 0 {
+		readRow = memoize(readRow)
+	}
+	columns := make([]*Expression, len(relation.Fields))
+	for index, field := range relation.Fields {
+		relation.ReplaceField(index, (*Expression).GetUnrounded)
+		columnType := field.Type
+		columnType.Schema = nil
+		columns[index] = newOperation(columnType, newOuterOperand(relation), func() (Value, error) {
+			row, err := readRow()
+			return row[index], err
+		})
+		columns[index] = newRoundedIf(field.unrounded != nil, columns[index])
+	}
+	return columns
+}
+
+// getQuantifiedSubquery returns the subquery of "ANY (subquery)" or "ALL (subquery)", which
+// package syntax presents as function calls, or nil.
+func getQuantifiedSubquery(node ast.Expr) (subquery *ast.Subquery, isAll bool) {
+	call, isCall := node.(*ast.FuncExpr)
+	if !isCall || len(call.Exprs) != 1 || !slices.Contains([]string{"any", "some", "all"}, call.Name.Lowered()) {
+		return nil, false
+	}
+	if argument, ok := call.Exprs[0].(*ast.AliasedExpr); ok {
+		subquery = unwrapSubquery(argument.Expr)
+	}
+	return subquery, call.Name.EqualString("all")
+}
+
+var negatedComparisons = map[expression.Operator]expression.Operator{
+	expression.Equal: expression.NotEqual, expression.NotEqual: expression.Equal,
+	expression.Less: expression.GreaterOrEqual, expression.GreaterOrEqual: expression.Less,
+	expression.Greater: expression.LessOrEqual, expression.LessOrEqual: expression.Greater,
+}
+
+// compileQuantifiedComparison compiles "left < ALL (subquery)" as "NOT left >= ANY (subquery)".
+func (c Compiler) compileQuantifiedComparison(
+	operator expression.Operator, leftNode ast.Expr, subquery *ast.Subquery, isAll bool,
+) *Expression {
+	if operator == expression.NullSafeEqual {
+		return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: <=> takes neither ANY nor ALL"))
+	}
+	if isAll {
+		return newNot(c.compileQuantifiedComparison(negatedComparisons[operator], leftNode, subquery, false))
+	}
+	left, relation := c.compileRow(leftNode), c.Scope.CompileSubquery(subquery.Select)
+	switch {
+	case operator == expression.Equal:
+		return c.newInSubquery(left, relation)
+	case len(left) != 1 || len(relation.Fields) != 1:
+		return c.failColumnCount(1)
+	}
+	return c.newAnyComparison(operator, left[0], relation)
+}
+
+func (c Compiler) newAnyComparison(operator expression.Operator, left *Expression, relation *Relation) *Expression {
+	pair, rightType := NewSource("", 2), relation.Fields[0].Type
+	comparison := c.NewComparison(operator, NewColumn(pair, 0, left.Type), NewColumn(pair, 1, rightType))
+	// If left is compared in the order of the subquery's own type, only the extremes decide.
+	keepsExtremes := left.Kind.IsNumber() && rightType.Kind.IsNumber() || left.Kind == rightType.Kind &&
+		left.Kind != rowcodec.KindEnum && left.Collation == rightType.Collation && !left.IsJSON && !rightType.IsJSON
+	reservation := c.NewReservation("ANY or ALL")
+	listCandidates := func() (candidates []Value, err error) {
+		if keepsExtremes {
+			return listExtremes(relation)
+		}
+		reservation.Release()
+		err = relation.Run(func(row []Value) error {
+			retained, err := reservation.RetainRow(row, 0)
+			candidates = append(candidates, retained[0])
+			return err
+		})
+		return candidates, err
+	}
+	if len(relation.OuterSources) == 0 {
+		listCandidates = memoize(listCandidates)
+	}
+	return newOperation(booleanType, append(newOuterOperand(relation), left), func() (Value, error) {
+		candidates, err := listCandidates()
+		if err == nil {
+			pair.Row[0], err = left.Evaluate()
+		}
+		if err != nil {
+			return Value{}, err
+		}
+		result := rowcodec.NewBoolean(false)
+		for _, pair.Row[1] = range candidates {
+			if isMatch, err := comparison.Evaluate(); err != nil || isMatch.IsTrue() {
+				return isMatch, err
+			} else if isMatch.IsNull() {
+				result = isMatch
+			}
+		}
+		return result, c.CheckInterrupt()
+	})
+}
+
+// listExtremes returns the least and the greatest value of a one-column relation, and NULL if it has one.
+func listExtremes(relation *Relation) (extremes []Value, err error) {
+	field, hasNull := relation.Fields[0], false
+	err = relation.Run(func(row []Value) error {
+		switch value := row[0]; {
+		case value.IsNull():
+			hasNull = true
+		case extremes == nil:
+			extremes = []Value{CloneValue(value), CloneValue(value)}
+		case field.Compare(value, extremes[0]) < 0:
+			extremes[0] = CloneValue(value)
+		case field.Compare(value, extremes[1]) > 0:
+			extremes[1] = CloneValue(value)
+		}
+		return nil
+	})
+	if hasNull {
+		extremes = append(extremes, Value{})
+	}
+	return extremes, err
+}
+
+func (c Compiler) compileExists(node *ast.Subquery) *Expression {
+	relation := c.Scope.CompileSubquery(node.Select)
+	errFound := errors.New("row found")
+	return newOperation(booleanType, newOuterOperand(relation), func() (Value, error) {
+		err := relation.Run(func([]Value) error { return errFound })
+		if errors.Is(err, errFound) {
+			return rowcodec.NewBoolean(true), nil
+		}
+		return rowcodec.NewBoolean(false), err
+	})
+}
+
+func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Expression {
+	if len(relation.Fields) != len(left) {
+		return c.failColumnCount(len(left))
+	}
+	rightTypes := make([]Type, len(left))
+	for index, field := range relation.Fields {
+		if rightTypes[index] = field.Type; field.Kind.HasDate() && left[index].Kind.IsString() && !left[index].IsJSON {
+			left[index] = c.toDateComparand(left[index])
+		}
+	}
+	hashTypes := getHashTypes(ListTypes(left), rightTypes)
+	var set *rowSet
+	getSet := func() (*rowSet, error) {
+		if set != nil {
+			set.reservation.Release()
+		}
+		set = c.newRowSet(hashTypes)
+		return set, relation.Run(set.addRow)
+	}
+	isCorrelated := len(relation.OuterSources) > 0
+	if !isCorrelated {
+		getSet = memoize(getSet)
+	}
+	test := c.newMembershipTest(left, rightTypes, getSet)
+	result := newOperation(booleanType, slices.Concat(left, newOuterOperand(relation)), test.Evaluate)
+	if !isCorrelated && len(left) == 1 && hashTypes != nil && keepsColumnCollations(hashTypes[0].Collation, left) {
+		result.ListCandidates = func() (candidates []*Expression, err error) {
+			set, err := getSet()
+			for _, row := range set.rows {
+				candidates = append(candidates, NewConstant(row[0]))
+			}
+			return candidates, err
+		}
+	}
+	return result
+}
+
+// rowSet holds the right side of IN.
+type rowSet struct {
+	// hashTypes is nil if the rows cannot be hashed.
+	hashTypes   []Type
+	keys        map[string]struct{}
+	key         []byte
+	reservation *Reservation
+	// rows holds all rows; rowsWithNull those of them that keys leaves out.
+	rows, rowsWithNull [][]Value
+}
+
+func (c Compiler) newRowSet(hashTypes []Type) *rowSet {
+	return &rowSet{hashTypes: hashTypes, keys: map[string]struct{}{}, reservation: c.NewReservation("IN")}
+}
+
+func (s *rowSet) addRow(row []Value) error {
+	hasNull := slices.ContainsFunc(row, Value.IsNull)
+	if s.hashTypes != nil && !hasNull {
+		if s.containsKey(row) {
+			return nil
+		}
+		s.keys[string(s.key)] = struct{}{}
+	}
+	retained, err := s.reservation.RetainRow(row, len(s.key))
+	if s.rows = append(s.rows, retained); hasNull {
+		s.rowsWithNull = append(s.rowsWithNull, retained)
+	}
+	return err
+}
+
+func (s *rowSet) containsKey(row []Value) bool {
+	s.key = AppendRowHashKey(s.key[:0], s.hashTypes, row)
+	_, isFound := s.keys[string(s.key)]
+	return isFound
+}
+
+// newMembershipTest returns "left IN set", where the set's rows have rightTypes.
+func (c Compiler) newMembershipTest(left []*Expression, rightTypes []Type, getSet func() (*rowSet, error)) *Expression {
+	leftSource, rightSource := NewSource("", len(left)), NewSource("", len(left))
+	var leftColumns, rightColumns []*Expression
+	for index := range left {
+		leftColumns = append(leftColumns, NewColumn(leftSource, index, left[index].Type))
+		rightColumns = append(rightColumns, NewColumn(rightSource, index, rightTypes[index]))
+	}
+	equality := c.newRowComparison(expression.Equal, leftColumns, rightColumns)
+	// The caller decides whether the test is a constant.
+	return newFunction(booleanType, append(slices.Clip(left), newVolatileOperand()), func(values []Value) (Value, error) {
+		set, err := getSet()
+		if err != nil {
+			return Value{}, err
+		}
+		leftSource.Row = values[:len(left)]
+		candidates, result := set.rows, rowcodec.NewBoolean(false)
+		hasNull := slices.ContainsFunc(leftSource.Row, Value.IsNull)
+		if set.hashTypes != nil && !hasNull {
+			if set.containsKey(leftSource.Row) {
+				return rowcodec.NewBoolean(true), nil
+			}
+			candidates, hasNull = set.rowsWithNull, true
+		}
+		for _, rightSource.Row = range candidates {
+			isEqual, err := equality.Evaluate()
+			// With a NULL on one side of every pair, no later pair can be equal.
+			if err != nil || isEqual.IsTrue() || isEqual.IsNull() && hasNull {
+				return isEqual, err
+			}
+			if isEqual.IsNull() {
+				result = isEqual
+			}
+		}
+		return result, c.CheckInterrupt()
+	})
+}

@@ -1,0 +1,282 @@
+package scalar
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// Type is the static type of an expression.
+type Type struct {
+	Kind rowcodec.Kind
+	// Scale is the number of fractional digits of a decimal, datetime or time. A
+	// double has one only if it derives from PI(), which MySQL shows with six digits.
+	Scale int
+	// Collation is set for the string kinds.
+	Collation    *rowcodec.Collation
+	coercibility int
+	IsJSON       bool
+	opaqueTypes  opaqueTypes
+	// location is set for a TIMESTAMP that is read in a time zone other than UTC.
+	location *time.Location
+	// isBoolean marks an integer that is a truth value.
+	isBoolean bool
+	// Schema, if set, has the column whose unchanged values these are.
+	Schema            *rowcodec.Schema
+	SchemaColumnIndex int
+	// IsNullable says that the values can be NULL even if that column cannot.
+	IsNullable bool
+}
+
+var (
+	integerType      = Type{Kind: rowcodec.KindInt}
+	booleanType      = Type{Kind: rowcodec.KindInt, isBoolean: true}
+	unsignedType     = Type{Kind: rowcodec.KindUint}
+	doubleType       = Type{Kind: rowcodec.KindDouble}
+	bytesType        = Type{Kind: rowcodec.KindBytes, Collation: rowcodec.BinaryCollation, coercibility: coercibilityLiteral}
+	defaultCollation = mustLookupCollation(rowcodec.DefaultCollationName)
+	textType         = Type{Kind: rowcodec.KindString, Collation: defaultCollation, coercibility: coercibilityLiteral}
+	jsonType         = Type{Kind: rowcodec.KindString, Collation: mustLookupCollation("utf8mb4_bin"), coercibility: coercibilityColumn, IsJSON: true}
+)
+
+func mustLookupCollation(name string) *rowcodec.Collation {
+	collation, err := rowcodec.LookupCollation(name)
+	if err != nil {
+		panic(err)
+	}
+	return collation
+}
+
+func getValueType(value Value) Type {
+	switch value.Kind() {
+	case rowcodec.KindString, rowcodec.KindEnum:
+		return textType
+	case rowcodec.KindBytes, rowcodec.KindHex:
+		result := bytesType
+		result.Kind = value.Kind()
+		return result
+	}
+	return Type{Kind: value.Kind(), Scale: value.Scale()}
+}
+
+// GetDerivedType returns the type of a derived table's column with values of type t.
+func (t Type) GetDerivedType() Type {
+	t.coercibility, t.IsNullable, t.isBoolean = coercibilityColumn, true, false
+	return t
+}
+
+// ListTypes returns the type of each expression.
+func ListTypes(expressions []*Expression) []Type {
+	types := make([]Type, len(expressions))
+	for index, current := range expressions {
+		types[index] = current.Type
+	}
+	return types
+}
+
+// getNumericType returns the type of rowcodec.Value.ToNumber.
+func (t Type) getNumericType() Type {
+	switch {
+	case t.Kind.IsExact() || t.Kind == rowcodec.KindDouble:
+		return Type{Kind: t.Kind, Scale: t.Scale}
+	case t.Kind == rowcodec.KindHex:
+		return unsignedType
+	case !t.isTemporal():
+		return doubleType
+	case t.Scale > 0:
+		return Type{Kind: rowcodec.KindDecimal, Scale: t.Scale}
+	}
+	return integerType
+}
+
+func (t Type) isTemporal() bool { return t.Kind.HasDate() || t.Kind == rowcodec.KindTime }
+
+// isFloating reports whether t is a number without a fixed count of fractional digits.
+func (t Type) isFloating() bool { return t.Kind.IsNumber() && !t.Kind.IsExact() && t.Scale == 0 }
+
+// MergeTypes returns the type that holds values of all types, as for CASE or UNION.
+func MergeTypes(types ...Type) Type {
+	var result Type
+	isJSON, isFloat, isFloating := true, true, false
+	for _, other := range types {
+		if other.Kind == rowcodec.KindNull {
+			continue
+		}
+		isJSON = isJSON && other.IsJSON
+		isFloat, isFloating = isFloat && other.mergesToFloat(), isFloating || other.isFloating()
+		if result.Kind == rowcodec.KindNull || other.location == nil {
+			result.location = other.location
+		}
+		result.Kind, result.Scale = mergeKinds(result.Kind, other.Kind), max(result.Scale, other.Scale)
+		result.opaqueTypes |= other.opaqueTypes
+	}
+	switch {
+	case result.Kind == rowcodec.KindString:
+		stringType, _ := getStringType(types...)
+		stringType.IsJSON, stringType.opaqueTypes = isJSON, result.opaqueTypes
+		return stringType
+	case isFloating && isFloat:
+		return Type{Kind: rowcodec.KindFloat}
+	case isFloating:
+		return doubleType
+	}
+	return result
+}
+
+// MergeColumnTypes is MergeTypes for a column of a set operation, whose values only Type.Cast converts.
+func (e *Environment) MergeColumnTypes(left, right Type) Type {
+	result := MergeTypes(left, right)
+	for _, side := range []Type{left, right} {
+		switch {
+		case result.coercibility == coercibilityConflict:
+			e.Fail(newCollationMixError(result.Collation))
+		case result.Kind.IsString() && side.Kind == rowcodec.KindFloat,
+			result.Kind == rowcodec.KindBytes && side.Collation != nil && side.Collation.CharacterSet == "latin1":
+			e.Fail(syntax.NewUnsupportedError("FLOAT with a string, or latin1 with binary, in one result column"))
+		case result.Kind == rowcodec.KindFloat && side.Kind.IsInteger() && left.Kind != rowcodec.KindFloat:
+			result = doubleType
+		}
+	}
+	return result
+}
+
+func mergeKinds(merged, other rowcodec.Kind) rowcodec.Kind {
+	switch {
+	case other.IsString():
+	case merged == rowcodec.KindNull || merged == other:
+		return other
+	case merged.IsExact() && other.IsExact():
+		return rowcodec.KindDecimal
+	case merged.IsNumber() && other.IsNumber():
+		return rowcodec.KindDouble
+	case Type{Kind: merged}.isTemporal() && Type{Kind: other}.isTemporal():
+		return rowcodec.KindDateTime
+	}
+	return rowcodec.KindString
+}
+
+// mergesToFloat reports whether MySQL merges t and FLOAT to FLOAT. It does so for every integer but an INT column.
+func (t Type) mergesToFloat() bool {
+	isIntColumn := t.Schema != nil && t.Schema.Columns[t.SchemaColumnIndex].Kind == protocol.TypeKind_TYPE_INT
+	return t.Kind == rowcodec.KindFloat || t.Kind.IsInteger() && !isIntColumn
+}
+
+// Cast widens a value of one of the types that MergeTypes merged into t.
+func (t Type) Cast(value Value) (Value, error) {
+	switch {
+	case value.IsNull():
+	case t.IsJSON:
+		return rowcodec.NewJSON(value.Text()), nil
+	case t.Kind == rowcodec.KindString:
+		return rowcodec.NewString(getText(value)), nil
+	case t.Kind == rowcodec.KindBytes && value.Kind() != t.Kind:
+		return rowcodec.NewBytes(rowcodec.NewString(getText(value)).Bytes()), nil
+	case t.Kind == rowcodec.KindDouble:
+		return rowcodec.NewFixedDouble(value.ToDouble(), t.Scale), nil
+	case t.Kind == rowcodec.KindFloat:
+		return rowcodec.NewFloat(float32(value.ToDouble())), nil
+	case t.Kind == rowcodec.KindDecimal:
+		decimal, ok := value.ToDecimal()
+		if decimal = decimal.Rescale(t.Scale); !ok || decimal.CountDigits() > rowcodec.MaxDecimalPrecision {
+			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range in '%s'", value)
+		}
+		return decimal, nil
+	case t.Kind == rowcodec.KindDateTime && value.Kind() == rowcodec.KindTime:
+		return Value{}, syntax.NewUnsupportedError("times and dates in one result column")
+	case t.isTemporal():
+		return t.truncateTemporal(value), nil
+	}
+	return value, nil
+}
+
+// getText returns a non-NULL value in string context.
+func getText(value Value) string {
+	switch kind := value.Kind(); {
+	case kind.IsString():
+		return value.Text()
+	case kind == rowcodec.KindFloat:
+		return value.FormatWithin(rowcodec.FloatWidth)
+	case kind == rowcodec.KindDouble:
+		return value.FormatWithin(rowcodec.DoubleWidth)
+	}
+	return value.String()
+}
+
+// Compare orders two values of type t as ORDER BY does: NULL first, enums by ordinal.
+func (t *Type) Compare(left, right Value) int {
+	if t.IsJSON && !left.IsNull() && !right.IsNull() {
+		return compareJSONForSort(left, right)
+	}
+	if t.location != nil {
+		left, right = t.toUTC(left), t.toUTC(right)
+	}
+	return (&rowcodec.Type{Collation: t.Collation}).Compare(left, right)
+}
+
+// toUTC returns a TIMESTAMP as it is stored, so that a repeated hour sorts and groups by instant.
+func (t *Type) toUTC(value Value) Value {
+	if t.location == nil || value.IsNull() {
+		return value
+	}
+	instant, _ := value.ToInstant(t.location)
+	return rowcodec.NewDateTime(instant, value.Scale())
+}
+
+// GetHashType returns a type whose hash keys are equal exactly if a value of
+// left equals a value of right. ok is false if there is none.
+func GetHashType(left, right Type) (hashType Type, ok bool) {
+	switch {
+	case left.Kind.IsExact() && right.Kind.IsExact(), left.Kind.HasDate() && right.Kind.HasDate(),
+		left.Kind == rowcodec.KindTime && right.Kind == rowcodec.KindTime:
+		return Type{Kind: left.Kind}, true
+	case left.Kind.IsNumber() && right.Kind.IsNumber():
+		return doubleType, left.isFloating() || right.isFloating()
+	case left.IsJSON || right.IsJSON:
+		return jsonType, left.IsJSON && right.IsJSON
+	case left.Kind.IsString() && right.Kind.IsString():
+		hashType, ok = getStringType(left, right)
+		hasLatin1 := left.Collation.CharacterSet == "latin1" || right.Collation.CharacterSet == "latin1"
+		hasBinary := left.Collation == rowcodec.BinaryCollation || right.Collation == rowcodec.BinaryCollation
+		return hashType, ok && (!hasLatin1 || !hasBinary)
+	}
+	return Type{}, false
+}
+
+// AppendHashKey appends an encoding that is equal exactly for equal values, and
+// that is no prefix of another.
+func (t *Type) AppendHashKey(key []byte, value Value) []byte {
+	if value.IsNull() {
+		return append(key, 0)
+	}
+	key = append(key, 1)
+	switch {
+	case t.IsJSON:
+		document := getJSONNode(value)
+		return document.AppendHashKey(key)
+	case t.Kind.IsString():
+		return t.Collation.AppendKey(key, value.Text())
+	case t.Kind.IsExact():
+		if key = value.AppendText(key); value.Scale() > 0 {
+			key = bytes.TrimSuffix(bytes.TrimRight(key, "0"), []byte("."))
+		}
+		return append(key, 0)
+	case t.Kind.IsNumber():
+		// Adding zero turns -0 into 0.
+		return binary.BigEndian.AppendUint64(key, math.Float64bits(value.ToDouble()+0))
+	}
+	return binary.BigEndian.AppendUint64(key, t.toUTC(value).Uint())
+}
+
+// AppendRowHashKey appends the hash keys of the first len(types) values of row.
+func AppendRowHashKey(key []byte, types []Type, row []Value) []byte {
+	for index := range types {
+		key = types[index].AppendHashKey(key, row[index])
+	}
+	return key
+}

@@ -1,0 +1,247 @@
+package sqlengine
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// findSchemaChange returns nil unless statement is a supported schema or partition change.
+func (x *execution) findSchemaChange(statement any) func() error {
+	switch node := statement.(type) {
+	case syntax.AccountStatement:
+		return func() error { return x.changeAccounts(node) }
+	case *syntax.CreateTable:
+		return func() error { return x.createTable(node) }
+	case *syntax.CreateTableGroup:
+		return func() error { return x.createTableGroup(node) }
+	case *syntax.DropTableGroup:
+		return func() error { return x.dropTableGroup(node) }
+	case *syntax.AlterPartitions:
+		return func() error { return x.alterPartitions(node) }
+	case *ast.AlterTable:
+		return func() error { return x.alterTable(node) }
+	case *syntax.ChangeIndex:
+		node.Change.Statements[0].IfExists, node.Change.Statements[0].IfNotExists = true, true
+		return func() error { return x.alterTable(node.Change) }
+	case *ast.DBDDL:
+		switch node.Action {
+		case ast.CreateStr:
+			return func() error { return x.createDatabase(node) }
+		case ast.DropStr:
+			return func() error { return x.dropDatabase(node) }
+		}
+	case *ast.DDL:
+		switch {
+		case node.Action == ast.DropStr && len(node.FromTables) > 0 && !node.Temporary:
+			return func() error { return x.dropTables(node) }
+		case node.Action == ast.TruncateStr:
+			return func() error { return x.truncateTable(node.Table) }
+		case node.Action == ast.RenameStr && len(node.FromTables) == 1:
+			return func() error { return x.renameTable(node.FromTables[0], node.ToTables[0]) }
+		}
+	}
+	return nil
+}
+
+// runSchemaChange commits the open transaction and runs change on the current
+// catalog. The refresh fails early if there is no controller, for which change
+// would wait without a timeout.
+func (x *execution) runSchemaChange(change func() error) (err error) {
+	if err := x.commitImplicitly(); err != nil {
+		return err
+	}
+	if x.getCharacteristics().isReadOnly {
+		return errReadOnly
+	}
+	if x.snapshot, err = x.engine.watcher.Refresh(x.ctx); err != nil {
+		return err
+	}
+	return convertChangeError(change())
+}
+
+// changeSchema sends one operation. If isConditional, a refusal with
+// toleratedCode is only a note, as for IF EXISTS.
+func (x *execution) changeSchema(request *protocol.ChangeSchemaRequest, isConditional bool, toleratedCode sqlerror.Code) error {
+	err := x.engine.watcher.ChangeSchema(x.ctx, request)
+	x.snapshot = x.engine.watcher.Get()
+	return x.tolerateError(err, isConditional && sqlerror.HasCode(err, toleratedCode))
+}
+
+func (x *execution) tolerateError(err error, isTolerated bool) error {
+	if !isTolerated {
+		return err
+	}
+	x.diagnostics.add("Note", 1, sqlerror.From(err))
+	return nil
+}
+
+func (x *execution) checkDatabaseChange(name string, privilege Privilege) error {
+	if err := catalog.ValidateName(name, sqlerror.WrongDatabaseName); err != nil {
+		return err
+	}
+	if isSystemDatabase(name) {
+		return x.getGrants().NewDatabaseError(name)
+	}
+	return x.getGrants().Check(name, "", privilege)
+}
+
+func (x *execution) createDatabase(node *ast.DBDDL) error {
+	if err := x.checkDatabaseChange(node.DBName, accounts.PrivilegeCreate); err != nil {
+		return err
+	}
+	options := map[string]string{"encryption": "N"}
+	for _, option := range node.CharsetCollate {
+		options[strings.Replace(strings.ToLower(option.Type), "charset", "character set", 1)] = option.Value
+	}
+	if !strings.EqualFold(options["encryption"], "N") {
+		return syntax.NewUnsupportedError("ENCRYPTION; encrypt the stores' disks instead")
+	}
+	collation, err := ddl.ResolveCollation(options["character set"], options["collate"], "")
+	if err != nil {
+		return err
+	}
+	x.result.AffectedRows = 1
+	operation := &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: node.DBName, Collation: collation}}
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfNotExists, sqlerror.DatabaseExists)
+}
+
+func (x *execution) dropDatabase(node *ast.DBDDL) error {
+	if err := x.checkDatabaseChange(node.DBName, accounts.PrivilegeDrop); err != nil {
+		return err
+	}
+	x.result.AffectedRows = uint64(len(x.snapshot.ListTables(node.DBName)))
+	operation := &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: node.DBName}
+	err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfExists, sqlerror.DropUnknownDatabase)
+	if err == nil && strings.EqualFold(node.DBName, x.database) {
+		x.setDatabase("")
+	}
+	return err
+}
+
+// createTableGroup needs the global CREATE privilege, because groups span databases.
+func (x *execution) createTableGroup(node *syntax.CreateTableGroup) error {
+	if err := x.getGrants().Check("", "", accounts.PrivilegeCreate); err != nil {
+		return err
+	}
+	if strings.Contains(node.Name, "*/") {
+		return sqlerror.New(sqlerror.WrongTableName, "Incorrect table group name %q: a dump could not quote \"*/\"", node.Name)
+	}
+	group := &protocol.TableGroup{Name: node.Name}
+	if node.LastHashBits != 0 {
+		group.Layout = &protocol.KeyLayout{LastHashBits: node.LastHashBits}
+	}
+	operation := &protocol.ChangeSchemaRequest_CreateTableGroup{CreateTableGroup: group}
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfNotExists, sqlerror.TableExists)
+}
+
+func (x *execution) dropTableGroup(node *syntax.DropTableGroup) error {
+	if err := x.getGrants().Check("", "", accounts.PrivilegeDrop); err != nil {
+		return err
+	}
+	if x.snapshot.GetGroup(node.Name) == nil {
+		return x.tolerateError(newUnknownGroupError(node.Name), node.IfExists)
+	}
+	operation := &protocol.ChangeSchemaRequest_DropTableGroup{DropTableGroup: node.Name}
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfExists, sqlerror.DoesNotExist)
+}
+
+func newUnknownGroupError(name string) error {
+	return sqlerror.New(sqlerror.DoesNotExist, "TABLEGROUP %.100s does not exist", name)
+}
+
+func (x *execution) createTable(node *syntax.CreateTable) error {
+	if err := x.checkTableAccess(node.Definition.Table, accounts.PrivilegeCreate); err != nil {
+		return err
+	}
+	if database, name := x.qualifyName(node.Definition.Table); x.snapshot.GetTable(database, name) != nil {
+		err := sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", name)
+		return x.tolerateError(err, node.Definition.IfNotExists)
+	}
+	request, err := x.defineTable(node)
+	if err == nil && node.CreatesGroup && x.snapshot.GetGroup(node.GroupName) == nil {
+		err = x.createTableGroup(&syntax.CreateTableGroup{Name: node.GroupName, IfNotExists: true})
+	}
+	if err != nil {
+		return err
+	}
+	operation := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.Definition.IfNotExists, sqlerror.TableExists)
+}
+
+func (x *execution) allowsGlobalIndexes() bool {
+	return x.engine.kv.GetClusterVersion() >= clusterversion.V2
+}
+
+func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable, error) {
+	databaseName, name := x.qualifyName(node.Definition.Table)
+	database, err := x.resolveDatabase(x.snapshot, databaseName)
+	if err != nil {
+		return nil, err
+	}
+	if node.Definition.OptLike == nil {
+		return ddl.NewTable(node, database, x.evaluateForColumn, x.allowsGlobalIndexes())
+	}
+	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
+		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
+	}
+	original, err := x.ResolveTable(node.Definition.OptLike.LikeTables[0], PrivilegeSelect)
+	if err != nil {
+		return nil, err
+	}
+	return ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name), nil
+}
+
+// dropTables drops nothing if one of the tables cannot be dropped.
+func (x *execution) dropTables(node *ast.DDL) error {
+	var tableIDs []uint32
+	for _, name := range node.FromTables {
+		schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
+		if sqlerror.HasCode(err, sqlerror.UnknownTable) {
+			database, table := x.qualifyName(name)
+			err = x.tolerateError(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%.100s.%.100s'", database, table), node.IfExists)
+		} else if err == nil && !slices.Contains(tableIDs, schema.Table.Id) {
+			tableIDs = append(tableIDs, schema.Table.Id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, tableID := range tableIDs {
+		operation := &protocol.ChangeSchemaRequest_DropTableId{DropTableId: tableID}
+		if err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfExists, sqlerror.UnknownTable); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *execution) truncateTable(name ast.TableName) error {
+	schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
+	if err != nil {
+		return err
+	}
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_TruncateTableId{TruncateTableId: schema.Table.Id}}, false, 0)
+}
+
+func (x *execution) renameTable(from, to ast.TableName) error {
+	schema, err := x.ResolveTable(from, accounts.PrivilegeAlter|accounts.PrivilegeDrop)
+	if err == nil {
+		err = x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert)
+	}
+	if err != nil {
+		return err
+	}
+	rename := &protocol.RenameTable{TableId: schema.Table.Id}
+	rename.Database, rename.Name = x.qualifyName(to)
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_RenameTable{RenameTable: rename}}, false, 0)
+}

@@ -1,0 +1,254 @@
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// SessionOptions describes an authenticated connection.
+type SessionOptions struct {
+	ConnectionID uint32
+	// Host is the client's IP address.
+	User, Host  string
+	CollationID uint16
+	// FoundRows is the CLIENT_FOUND_ROWS capability.
+	FoundRows bool
+	// Memory is required.
+	Memory *memorybudget.Account
+	// OpenLocalFile requests a file from the client. Nil disables LOAD DATA LOCAL.
+	OpenLocalFile func(name string) (io.ReadCloser, error)
+	// CloseConnection serves KILL and the loss of a named lock. Any goroutine may call it.
+	CloseConnection func()
+	// SetResultCharacterSet, if not nil, receives each value of @@character_set_results.
+	SetResultCharacterSet func(name string)
+}
+
+// Session is the state of one connection. It is not safe for concurrent use.
+type Session struct {
+	engine  *Engine
+	options SessionOptions
+	account accounts.Identity
+	// grants caches the account's privileges at grantsVersion.
+	grants         *accounts.Grants
+	grantsVersion  uint64
+	database       string
+	loginCollation *rowcodec.Collation
+	activity       activity
+	backoff        conflictBackoff
+	memory         scalar.MemoryBudget
+	namedLocks     namedlock.Set
+	sessionState
+}
+
+// sessionState is the part of a Session that Reset clears.
+type sessionState struct {
+	settings settings
+	// systemVariables holds the variables that differ from their defaults.
+	systemVariables, userVariables map[string]rowcodec.Value
+	// namedStatements holds the statements of PREPARE by name.
+	namedStatements map[string]PreparedStatement
+
+	transaction *kvclient.Transaction
+	// current belongs to the open transaction. next, if set, overrides the
+	// settings for the next one, which may be an autocommit statement that uses a table.
+	current    characteristics
+	next       *characteristics
+	savepoints []savepoint
+	// snapshotReads is set in a transaction WITH CONSISTENT SNAPSHOT.
+	snapshotReads *kvclient.ReadSet
+	// tableLock is set between LOCK TABLES and UNLOCK TABLES.
+	tableLock *tableLock
+	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
+	// open transaction inserts.
+	generatedKeys []query.GeneratedKey
+
+	charges             sessionCharges
+	lastInsertID        uint64
+	rowCount, foundRows int64
+	diagnostics         diagnostics
+}
+
+// NewSession starts a session. The caller must close it.
+func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
+	collation, err := lookupLoginCollation(options.CollationID)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{engine: e, options: options, loginCollation: collation}
+	s.memory = scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, Account: options.Memory}
+	s.namedLocks = namedlock.Set{
+		Controller: e.controller, ConnectionID: options.ConnectionID, CloseConnection: options.CloseConnection,
+	}
+	s.activity.setStartTime(time.Now())
+	s.account, _, _ = e.getAccounts().FindLogin(options.User, options.Host)
+	s.Reset()
+	e.sessions.Store(options.ConnectionID, s)
+	return s, nil
+}
+
+// Reset rolls back and restores every setting but the current database.
+func (s *Session) Reset() {
+	s.Rollback()
+	s.releaseSessionMemory()
+	s.namedLocks.ReleaseAll()
+	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
+	s.reportCharacterSet()
+}
+
+// Close rolls back and ends the session.
+func (s *Session) Close() {
+	s.Rollback()
+	s.releaseSessionMemory()
+	s.namedLocks.ReleaseAll()
+	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
+}
+
+// GetDatabase returns the current database, or "".
+func (s *Session) GetDatabase() string { return s.database }
+
+// UseDatabase changes the current database.
+func (s *Session) UseDatabase(ctx context.Context, name string) error {
+	database, err := s.resolveDatabase(s.engine.watcher.Get(), name)
+	if err != nil {
+		snapshot, isCurrent := s.engine.tryRefresh(ctx)
+		if database, err = s.resolveDatabase(snapshot, name); err != nil && !isCurrent {
+			return s.FailStatement(convertUnconfirmedError(err))
+		}
+	}
+	if err == nil {
+		s.setDatabase(database.Name)
+	}
+	return err
+}
+
+func (s *Session) setDatabase(name string) {
+	s.activity.mu.Lock()
+	defer s.activity.mu.Unlock()
+	s.database, s.activity.database = name, name
+}
+
+// AllowsFastPath reports whether statements mean what they do in a new session.
+func (s *Session) AllowsFastPath() bool {
+	return s.settings.allowsFastPath && s.next == nil && !s.getCharacteristics().isReadOnly &&
+		s.getRetainedReads() == nil
+}
+
+// GetQueryTimeout returns @@max_execution_time, which is zero without a limit.
+func (s *Session) GetQueryTimeout() time.Duration { return s.settings.queryTimeout }
+
+// RecordFastStatement notes the success of a statement that bypassed Execute.
+// rowCount is -1 for a query; a lastInsertID of zero leaves that id unchanged.
+func (s *Session) RecordFastStatement(rowCount, foundRows int64, lastInsertID uint64) {
+	s.diagnostics.clear()
+	s.recordOutcome(rowCount, foundRows, lastInsertID)
+}
+
+// SummarizeFastInsert follows RecordFastStatement for an insert. It records the
+// warnings about skipped rows and returns the info text, which is "" for one row.
+func (s *Session) SummarizeFastInsert(kind protocol.MutationKind, table *protocol.Table, rowCount int, counts kvclient.Result) (info string, warningCount uint16) {
+	if info = query.SummarizeInsert(s.diagnostics.addWarnings, kind, table, rowCount, counts); rowCount == 1 {
+		info = ""
+	}
+	return info, s.diagnostics.getCount()
+}
+
+func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) {
+	if s.rowCount = rowCount; rowCount < 0 {
+		s.foundRows = foundRows
+	}
+	if lastInsertID != 0 {
+		s.lastInsertID = lastInsertID
+	}
+}
+
+// FailStatement notes the failure of a statement and returns the error for the
+// client. As in MySQL, error 1213 rolls the whole transaction back.
+func (s *Session) FailStatement(err error) error {
+	sqlError := sqlerror.From(convertError(err))
+	if sqlError.Code == sqlerror.Retryable {
+		s.Rollback()
+	}
+	s.rowCount = -1
+	s.diagnostics.clear()
+	s.diagnostics.add("Error", 1, sqlError)
+	return sqlError
+}
+
+// CheckTablePrivilege requires privilege on a table. The answer holds while the
+// catalog's PrivilegesVersion is unchanged.
+func (s *Session) CheckTablePrivilege(database, table string, privilege Privilege) error {
+	return s.getGrants().Check(database, table, privilege)
+}
+
+func (s *Session) getGrants() *accounts.Grants {
+	if current := s.engine.getAccounts(); s.grants == nil || s.grantsVersion != current.version {
+		s.grants, s.grantsVersion = current.GetGrants(s.account), current.version
+	}
+	return s.grants
+}
+
+// expressionSession implements scalar.Session.
+type expressionSession struct{ *execution }
+
+func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
+	switch name {
+	case "database", "schema":
+		if s.database == "" {
+			return rowcodec.Value{}, true
+		}
+		return rowcodec.NewString(s.database), true
+	case "user", "session_user", "system_user":
+		return rowcodec.NewString(s.options.User + "@" + strings.Replace(s.options.Host, "127.0.0.1", "localhost", 1)), true
+	case "current_user":
+		return rowcodec.NewString(s.account.User + "@" + s.account.Host), true
+	case "version":
+		return rowcodec.NewString(ServerVersion), true
+	case "connection_id":
+		return rowcodec.NewUint(uint64(s.options.ConnectionID)), true
+	case "last_insert_id":
+		return rowcodec.NewUint(*cmp.Or(s.assignedID, &s.lastInsertID)), true
+	case "row_count":
+		return rowcodec.NewInt(s.rowCount), true
+	case "found_rows":
+		return rowcodec.NewInt(s.foundRows), true
+	}
+	return rowcodec.Value{}, false
+}
+
+func (s expressionSession) SetLastInsertID(id uint64) { s.assignedID = &id }
+
+var insertIDAssignmentPattern = regexp.MustCompile("(?i)last_insert_id`?" + `\s*\(\s*[^\s)]`)
+
+func (s expressionSession) AssignsLastInsertID() bool {
+	if s.assignsID == nil {
+		s.assignsID = new(s.parsed != nil && insertIDAssignmentPattern.MatchString(s.parsed.Text))
+	}
+	return *s.assignsID
+}
+
+func (s expressionSession) GetNamedLocks() (*namedlock.Set, error) {
+	if s.hasUsedTable {
+		// Such a statement is repeated after a conflict, and would count its acquisitions twice.
+		return nil, syntax.NewUnsupportedError("GET_LOCK and related functions in a statement that uses a table")
+	}
+	return &s.namedLocks, nil
+}
+
+func (s expressionSession) AddWarnings(count int, warning *sqlerror.Error) {
+	s.diagnostics.addWarnings(count, warning)
+}

@@ -1,0 +1,96 @@
+package sqlengine
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+func (x *execution) show(node *ast.Show) error {
+	options := cmp.Or(node.ShowTablesOpt, &ast.ShowTablesOpt{})
+	database := cmp.Or(options.DbName, node.Database, node.Table.DbQualifier.String(), x.database)
+	relation, err := x.buildShowResult(node, database)
+	if err != nil {
+		return err
+	}
+	condition := cmp.Or(node.ShowIndexFilterOpt, node.ShowCollationFilterOpt)
+	if filter := cmp.Or(node.Filter, options.Filter); filter != nil && filter.Filter != nil {
+		condition = filter.Filter
+	} else if filter != nil {
+		condition = &ast.ComparisonExpr{Operator: ast.LikeStr, Left: ast.NewColName(relation.Fields[0].Name), Right: ast.NewStrVal([]byte(filter.Like))}
+	}
+	if condition != nil {
+		if relation, err = x.newStatement().FilterRelation(relation, condition); err != nil {
+			return err
+		}
+	}
+	return x.sendRelation(relation)
+}
+
+func (x *execution) buildShowResult(node *ast.Show, database string) (*scalar.Relation, error) {
+	kind := strings.ToLower(node.Type)
+	switch kind {
+	case "variables":
+		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listVariables(strings.EqualFold(node.Scope, ast.GlobalStr))), nil
+	case "status":
+		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listStatus()), nil
+	}
+	view := x.newMetadataView()
+	switch kind {
+	case "tables", "table status", "triggers", "events", "create database", "create schema":
+		definition, err := x.resolveDatabase(x.snapshot, database)
+		if err != nil {
+			return nil, err
+		}
+		if database = definition.Name; strings.HasPrefix(kind, "create") {
+			return scalar.NewTable([]string{"Database", "Create Database"}, [][]any{{database, ddl.FormatCreateDatabase(definition, node.IfNotExists)}}), nil
+		}
+	case "columns", "fields", "index", ast.CreateTableStr:
+		schema, err := x.ResolveTable(ast.TableName{DbQualifier: ast.NewTableIdent(database), Name: node.Table.Name}, 0)
+		if err != nil {
+			return nil, err
+		}
+		if table := schema.Table; kind == ast.CreateTableStr {
+			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), x.engine.peekAutoIncrement(x.ctx, table), x.settings.location)
+			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
+		}
+	}
+	if relation := view.Show(kind, node.Full, database, node.Table.Name.String()); relation != nil {
+		return relation, nil
+	}
+	return nil, syntax.NewUnsupportedError("SHOW %s", strings.ToUpper(kind))
+}
+
+func (x *execution) listStatus() [][]any {
+	sessionCount := 0
+	for range x.engine.sessions.Range {
+		sessionCount++
+	}
+	return [][]any{{"Threads_connected", sessionCount}, {"Uptime", int(time.Since(x.engine.startTime).Seconds())}}
+}
+
+func (x *execution) showWarnings(node *syntax.ShowWarnings) error {
+	var rows [][]any
+	for _, current := range x.diagnostics.conditions {
+		if (current.level == "Error" || !node.ErrorsOnly) && (node.Limit == 0 || uint64(len(rows)) < node.Limit) {
+			rows = append(rows, []any{current.level, int(current.Code), current.Message})
+		}
+	}
+	switch {
+	case node.CountOnly && node.ErrorsOnly:
+		return x.sendRelation(scalar.NewTable([]string{"@@session.error_count"}, [][]any{{len(rows)}}))
+	case node.CountOnly:
+		return x.sendRelation(scalar.NewTable([]string{"@@session.warning_count"}, [][]any{{x.diagnostics.count}}))
+	}
+	relation := scalar.NewTable([]string{"Level", "Code", "Message"}, rows)
+	// There may be no row to infer the type from.
+	relation.Fields[1].Type = scalar.Type{Kind: rowcodec.KindInt}
+	return x.sendRelation(relation)
+}

@@ -1,0 +1,237 @@
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+const maxSavepointCount = 1000
+
+// characteristics holds what SET TRANSACTION sets.
+type characteristics struct {
+	isReadOnly bool
+	// isolation is spelled as in @@transaction_isolation. REPEATABLE-READ is serializable too.
+	isolation string
+}
+
+type savepoint struct {
+	name     string
+	position kvclient.Savepoint
+}
+
+// IsAutocommit returns @@autocommit.
+func (s *Session) IsAutocommit() bool { return s.settings.isAutocommit }
+
+// InTransaction reports whether a transaction is open.
+func (s *Session) InTransaction() bool { return s.transaction != nil }
+
+// GetTransaction returns the open transaction, which it starts if autocommit is
+// off. It returns nil if the next statement commits by itself.
+func (s *Session) GetTransaction() *kvclient.Transaction {
+	if s.transaction == nil && !s.settings.isAutocommit {
+		s.startTransaction()
+	}
+	if s.transaction != nil {
+		s.transaction.SetOptions(s.getTransactionOptions())
+	}
+	return s.transaction
+}
+
+func (s *Session) startTransaction() {
+	s.backoff.waitToStart()
+	s.current, s.next = s.getCharacteristics(), nil
+	s.transaction = s.engine.kv.Begin()
+}
+
+// getCharacteristics describes the open transaction, or else the next one.
+func (s *Session) getCharacteristics() characteristics {
+	switch {
+	case s.transaction != nil:
+		return s.current
+	case s.next != nil:
+		return *s.next
+	}
+	return s.settings.characteristics
+}
+
+// GetReadTransaction returns the transaction that validates a query's reads, or
+// nil. Under READ COMMITTED a plain query is not validated, unless it has to see
+// the transaction's own writes.
+func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
+	transaction := s.GetTransaction()
+	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 && s.getRetainedReads() == nil {
+		return nil
+	}
+	if transaction != nil && s.current.isReadOnly {
+		transaction.SetReadOnly()
+	}
+	return transaction
+}
+
+// Begin commits the open transaction, if any, and starts another.
+func (s *Session) Begin(ctx context.Context) error {
+	err := s.commitAndKeepAccessMode(ctx)
+	if err == nil {
+		s.tableLock = nil
+		s.startTransaction()
+	}
+	return err
+}
+
+// commitAndKeepAccessMode serves BEGIN and SET autocommit = 1. In MySQL they pass READ ONLY or
+// READ WRITE from the open transaction on to the next one.
+func (s *Session) commitAndKeepAccessMode(ctx context.Context) error {
+	if s.transaction != nil && s.current.isReadOnly != s.settings.isReadOnly {
+		s.next = &characteristics{isReadOnly: s.current.isReadOnly, isolation: s.settings.isolation}
+	}
+	return s.Commit(ctx)
+}
+
+// Commit commits the open transaction, if any. The transaction ends in every case.
+func (s *Session) Commit(ctx context.Context) error {
+	transaction := s.transaction
+	if transaction == nil {
+		return nil
+	}
+	generatedKeys := s.generatedKeys
+	s.transaction = nil
+	s.Rollback()
+	err := transaction.Commit(ctx)
+	s.backoff.recordCommit(kvclient.IsConflict(err))
+	if s.engine.DiscardUsedBlocks(ctx, err, generatedKeys) {
+		return errGeneratedIDUsed
+	}
+	if errors.Is(err, kvclient.ErrStaleSchema) {
+		s.engine.tryRefresh(ctx)
+	}
+	return convertError(err)
+}
+
+// commitImplicitly commits the open transaction before a statement that can still fail.
+func (x *execution) commitImplicitly() error {
+	hasWrites := x.transaction != nil && x.transaction.GetSavepoint() > 0
+	err := x.Commit(x.ctx)
+	x.next = nil
+	x.hasCommitted = x.hasCommitted || hasWrites && err == nil
+	return err
+}
+
+// Rollback discards the open transaction, if any.
+func (s *Session) Rollback() {
+	if s.transaction != nil {
+		s.transaction.Rollback()
+	}
+	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
+}
+
+func (x *execution) begin(statement *syntax.Begin) error {
+	err := x.Begin(x.ctx)
+	if err == nil && statement.ConsistentSnapshot {
+		x.snapshotReads = x.engine.kv.NewReadSet()
+	}
+	if statement.ReadOnly || statement.ReadWrite {
+		x.current.isReadOnly = statement.ReadOnly
+	}
+	return err
+}
+
+func (x *execution) endTransaction(statement *syntax.EndTransaction) error {
+	previous := x.getCharacteristics()
+	if !statement.IsCommit {
+		x.Rollback()
+	} else if err := x.Commit(x.ctx); err != nil {
+		return err
+	}
+	if x.next = nil; statement.Chain {
+		x.next = &previous
+		x.startTransaction()
+	}
+	return nil
+}
+
+func (s *Session) checkNoTransaction() error {
+	if s.transaction == nil {
+		return nil
+	}
+	return sqlerror.New(sqlerror.TransactionInProgress,
+		"Transaction characteristics can't be changed while a transaction is in progress")
+}
+
+func (x *execution) setTransaction(statement *syntax.SetTransaction) error {
+	if statement.IsSession {
+		x.settings.applyStatement(statement)
+	} else if err := x.checkNoTransaction(); err != nil {
+		return err
+	} else {
+		x.next = new(x.getCharacteristics())
+	}
+	if x.next != nil {
+		x.next.applyStatement(statement)
+	}
+	return nil
+}
+
+func (c *characteristics) applyStatement(statement *syntax.SetTransaction) {
+	c.isolation = cmp.Or(statement.Isolation, c.isolation)
+	if statement.ReadOnly || statement.ReadWrite {
+		c.isReadOnly = statement.ReadOnly
+	}
+}
+
+// withVariable returns a copy of c, which may be nil, with the system variable name as in source.
+func (c *characteristics) withVariable(name string, source characteristics) *characteristics {
+	switch {
+	case c != nil && (name == "transaction_isolation" || name == "tx_isolation"):
+		return &characteristics{isReadOnly: c.isReadOnly, isolation: source.isolation}
+	case c != nil && (name == "transaction_read_only" || name == "tx_read_only"):
+		return &characteristics{isReadOnly: source.isReadOnly, isolation: c.isolation}
+	}
+	return c
+}
+
+func (s *Session) findSavepoint(name string) (int, error) {
+	index := slices.IndexFunc(s.savepoints, func(candidate savepoint) bool { return strings.EqualFold(candidate.name, name) })
+	if index < 0 {
+		return 0, sqlerror.New(sqlerror.DoesNotExist, "SAVEPOINT %.64s does not exist", name)
+	}
+	return index, nil
+}
+
+func (s *Session) createSavepoint(name string) error {
+	transaction := s.GetTransaction()
+	if transaction == nil {
+		return nil
+	}
+	if index, err := s.findSavepoint(name); err == nil {
+		s.savepoints = slices.Delete(s.savepoints, index, index+1)
+	}
+	if len(s.savepoints) == maxSavepointCount || len(name) > maxVariableNameLength {
+		return sqlerror.New(sqlerror.CapacityExceeded, "a transaction can have %d savepoints with names of %d bytes; release some", maxSavepointCount, maxVariableNameLength)
+	}
+	s.savepoints = append(s.savepoints, savepoint{name, transaction.GetSavepoint()})
+	return nil
+}
+
+func (s *Session) rollBackToSavepoint(name string) error {
+	index, err := s.findSavepoint(name)
+	if err == nil {
+		s.transaction.RollbackTo(s.savepoints[index].position)
+		s.savepoints = s.savepoints[:index+1]
+	}
+	return err
+}
+
+func (s *Session) releaseSavepoint(name string) error {
+	index, err := s.findSavepoint(name)
+	if err == nil {
+		s.savepoints = s.savepoints[:index]
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+package sqlengine
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// Limits on what one session stores.
+const (
+	maxVariableNameLength  = 64
+	maxUserVariableCount   = 1000
+	maxUserVariableBytes   = 16 << 20
+	maxSystemVariableBytes = 4096
+)
+
+// variableDefaults adds to, and overrides, the library's registry of MySQL's
+// system variables. A bool marks a switch.
+var variableDefaults = map[string]any{
+	"version": ServerVersion, "version_comment": "hotsplit", "license": "Apache-2.0", "max_allowed_packet": MaxPacketBytes,
+	"sql_mode": defaultSQLMode, "lower_case_table_names": 2, "system_time_zone": "UTC", "sql_select_limit": uint64(math.MaxUint64),
+	"collation_server": rowcodec.DefaultCollationName, "collation_database": rowcodec.DefaultCollationName,
+	"group_concat_max_len": MaxPacketBytes, "local_infile": true, "secure_file_priv": nil, "query_cache_size": 0,
+	"performance_schema": false, "log_bin": false, "timestamp": 0,
+	"hotsplit_plan_cache": true, "hotsplit_check_inserts": true, "hotsplit_load_batch_rows": 0,
+	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false,
+}
+
+// fixedVariables would change results, so they accept only their defaults.
+var fixedVariables = strings.Fields(`auto_increment_increment auto_increment_offset completion_type default_week_format
+	div_precision_increment explicit_defaults_for_timestamp insert_id lc_time_names sql_auto_is_null sql_safe_updates timestamp`)
+
+// getDefaultVariable returns a variable's value in a new session.
+func getDefaultVariable(name string) (native any, err error) {
+	native, found := getDefaultSettings().getVariable(name)
+	if !found {
+		native, found = variableDefaults[name]
+	}
+	if !found {
+		var variable sql.SystemVariable
+		if variable, native, found = sql.SystemVariables.GetGlobal(name); !found {
+			return nil, sqlerror.New(sqlerror.UnknownSystemVariable, "Unknown system variable '%.64s'", name)
+		}
+		if _, isSwitch := variable.GetType().(types.SystemBoolType); isSwitch {
+			native = scalar.NewValue(native).IsTrue()
+		}
+	}
+	return native, nil
+}
+
+// getSystemVariable returns an operand of scalar.NewValue. name is in lower case.
+func (s *Session) getSystemVariable(name string) (any, error) {
+	if native, found := s.settings.getVariable(name); found {
+		return native, nil
+	}
+	switch name {
+	case "last_insert_id", "identity":
+		return s.lastInsertID, nil
+	case "in_transaction":
+		return s.InTransaction(), nil
+	case "character_set_database", "collation_database":
+		collation, err := rowcodec.LookupCollation(s.engine.watcher.Get().GetDatabase(s.database).GetCollation())
+		if err != nil || name == "collation_database" {
+			return collation.Name, err
+		}
+		return collation.CharacterSet, nil
+	}
+	native, err := getDefaultVariable(name)
+	value, isSet := s.systemVariables[name]
+	if _, isSwitch := native.(bool); isSet && isSwitch {
+		return value.IsTrue(), nil
+	} else if isSet {
+		return value, nil
+	}
+	return native, err
+}
+
+func (s *Session) getNumericVariable(name string) uint64 {
+	native, _ := s.getSystemVariable(name)
+	if number, isInt := native.(int64); isInt {
+		return uint64(number)
+	}
+	return scalar.NewValue(native).Uint()
+}
+
+func (s expressionSession) GetVariable(name string, scope ast.SetScope) (rowcodec.Value, error) {
+	name = strings.ToLower(name)
+	getVariable := s.getSystemVariable
+	switch scope {
+	case ast.SetScope_User:
+		return s.getUserVariable(name), nil
+	case ast.SetScope_Global:
+		getVariable = getDefaultVariable
+	}
+	native, err := getVariable(name)
+	return scalar.NewValue(native), err
+}
+
+func (s *Session) listVariables(isGlobal bool) [][]any {
+	names := slices.Concat(slices.Collect(maps.Keys(sql.SystemVariables.GetAllGlobalVariables())), slices.Collect(maps.Keys(variableDefaults)))
+	slices.Sort(names)
+	var rows [][]any
+	for _, name := range slices.Compact(names) {
+		native, _ := s.getSystemVariable(name)
+		if isGlobal {
+			native, _ = getDefaultVariable(name)
+		}
+		text := string(scalar.NewValue(native).AppendText(nil))
+		if isOn, isSwitch := native.(bool); isSwitch {
+			text = map[bool]string{false: "OFF", true: "ON"}[isOn]
+		}
+		rows = append(rows, []any{name, text})
+	}
+	return rows
+}
+
+// normalizeVariableName makes @a, @A and @`a` one variable.
+func normalizeVariableName(name string) string {
+	return strings.ToLower(strings.Trim(strings.TrimPrefix(name, "@"), "`"))
+}
+
+func (s *Session) getUserVariable(name string) rowcodec.Value {
+	return s.userVariables[normalizeVariableName(name)]
+}
+
+func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
+	name = normalizeVariableName(name)
+	byteCount := len(value.Text())
+	for otherName, other := range s.userVariables {
+		if otherName != name {
+			byteCount += len(other.Text())
+		}
+	}
+	if _, exists := s.userVariables[name]; !exists && len(s.userVariables) == maxUserVariableCount || byteCount > maxUserVariableBytes || len(name) > maxVariableNameLength {
+		return sqlerror.New(sqlerror.CapacityExceeded, "a session can have %d user variables with %d MiB in total and names of %d bytes",
+			maxUserVariableCount, maxUserVariableBytes>>20, maxVariableNameLength)
+	}
+	if err := s.memory.TrySet(&s.charges.userVariables, byteCount); err != nil {
+		return err
+	}
+	if s.userVariables == nil {
+		s.userVariables = map[string]rowcodec.Value{}
+	}
+	switch value.Kind() {
+	case rowcodec.KindEnum, rowcodec.KindDate, rowcodec.KindDateTime, rowcodec.KindTime:
+		value = rowcodec.NewString(value.String())
+	case rowcodec.KindHex:
+		value = rowcodec.NewBytes(value.Bytes())
+	}
+	s.userVariables[name] = scalar.CloneValue(value)
+	return nil
+}

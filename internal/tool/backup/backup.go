@@ -1,0 +1,190 @@
+// Package backup copies a running cluster's catalog, users and rows to a
+// directory as of one instant, and restores them into a cluster of any size.
+//
+// The instant comes from a pause: every store delays its writes for about two Raft
+// rounds and pins one snapshot of all its replicas. That takes four requests to each store
+// and no log entry. The pause ends by itself, so a backup that dies blocks nothing.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxPause    = time.Second
+	DefaultParallelism = 8
+)
+
+const (
+	controllerTimeout = 15 * time.Second
+	progressInterval  = time.Second
+)
+
+// Config configures a backup or a restore.
+type Config struct {
+	Pool       *transport.Pool
+	Controller *controlclient.Client
+	Directory  string
+	// MaxPause is how long a store may pause its writes for a backup.
+	MaxPause time.Duration
+	// Parallelism is the number of files that are processed at once.
+	Parallelism int
+	// OnProgress, if set, is called at the start and the end of each phase, and about once a second.
+	OnProgress func(Progress)
+}
+
+// Progress describes the current phase.
+type Progress struct {
+	Phase                string // "copying", "loading" or "verifying".
+	RowCount             uint64
+	DoneFiles, FileCount int
+}
+
+// Summary describes a backup.
+type Summary struct {
+	Time       time.Time `json:"time"`
+	TableCount int       `json:"table_count"`
+	RowCount   uint64    `json:"row_count"`
+	FileCount  int       `json:"file_count"`
+	SizeBytes  uint64    `json:"size_bytes"` // Of the keys and rows, before compression.
+	// Pause is the time from the first hold to the last release. Only Create sets it.
+	Pause time.Duration `json:"pause_nanoseconds,omitempty"`
+}
+
+// Summarize returns the totals of manifest.
+func Summarize(manifest *protocol.BackupManifest) Summary {
+	summary := Summary{Time: time.Unix(0, manifest.UnixNanoseconds).UTC(), TableCount: len(manifest.Catalog.Tables), FileCount: len(manifest.Files)}
+	for _, rowCount := range manifest.RowCounts {
+		summary.RowCount += rowCount
+	}
+	for _, file := range manifest.Files {
+		summary.SizeBytes += file.SizeBytes
+	}
+	return summary
+}
+
+// session is one backup or restore.
+type session struct {
+	Config
+	rows *kvclient.Client
+}
+
+func newSession(config Config) *session {
+	config.MaxPause, config.Parallelism = cmp.Or(config.MaxPause, DefaultMaxPause), cmp.Or(config.Parallelism, DefaultParallelism)
+	return &session{Config: config, rows: kvclient.New(kvclient.Config{Pool: config.Pool, Directory: config.Controller})}
+}
+
+// Create writes a backup to config.Directory, which must be empty or absent.
+func Create(ctx context.Context, config Config) (Summary, error) {
+	if entries, _ := os.ReadDir(config.Directory); len(entries) > 0 {
+		return Summary{}, fmt.Errorf("%s is not empty; choose a new directory", config.Directory)
+	}
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return Summary{}, err
+	}
+	s := newSession(config)
+	defer s.rows.Close()
+	pinned, err := s.pinSnapshot(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer s.notifyStores(context.WithoutCancel(ctx), pinned, true)
+	manifest := &protocol.BackupManifest{UnixNanoseconds: pinned.time.UnixNano(), Catalog: pinned.catalog}
+	if err := s.readAutoIncrements(ctx, manifest); err != nil {
+		return Summary{}, err
+	}
+	if err := s.copyRows(ctx, pinned, manifest); err != nil {
+		return Summary{}, err
+	}
+	summary := Summarize(manifest)
+	summary.Pause = pinned.pause
+	return summary, writeManifest(config.Directory, manifest)
+}
+
+// readAutoIncrements runs after the pause, so each value is above all of the backup's rows.
+func (s *session) readAutoIncrements(ctx context.Context, manifest *protocol.BackupManifest) error {
+	manifest.NextAutoIncrements = map[uint32]uint64{}
+	for _, table := range manifest.Catalog.Tables {
+		if !slices.ContainsFunc(table.Columns, (*protocol.Column).GetAutoIncrement) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+		next, err := s.Controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+		if cancel(); err != nil {
+			return fmt.Errorf("read the AUTO_INCREMENT value of %s: %w", table.FormatName(), err)
+		}
+		manifest.NextAutoIncrements[table.Id] = next
+	}
+	return nil
+}
+
+func (s *session) getCatalog(ctx context.Context) (*protocol.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	return s.Controller.GetCatalog(ctx)
+}
+
+// runInParallel calls task for each element, and cancels the others after an error.
+func runInParallel[T any](ctx context.Context, elements []T, parallelism int, task func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for _, element := range elements {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return task(ctx, element)
+		})
+	}
+	return group.Wait()
+}
+
+// repeatUntilStopped calls task at each interval until stop is called.
+func repeatUntilStopped(ctx context.Context, interval time.Duration, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for wait.Sleep(ctx, interval) == nil {
+			task(ctx)
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+type progressCounter struct{ rowCount, doneFiles atomic.Uint64 }
+
+// runPhase reports the progress of work.
+func (s *session) runPhase(ctx context.Context, phase string, fileCount int, work func(*progressCounter) error) error {
+	counter := &progressCounter{}
+	report := func(context.Context) {
+		if s.OnProgress != nil {
+			s.OnProgress(Progress{Phase: phase, RowCount: counter.rowCount.Load(), DoneFiles: int(counter.doneFiles.Load()), FileCount: fileCount})
+		}
+	}
+	report(ctx)
+	stop := repeatUntilStopped(ctx, progressInterval, report)
+	err := work(counter)
+	if stop(); err == nil {
+		report(ctx)
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+)
+
+// minPresplitCount is the least number of partitions worth creating up front.
+// Smaller groups start with the cluster's default and split as they fill.
+const minPresplitCount = 16
+
+// restoredTable is a table of the backup and its counterpart in the cluster, which has other ids.
+type restoredTable struct{ source, target *rowcodec.Schema }
+
+// Restore loads the backup in config.Directory into a cluster that has no
+// tables, reads every row back, and then replaces the users and grants.
+func Restore(ctx context.Context, config Config) (Summary, error) {
+	manifest, err := Verify(ctx, config.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	source, err := catalog.NewSnapshot(manifest.Catalog, nil)
+	if err != nil {
+		return Summary{}, fmt.Errorf("compile the backup's catalog: %w", err)
+	}
+	s := newSession(config)
+	defer s.rows.Close()
+	existing, err := s.getCatalog(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	if len(existing.Tables) > 0 {
+		return Summary{}, fmt.Errorf("the cluster already has %s, such as %s; nothing was changed, restore into a cluster without tables",
+			english.Plural(len(existing.Tables), "table", ""), existing.Tables[0].FormatName())
+	}
+	if err := s.restoreInto(ctx, manifest, source, existing); err != nil {
+		return Summary{}, fmt.Errorf("%w; the restore is incomplete: drop its databases before you try again", err)
+	}
+	return Summarize(manifest), nil
+}
+
+func (s *session) restoreInto(ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot, existing *protocol.Catalog) error {
+	if err := s.createNamespaces(ctx, manifest.Catalog, existing); err != nil {
+		return err
+	}
+	tables, err := s.createTables(ctx, manifest, source)
+	if err != nil {
+		return err
+	}
+	if err := s.processRows(ctx, "loading", manifest, tables, s.loadBatch); err != nil {
+		return err
+	}
+	if err := s.processRows(ctx, "verifying", manifest, tables, s.verifyBatch); err != nil {
+		return err
+	}
+	for tableID, table := range tables {
+		if err := s.verifyRowCount(ctx, table.target, manifest.RowCounts[tableID]); err != nil {
+			return err
+		}
+	}
+	return s.restorePrivileges(ctx, manifest.Catalog.Privileges)
+}
+
+// createNamespaces creates the databases and the named table groups, replacing empty ones.
+func (s *session) createNamespaces(ctx context.Context, source, existing *protocol.Catalog) error {
+	current, err := catalog.NewSnapshot(existing, nil)
+	if err != nil {
+		return err
+	}
+	var requests []*protocol.ChangeSchemaRequest
+	for _, database := range source.Databases {
+		if current.GetDatabase(database.Name) != nil {
+			requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: database.Name}})
+		}
+		requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: database}})
+	}
+	for _, group := range source.Groups {
+		if group.Implicit {
+			continue
+		}
+		if current.GetGroup(group.Name) != nil {
+			requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableGroup{DropTableGroup: group.Name}})
+		}
+		requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTableGroup{CreateTableGroup: group}})
+	}
+	for _, request := range requests {
+		if err := s.Controller.ChangeSchema(ctx, request); err != nil {
+			return fmt.Errorf("create databases and table groups: %w", err)
+		}
+	}
+	return nil
+}
+
+// createTables returns the created tables by their ids in the backup.
+func (s *session) createTables(ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot) (map[uint32]restoredTable, error) {
+	status, err := s.Controller.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	groupBytes := map[uint32]uint64{}
+	for _, file := range manifest.Files {
+		groupBytes[file.GroupId] += file.SizeBytes
+	}
+	for _, table := range manifest.Catalog.Tables {
+		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: manifest.NextAutoIncrements[table.Id]}
+		// An index that was still being built may be violated by the rows.
+		request.Table.Indexes = slices.DeleteFunc(request.Table.Indexes, func(index *protocol.Index) bool { return !index.Public })
+		if group := source.GetGroupByID(table.GroupId); !group.GetImplicit() {
+			request.GroupName = group.GetName()
+		}
+		halfFullCount := 2 * groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
+		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
+			request.PartitionCount = uint32(min(halfFullCount, 1<<16))
+		}
+		if err := s.Controller.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}); err != nil {
+			return nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
+		}
+	}
+	definition, err := s.getCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target, err := catalog.NewSnapshot(definition, nil)
+	if err != nil {
+		return nil, err
+	}
+	tables := map[uint32]restoredTable{}
+	for _, table := range manifest.Catalog.Tables {
+		restored := restoredTable{source: source.GetTableByID(table.Id), target: target.GetTable(table.Database, table.Name)}
+		if restored.target == nil || len(restored.target.Columns) != len(table.Columns) {
+			return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
+		}
+		tables[table.Id] = restored
+	}
+	return tables, nil
+}
+
+func (s *session) restorePrivileges(ctx context.Context, privileges []byte) error {
+	// A cluster that never changed its users has none stored.
+	for isDone := len(privileges) == 0; !isDone; {
+		watcher, err := s.Controller.StartWatcher(ctx, controlclient.WatcherConfig{})
+		if err != nil {
+			return err
+		}
+		current := watcher.Get().Catalog
+		restored, err := accounts.KeepRootPassword(privileges, current)
+		if err == nil {
+			isDone, err = watcher.SetPrivileges(ctx, current.PrivilegesVersion, restored)
+		}
+		if watcher.Close(); err != nil {
+			return fmt.Errorf("restore users and grants: %w", err)
+		}
+	}
+	return nil
+}

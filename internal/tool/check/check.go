@@ -1,0 +1,168 @@
+// Package check verifies a running cluster: the partitions cover each table
+// group exactly once, the replicas of each partition have equal checksums, no
+// store holds keys that it does not own, and each global index equals its table.
+//
+// It runs beside live traffic, splits and moves. A discrepancy that one of those
+// could explain is reported only if it outlasts Config.SettleTimeout.
+package check
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+const (
+	// DefaultSettleTimeout is the default of Config.SettleTimeout.
+	DefaultSettleTimeout = 15 * time.Second
+
+	concurrency    = 8
+	retryInterval  = 200 * time.Millisecond
+	callTimeout    = 5 * time.Second
+	inspectTimeout = time.Minute
+)
+
+// Config selects a cluster.
+type Config struct {
+	Pool          *transport.Pool
+	Controller    *controlclient.Client
+	SettleTimeout time.Duration
+}
+
+// Report is the result of a check. The cluster is sound if Problems is empty.
+type Report struct {
+	GroupCount       int      `json:"table_groups"`
+	PartitionCount   int      `json:"partitions"`
+	ReplicaCount     int      `json:"replicas"`
+	StoreCount       int      `json:"stores"`
+	GlobalIndexCount int      `json:"global_indexes"`
+	KeyCount         uint64   `json:"keys"`
+	Problems         []string `json:"problems"`
+}
+
+type checker struct {
+	Config
+	mu     sync.Mutex
+	report Report // Guarded by mu.
+}
+
+// CheckCluster runs all checks. An error means that they could not be run.
+func CheckCluster(ctx context.Context, config Config) (*Report, error) {
+	if config.SettleTimeout == 0 {
+		config.SettleTimeout = DefaultSettleTimeout
+	}
+	c := &checker{Config: config, report: Report{Problems: []string{}}}
+	catalog, err := c.Controller.GetCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.Controller.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+
+	var tasks errgroup.Group
+	tasks.SetLimit(concurrency)
+	for _, group := range catalog.Groups {
+		if group.Layout == nil {
+			continue
+		}
+		c.report.GroupCount++
+		var partitions []*protocol.PartitionStatus
+		c.addProblem("table group "+group.Name, c.retryUntilSettled(ctx, func() (err error) {
+			if partitions, err = c.Controller.ListPartitions(ctx, group.Id); err != nil {
+				return err
+			}
+			return CheckCoverage(group.Id, partitions)
+		}))
+		for _, partition := range partitions {
+			tasks.Go(func() error {
+				c.compareSpan(ctx, partition.Route)
+				return nil
+			})
+		}
+	}
+	for _, store := range status.Stores {
+		if store.State != protocol.StoreState_STORE_LOST {
+			c.report.StoreCount++
+			tasks.Go(func() error {
+				c.addProblem(fmt.Sprintf("store %d", store.StoreId), c.retryUntilSettled(ctx, func() error { return c.inspectStore(ctx, store) }))
+				return nil
+			})
+		}
+	}
+	err = errors.Join(tasks.Wait(), c.checkGlobalIndexes(ctx, catalog))
+	slices.Sort(c.report.Problems)
+	return &c.report, err
+}
+
+func (c *checker) addProblem(subject string, err error) {
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.report.Problems = append(c.report.Problems, subject+": "+err.Error())
+	}
+}
+
+// retryUntilSettled returns attempt's error if it still fails after SettleTimeout.
+func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) error {
+	return wait.Retry(ctx, c.SettleTimeout, retryInterval, attempt)
+}
+
+// CheckCoverage verifies that partitions, in key order, cover a table group
+// without a gap or an overlap.
+func CheckCoverage(groupID uint32, partitions []*protocol.PartitionStatus) error {
+	cursor, end := hashvector.GetGroupSpan(groupID)
+	for _, status := range partitions {
+		partition := status.Route.Partition
+		switch order := bytes.Compare(cursor, partition.Start); {
+		case order < 0:
+			return fmt.Errorf("no partition owns [%s, %s)", hashvector.FormatBoundary(groupID, cursor), hashvector.FormatBoundary(groupID, partition.Start))
+		case order > 0:
+			return fmt.Errorf("p%d overlaps its predecessor at %s", partition.PartitionId, hashvector.FormatBoundary(groupID, partition.Start))
+		}
+		cursor = partition.End
+	}
+	if !bytes.Equal(cursor, end) {
+		return fmt.Errorf("no partition owns [%s, max)", hashvector.FormatBoundary(groupID, cursor))
+	}
+	return nil
+}
+
+// inspectStore verifies that each of a store's keys belongs to one of its
+// replicas, and each replica to a current partition that lists the store.
+func (c *checker) inspectStore(ctx context.Context, store *protocol.StoreStatus) error {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	response := &protocol.InspectResponse{}
+	if err := c.Pool.Call(ctx, store.Address, protocol.MethodInspect, &protocol.InspectRequest{}, response); err != nil {
+		return fmt.Errorf("not inspected: %w", err)
+	}
+	if response.UnownedKeyCount > 0 {
+		return fmt.Errorf("%d keys are outside all its replicas", response.UnownedKeyCount)
+	}
+	for _, route := range response.Routes {
+		held := route.Partition
+		owners, err := c.Controller.ListRoutes(ctx, held.Start, held.End, 1)
+		if err != nil {
+			return err
+		}
+		if len(owners) == 0 || owners[0].Partition.PartitionId != held.PartitionId ||
+			!bytes.Equal(owners[0].Partition.End, held.End) || owners[0].Partition.FindReplicaOnStore(store.StoreId) == nil {
+			return fmt.Errorf("it holds generation %d of p%d, which the directory does not assign to it", held.Generation, held.PartitionId)
+		}
+	}
+	return nil
+}

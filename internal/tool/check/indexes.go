@@ -1,0 +1,49 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+// checkGlobalIndexes compares each public global index of definition with its table.
+func (c *checker) checkGlobalIndexes(ctx context.Context, definition *protocol.Catalog) error {
+	rows := kvclient.New(kvclient.Config{Pool: c.Pool, Directory: c.Controller})
+	defer rows.Close()
+	for _, table := range definition.Tables {
+		for _, index := range table.Indexes {
+			if index.Global == nil || !index.Public {
+				continue
+			}
+			err := c.compareIndex(ctx, rows, table.Id, index.Id)
+			for errors.Is(err, kvclient.ErrStaleSchema) {
+				err = c.compareIndex(ctx, rows, table.Id, index.Id)
+			}
+			c.report.GlobalIndexCount++
+			c.addProblem(fmt.Sprintf("global index %s of %s", index.Name, table.FormatName()), err)
+		}
+	}
+	return ctx.Err()
+}
+
+// compareIndex uses the current catalog. It accepts an index that has been dropped.
+func (c *checker) compareIndex(ctx context.Context, rows *kvclient.Client, tableID, indexID uint32) error {
+	definition, err := c.Controller.GetCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := catalog.NewSnapshot(definition, nil)
+	if err != nil {
+		return err
+	}
+	if schema := snapshot.GetTableByID(tableID); schema != nil {
+		if index := schema.FindIndex(indexID); index != nil && index.Public {
+			return rows.VerifyGlobalIndex(ctx, schema, index)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+)
+
+func (c *Cluster) connectControl() {
+	pool := transport.NewPool(transport.TCP{})
+	c.cleanups = append(c.cleanups, pool.Close)
+	c.Control = controlclient.New(pool, c.ListAddresses(RoleController))
+}
+
+// waitForStores waits until the controller has heard from every store, so that
+// new tables are spread over all of them.
+func (c *Cluster) waitForStores(ctx context.Context) error {
+	for {
+		status, err := c.Control.GetStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for the stores' heartbeats: %w", err)
+		}
+		isSilent := func(node *Node) bool {
+			return !slices.ContainsFunc(status.Stores, func(store *protocol.StoreStatus) bool {
+				return store.Address == node.Address && store.Statistics != nil &&
+					(store.State == protocol.StoreState_STORE_UP || store.State == protocol.StoreState_STORE_DRAINING)
+			})
+		}
+		if !slices.ContainsFunc(c.Stores, isSilent) {
+			return nil
+		}
+		time.Sleep(probeInterval)
+	}
+}
+
+// updateSettings applies the options to a cluster that an earlier start created.
+func (c *Cluster) updateSettings(ctx context.Context) error {
+	status, err := c.Control.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	settings := status.Settings.CloneVT()
+	settings.ReplicationFactor, settings.AutoSplitDisabled = uint32(c.options.ReplicationFactor), c.options.DisableAutoSplit
+	if c.options.MaxPartitionBytes > 0 {
+		settings.MaxPartitionBytes = uint64(c.options.MaxPartitionBytes)
+	}
+	if c.options.SpreadValueBytes != nil {
+		settings.SpreadValueBytes = c.options.SpreadValueBytes
+	}
+	if settings.EqualVT(status.Settings) {
+		return nil
+	}
+	return c.Control.SetSettings(ctx, settings)
+}
+
+// FindControllerLeader returns the controller that leads its group.
+func (c *Cluster) FindControllerLeader(ctx context.Context) (*Node, error) {
+	status, err := c.Control.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range status.Controllers {
+		for _, node := range c.Controllers {
+			if member.Leader && member.Address == node.Address {
+				return node, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("the cluster status names no local controller as leader: %v", status.Controllers)
+}

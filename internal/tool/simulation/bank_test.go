@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+const (
+	accountCount   = 10
+	initialBalance = 1000
+)
+
+// bankWorkload moves money between partitions. Each transfer also inserts a
+// ledger row, so the final balances show exactly which transfers were applied.
+type bankWorkload struct{ transfers []*transfer }
+
+type transfer struct {
+	ledgerID rowID
+	from, to rowID
+	amount   int64
+	outcome  outcome
+}
+
+func getAccountID(index int64) rowID {
+	return rowID{table: "accounts", seller: max(hotSeller, index-2), id: index}
+}
+
+func (w *bankWorkload) loadRows(r *router) {
+	var mutations []kvclient.Mutation
+	for index := range int64(accountCount) {
+		mutations = append(mutations, r.newMutation(kvclient.Insert, getAccountID(index), initialBalance))
+	}
+	_, err := r.client.Mutate(context.Background(), mutations...)
+	requireSuccess("load the accounts", err)
+}
+
+func (w *bankWorkload) runStep(r *router) bool {
+	switch rand.IntN(6) {
+	case 0:
+		return checkTotal(r.scanTablesAtomically("accounts"))
+	case 1:
+		return checkTotal(r.queryAccounts())
+	}
+	from := rand.Int64N(accountCount)
+	t := &transfer{
+		ledgerID: rowID{table: "ledger", seller: drawSeller(), id: int64(len(w.transfers))},
+		from:     getAccountID(from), to: getAccountID((from + 1 + rand.Int64N(accountCount-1)) % accountCount),
+		amount: 1 + rand.Int64N(100), outcome: unknown,
+	}
+	w.transfers = append(w.transfers, t)
+	t.outcome = r.classify(chooseOne(t.runStatement, t.runTransaction)(r))
+	return t.outcome == acknowledged
+}
+
+func (t *transfer) runStatement(r *router) error {
+	_, err := r.client.Mutate(context.Background(),
+		r.newMutation(kvclient.Update, t.from, -t.amount), r.newMutation(kvclient.Update, t.to, t.amount), r.newMutation(kvclient.Insert, t.ledgerID, t.amount))
+	return err
+}
+
+func (t *transfer) runTransaction(r *router) error {
+	transaction := r.client.Begin()
+	fromBalance, err := r.readValue(transaction, t.from)
+	if err != nil {
+		return err
+	}
+	toBalance, err := r.readValue(transaction, t.to)
+	if err != nil {
+		return err
+	}
+	if _, err := transaction.Mutate(context.Background(), r.newMutation(kvclient.Replace, t.from, fromBalance-t.amount),
+		r.newMutation(kvclient.Replace, t.to, toBalance+t.amount), r.newMutation(kvclient.Insert, t.ledgerID, t.amount)); err != nil {
+		return err
+	}
+	return transaction.Commit(context.Background())
+}
+
+// queryAccounts reads all accounts as an autocommit SELECT does, by a scan or by key.
+func (r *router) queryAccounts() (rows map[rowID]int64, err error) {
+	isScan := rand.IntN(2) == 0
+	isSnapshot, err := r.client.RunQuery(context.Background(), func(ctx context.Context, _ *kvclient.ReadSet) (err error) {
+		executor := queryExecutor{r.client, ctx}
+		if isScan {
+			rows, err = r.scanTable(executor, "accounts")
+			return err
+		}
+		rows = map[rowID]int64{}
+		for index := int64(0); index < accountCount && err == nil; index++ {
+			rows[getAccountID(index)], err = r.readValue(executor, getAccountID(index))
+		}
+		return err
+	})
+	if r.classify(err) == acknowledged && !isSnapshot {
+		failf("a query of %d accounts was not a snapshot", accountCount)
+	}
+	return rows, err
+}
+
+func checkTotal(rows map[rowID]int64, err error) bool {
+	if err != nil {
+		return false
+	}
+	var total int64
+	for _, balance := range rows {
+		total += balance
+	}
+	if total != accountCount*initialBalance {
+		failf("a query or a committed transaction read a total of %d, expected %d: %v", total, accountCount*initialBalance, rows)
+	}
+	return true
+}
+
+func (w *bankWorkload) verify(r *router) {
+	var rows map[rowID]int64
+	waitUntil("scan the accounts", recoveryTimeout, func() (err error) {
+		rows, err = r.scanTablesAtomically("accounts", "ledger")
+		return err
+	})
+	changes := map[rowID]int64{}
+	for _, t := range w.transfers {
+		_, isApplied := rows[t.ledgerID]
+		if t.outcome != unknown && isApplied != (t.outcome == acknowledged) {
+			failf("transfer %+v: applied = %t", *t, isApplied)
+		}
+		if isApplied {
+			changes[t.from] -= t.amount
+			changes[t.to] += t.amount
+		}
+	}
+	for index := range int64(accountCount) {
+		if id := getAccountID(index); rows[id] != initialBalance+changes[id] {
+			failf("account %v has %d, but the ledger implies %d", id, rows[id], initialBalance+changes[id])
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// operatorDelay is how long the cluster may recover unattended before the operator acts.
+const operatorDelay = 30 * time.Second
+
+// forgetLostDisksIfBlocked does the operator's part of a recovery. A partition waits
+// for "forget" only if a disk was lost together with a second failure: a reboot of
+// another voter, or the demotion of a dead one. Without one, the operator does nothing.
+func (j *injector) forgetLostDisksIfBlocked() {
+	hasSecondFailure := func(lost *node, peers []*node) bool {
+		hasRebooted := func(peer *node) bool { return peer != lost && peer.bootCount > 1 }
+		return lost != nil && (j.hasShortDeadTimeout() || slices.ContainsFunc(peers, hasRebooted))
+	}
+	lostController := j.dataLosses["controller"]
+	mayForgetController, mayForgetStore := hasSecondFailure(lostController, j.controllers), hasSecondFailure(j.dataLosses["store"], j.stores)
+	start := time.Now()
+	waitUntil("recover", recoveryTimeout, func() error {
+		err := j.checkHealth()
+		if err == nil || time.Since(start) < operatorDelay {
+			return err
+		}
+		if mayForgetController {
+			err = errors.Join(err, j.forgetEarlierController(lostController))
+		}
+		if mayForgetStore {
+			err = errors.Join(err, j.forgetLostStores())
+		}
+		return err
+	})
+}
+
+// forgetEarlierController is "hotsplit controller forget". It has no effect if n
+// still runs on its earlier disk.
+func (c *cluster) forgetEarlierController(n *node) error {
+	ctx, cancel := newCallContext()
+	defer cancel()
+	probe, err := c.control.ProbeController(ctx, n.address, &protocol.ProbeControllerRequest{})
+	if err != nil || probe.Route != nil && len(probe.Route.Partition.Replicas) == len(c.controllers) {
+		return err
+	}
+	logf("forget the earlier disk of %s", n.name)
+	c.counts["forgotten-controllers"] = 1
+	request := &protocol.ProbeControllerRequest{ForgetAddresses: []string{n.address}, SuccessorId: probe.Identity.GetStoreId()}
+	for _, address := range c.listControllerAddresses() {
+		if _, err := c.control.ProbeController(ctx, address, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forgetLostStores is "hotsplit store forget" for each lost store that has replicas, but
+// only while a partition is unavailable. A repair that is merely missing must fail the run.
+func (c *cluster) forgetLostStores() error {
+	ctx, cancel := newCallContext()
+	defer cancel()
+	status, err := c.control.GetStatus(ctx)
+	for _, s := range status.GetStores() {
+		if s.State == protocol.StoreState_STORE_LOST && s.ReplicaCount > 0 && status.UnavailableCount > 0 {
+			logf("forget store %d", s.StoreId)
+			c.counts["forgotten-stores"] = 1
+			err = errors.Join(err, c.control.ChangeStore(ctx, strconv.FormatUint(s.StoreId, 10), protocol.StoreAction_STORE_ACTION_FORGET))
+		}
+	}
+	return err
+}
