@@ -86,8 +86,12 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 		select {
 		case received := <-replies:
 			response := &protocol.ReadResponse{}
-			if received.err == nil && response.UnmarshalVTUnsafe(received.payload) == nil && response.Failure == nil {
+			switch {
+			case received.err != nil || response.UnmarshalVTUnsafe(received.payload) != nil:
+			case response.Failure == nil:
 				responses[received.index] = response
+			case len(response.Failure.Routes) > 0:
+				c.routes.Insert(response.Failure.Routes)
 			}
 		case <-timer.C:
 			return responses

@@ -131,13 +131,8 @@ func (s *listSource) takeRelayedList(l *list, response *protocol.RelayListRespon
 	if len(ends) == 0 || len(response.LogIds) != len(ends) || len(response.Positions) != len(ends) {
 		return false
 	}
-	pieces, cursors, start := make(
-		[]pieceCursor,
-		len(ends),
-	), make(
-		[]protocol.ChangeCursor,
-		len(ends),
-	), s.selection.Start
+	pieces, cursors := make([]pieceCursor, len(ends)), make([]protocol.ChangeCursor, len(ends))
+	start := s.selection.Start
 	for index, end := range ends {
 		cursors[index].LogId, cursors[index].Position = response.LogIds[index], response.Positions[index]
 		pieces[index], start = pieceCursor{start: start, end: end, cursor: &cursors[index]}, end

@@ -67,7 +67,8 @@ type pieceCursor struct {
 // listPiece is the part of a group's span that one partition owns. Another span makes another listPiece.
 type listPiece struct {
 	pieceCursor
-	share float64 // Of the group's hash vectors.
+	share      float64 // Of the group's hash vectors.
+	generation uint64  // Of the route that the current round uses.
 	// The rows of the current round.
 	knownRows, newRows []*watchedRow
 	holdID             uint64 // Nonzero while the piece may be holding writes.
@@ -90,7 +91,7 @@ func (g *listGroup) updatePieces() error {
 			piece.share = getSpanShare(g.span.Start, piece.start, piece.end)
 			g.pieces = slices.Insert(g.pieces, count, piece)
 		}
-		start = g.pieces[count].end
+		start, g.pieces[count].generation = g.pieces[count].end, entry.Generation
 	}
 	g.pieces = g.pieces[:count]
 	return nil
@@ -126,13 +127,10 @@ func (g *listGroup) runRound() error {
 			pieces, requests = append(pieces, piece), append(requests, request)
 		}
 	}
-	responses, err := g.client.readAll(
-		g.client.background,
-		requests,
-		func(op operation, index int) (*protocol.ReadResponse, error) {
-			return g.readPiece(op, requests[index])
-		},
-	)
+	retry := func(op operation, index int) (*protocol.ReadResponse, error) {
+		return g.readPiece(op, pieces[index], requests[index])
+	}
+	responses, err := g.client.readAll(g.client.background, requests, retry)
 	if err != nil {
 		return err
 	}
@@ -143,10 +141,8 @@ func (g *listGroup) runRound() error {
 		if err := cmp.Or(g.takeRows(piece, response.List), g.takeKeys(piece, response.List)); err != nil {
 			return err
 		}
-		piece.cursor, piece.version, piece.holdID = response.ChangeCursor, getVersion(
-			requests[index],
-			response,
-		), g.holdID
+		piece.cursor, piece.version = response.ChangeCursor, getVersion(requests[index], response)
+		piece.holdID = g.holdID
 		holders = append(holders, response.Detail.GetHolders()...)
 	}
 	g.advanceLists()
@@ -229,21 +225,26 @@ func (p *listPiece) getRow(index int) *watchedRow {
 	return p.newRows[index-len(p.knownRows)]
 }
 
-// readPiece sends request until it is answered. If its piece has split, it learns
+// readPiece sends request until it is answered. If piece has split, it learns
 // the routes of the parts and returns errStalePieces.
-func (g *listGroup) readPiece(op operation, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
+func (g *listGroup) readPiece(op operation, piece *listPiece, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
 	response := &protocol.ReadResponse{}
-	_, err := g.client.readInto(op, g.schema, request, response)
-	if response.Failure.GetCode() != protocol.FailureCode_SPANS_PARTITIONS {
-		return response, err
-	}
-	for start, end := request.Key, request.Scan.Selection.End; bytes.Compare(start, end) < 0; {
-		partEnd, err := g.client.findSpanEnd(&op, start, end)
-		if response.Reset(); err == nil {
-			_, err = g.client.readInto(op, g.schema, g.newEmptyRequest(start, partEnd), response)
+	for start := piece.start; bytes.Compare(start, piece.end) < 0; response.Reset() {
+		entry, err := g.client.findRoute(&op, start)
+		if err != nil {
+			return nil, err
+		}
+		end := []byte(min(entry.End, string(piece.end)))
+		if bytes.Equal(start, piece.start) && bytes.Equal(end, piece.end) {
+			if _, err = g.client.readInto(op, g.schema, request, response); err == nil {
+				return response, nil
+			}
+		} else if entry.Generation == piece.generation {
+			// A part with a newer route is not probed: a store that has just split a hot seller has long queues.
+			_, err = g.client.readInto(op, g.schema, g.newEmptyRequest(start, end), response)
 		}
 		if err == nil {
-			start = partEnd
+			start = end
 		} else if response.Failure.GetCode() != protocol.FailureCode_SPANS_PARTITIONS {
 			return nil, err
 		}
@@ -283,9 +284,9 @@ func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) erro
 	}
 	phantoms := result.GetPhantoms()
 	for _, l := range g.lists {
-		if l.isShared, l.hasBusyPiece = l.isShared ||
-			len(g.lists) > 1, l.hasBusyPiece ||
-			result.GetIsBusy(); !l.checksPhantoms {
+		l.isShared = l.isShared || len(g.lists) > 1
+		l.hasBusyPiece = l.hasBusyPiece || result.GetIsBusy()
+		if !l.checksPhantoms {
 			continue
 		}
 		addPhantom := func(row protocol.PackedRow) { l.phantoms = append(l.phantoms, phantom{row.Key, piece}) }

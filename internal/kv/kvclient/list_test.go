@@ -339,3 +339,28 @@ func TestDescendingScanWithoutLimit(t *testing.T) {
 		}
 	}
 }
+
+// Each probe would wait in the queue of a store that a sale has just saturated.
+func TestListDoesNotProbeKnownPiecesOfASplit(t *testing.T) {
+	store, client := newListFixture(t, 100, 2)
+	expected := runList(t, client, newList(listedTable.Primary, 10))
+	probeCount, isSplit := 0, false
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if len(request.List.GetScans())+len(request.List.GetKeys()) == 0 {
+			probeCount++
+		}
+		if isSplit {
+			return
+		}
+		isSplit = true
+		for index := 1; index < 16; index++ {
+			store.splitLocked(append(getSellerPrefix(0), byte(index*16)))
+		}
+		for _, partition := range store.partitions {
+			client.UpdateRoutes([]*protocol.Route{{Partition: partition}})
+		}
+	})
+	require.Equal(t, expected, runList(t, client, newList(listedTable.Primary, 10)))
+	store.setReadHook(nil)
+	require.Zero(t, probeCount)
+}

@@ -200,6 +200,9 @@ func (q *read) finish(response *protocol.ReadResponse) {
 	response.RequiredReport = q.requiredReport
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)
+		if span := q.request.Scan.GetSelection(); span != nil && response.Failure.Code == protocol.FailureCode_SPANS_PARTITIONS {
+			response.Failure.Routes = q.store.replicas.appendRoutes(response.Failure.Routes, span.Start, span.End)
+		}
 	} else {
 		q.replica.listRate.countStep(response.List, q.store.start)
 	}

@@ -55,3 +55,21 @@ func TestScanCountsAsLoadOnThePrefixThatItCovers(t *testing.T) {
 		require.Equal(t, test.expected, prefix, name)
 	}
 }
+
+func TestRoutesOfASpanIncludeMovedPieces(t *testing.T) {
+	c := startTestCluster(t, 4, 3, nil)
+	c.put(makeKey(0), "value")
+	for piece := 1; piece <= 4; piece++ {
+		c.split(makeKey(piece*16), uint64(10+piece))
+	}
+	c.move(makeKey(0), 0, 1, 2)
+	c.move(makeKey(32), 1, 2, 3)
+	c.waitUntil("store 1 has removed the moved piece", func() bool { return c.stores[0].replicas.get(12) == nil })
+
+	routes := c.stores[0].replicas.appendRoutes(nil, makeKey(16), makeKey(64))
+	var partitionIDs []uint64
+	for _, route := range routes {
+		partitionIDs = append(partitionIDs, route.Partition.PartitionId)
+	}
+	require.ElementsMatch(t, []uint64{11, 12, 13}, partitionIDs)
+}

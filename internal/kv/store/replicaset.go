@@ -141,3 +141,23 @@ func (s *replicaSet) findRoutes(key []byte) []*protocol.Route {
 	}
 	return []*protocol.Route{route}
 }
+
+// appendRoutes appends up to a page of the routes that the store knows in [start, end), so that
+// one refusal reports all pieces of a split.
+func (s *replicaSet) appendRoutes(routes []*protocol.Route, start, end []byte) []*protocol.Route {
+	if bytes.Compare(start, end) >= 0 {
+		return routes
+	}
+	span := &protocol.Descriptor{Start: start, End: end}
+	for _, r := range s.listOverlapping(span) {
+		routes = append(routes, r.getRoute())
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, partition := range s.departed {
+		if partition.Overlaps(span) {
+			routes = append(routes, &protocol.Route{Partition: partition})
+		}
+	}
+	return routes[:min(len(routes), protocol.MaxRoutePageSize)]
+}
