@@ -32,8 +32,17 @@ rolled-back leader would also diverge from it.
 
 A corrupt log was set aside on the assumption that peers restore it. A store with a sole voter now refuses to start, and
 changes nothing, if its log is corrupt, missing, or does not continue its tables. A damaged last record looks like a torn
-write. The restart marker tells them apart after a crash, and an empty record that ends an idle log does so after a power loss.
-A second sync before each acknowledgement would close the remaining second; it was not built.
+write.
+
+| Option | Result |
+|---|---|
+| The restart marker | Tells them apart after a crash, but not after a power loss. |
+| An empty record that ends an idle log | Built first. It left a second open, and it shared a sector with the record that it protected, so a zeroed sector or a deleted last segment passed too. |
+| A separate file with the last synced record number | Chosen. A sole voter syncs it before each acknowledgement, any other log when it is idle. |
+
+A copy of a stopped node at first counted as a deliberate restore, because the marker compared record numbers only within one start. They
+continue across starts, so it now compares them always. The marker ends with the boot, so the controller also tells a sole voter the last
+term in which it was seen to lead.
 
 ## A wrong guess
 

@@ -197,13 +197,10 @@ func TestDiskOfTheLastSurvivorLosesNoOrder(t *testing.T) {
 
 func TestSoleCopyWithAChangedByteServesNothing(t *testing.T) {
 	requireMarkers(t)
-	// Damage to the last record differs from a torn write only by the restart marker.
+	// The note is in the last record of the log.
 	for name, stop := range map[string]func(*shop){
-		"crash": func(s *shop) { s.Stores[0].Kill() },
-		"power loss": func(s *shop) {
-			s.Execute(s.db, "INSERT INTO notes VALUES (2, '')")
-			s.cutPower(s.Stores[0])
-		},
+		"crash":      func(s *shop) { s.Stores[0].Kill() },
+		"power loss": func(s *shop) { s.cutPower(s.Stores[0]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			const note = "a note"

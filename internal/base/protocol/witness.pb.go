@@ -261,7 +261,9 @@ type MembershipWitness struct {
 	// The partition has reached this generation, or has been merged away.
 	MinGeneration uint64 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	// Granted, and not yet superseded by a saved descriptor with a new voter.
-	Substitution  *Substitution `protobuf:"bytes,4,opt,name=substitution,proto3" json:"substitution,omitempty"`
+	Substitution *Substitution `protobuf:"bytes,4,opt,name=substitution,proto3" json:"substitution,omitempty"`
+	// The asking store has led the partition in this term.
+	MinTerm       uint64 `protobuf:"varint,5,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *MembershipWitness) GetSubstitution() *Substitution {
 	return nil
 }
 
+func (x *MembershipWitness) GetMinTerm() uint64 {
+	if x != nil {
+		return x.MinTerm
+	}
+	return 0
+}
+
 var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
@@ -346,12 +355,13 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"L\n" +
 	"\x0fWitnessResponse\x129\n" +
-	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\"\xcd\x01\n" +
+	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\"\xe8\x01\n" +
 	"\x11MembershipWitness\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12%\n" +
 	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12:\n" +
-	"\fsubstitution\x18\x04 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitutionB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\fsubstitution\x18\x04 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitution\x12\x19\n" +
+	"\bmin_term\x18\x05 \x01(\x04R\aminTermB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once

@@ -115,6 +115,7 @@ func (m *MembershipWitness) CloneVT() *MembershipWitness {
 	r.Partition = m.Partition.CloneVT()
 	r.MinGeneration = m.MinGeneration
 	r.Substitution = m.Substitution.CloneVT()
+	r.MinTerm = m.MinTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -264,6 +265,9 @@ func (this *MembershipWitness) EqualVT(that *MembershipWitness) bool {
 		return false
 	}
 	if !this.Substitution.EqualVT(that.Substitution) {
+		return false
+	}
+	if this.MinTerm != that.MinTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -519,6 +523,11 @@ func (m *MembershipWitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTerm))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Substitution != nil {
 		size, err := m.Substitution.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -650,6 +659,9 @@ func (m *MembershipWitness) SizeVT() (n int) {
 	if m.Substitution != nil {
 		l = m.Substitution.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1251,6 +1263,25 @@ func (m *MembershipWitness) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTerm", wireType)
+			}
+			m.MinTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1869,6 +1900,25 @@ func (m *MembershipWitness) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTerm", wireType)
+			}
+			m.MinTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

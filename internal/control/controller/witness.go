@@ -31,17 +31,20 @@ func (s *service) getWitnesses(
 	defer s.mu.Unlock()
 	response := &protocol.WitnessResponse{}
 	for _, query := range request.Queries {
-		witness := s.directory.getWitness(query.Partition)
+		witness := s.directory.getWitness(query.Partition, request.Node.GetStoreId())
 		witness.Substitution = s.substitutions[witness.PartitionId].GetSubstitution()
 		response.Witnesses = append(response.Witnesses, witness)
 	}
 	return response, nil
 }
 
-func (d *directory) getWitness(partition *protocol.Descriptor) *protocol.MembershipWitness {
+func (d *directory) getWitness(partition *protocol.Descriptor, storeID uint64) *protocol.MembershipWitness {
 	witness := &protocol.MembershipWitness{PartitionId: partition.PartitionId}
 	d.visitSpan(partition.Start, partition.End, func(entry *directoryEntry) bool {
 		known := entry.route.Partition
+		if known.PartitionId == partition.PartitionId && entry.route.LeaderStoreId == storeID {
+			witness.MinTerm = entry.route.LeaderTerm
+		}
 		if known.Generation <= partition.Generation {
 			return true
 		}

@@ -87,6 +87,8 @@ type member struct {
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.live }
 
+func (m *member) isOtherOldVoter() bool { return m.peer != nil && m.IsOldVoter() }
+
 // Group is the local replica of one Raft group.
 type Group struct {
 	node         *Node

@@ -67,7 +67,7 @@ func (g *Group) startRecovery() {
 	now, marker := time.Now(), g.node.lineage.marker
 	claim := marker.GetReplica(g.id)
 	g.recovery = newRecovery(recoveryConfig{
-		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now,
+		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now, startTerm: g.hardState.Term,
 		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.loadedGeneration),
 		claim: claim, hasLostRecords: claim.ReplicaID == 0 && marker.HasLostRecords(),
 	})

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -82,6 +84,9 @@ func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardStat
 		g.queuePrefetch(m.Entries)
 		g.node.logQueue.requestCount += len(m.Entries)
 		g.node.logQueue.batch.Append(g.id, g.hardState, m.Entries)
+		if !slices.ContainsFunc(g.members, (*member).isOtherOldVoter) {
+			g.node.logQueue.batch.RequireSeal() // No peer would report the loss of these entries.
+		}
 		g.queueLogWrite(m)
 	} else if g.writeCount == 0 {
 		g.deliverResponses(m.Responses)

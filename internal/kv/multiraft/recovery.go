@@ -67,6 +67,7 @@ type recoveryConfig struct {
 	forgotten  map[uint64]bool // By store id. The caller may add to it.
 	startTime  time.Time
 	startEntry entryID // The last entry of the log.
+	startTerm  uint64  // The saved term.
 	// startGeneration is the highest generation that applying the whole log could give.
 	startGeneration uint64
 	// claim is the replica's entry in the restart marker, or the zero value.
@@ -310,7 +311,8 @@ func (r *recovery) computeFloor(memberships []*protocol.Descriptor) (floor entry
 	}
 	newest := memberships[0]
 	lacksGeneration := r.witness != nil && max(newest.Generation, r.witness.MinGeneration) > r.startGeneration
-	if lacksGeneration || (r.hasLostRecords && newest.FindSoleVoter(nil).GetReplicaId() == r.replicaID) {
+	isOldLog := r.hasLostRecords || r.witness.GetMinTerm() > r.startTerm
+	if lacksGeneration || (isOldLog && newest.FindSoleVoter(nil).GetReplicaId() == r.replicaID) {
 		raise(entryID{r.startEntry.term, r.startEntry.index + 1})
 	}
 	if !r.needsLearners(newest) {

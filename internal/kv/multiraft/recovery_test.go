@@ -42,6 +42,7 @@ func (s *recoveryScript) execute(c command) string {
 		config := recoveryConfig{
 			replicaID: localID, forgotten: map[uint64]bool{}, startTime: s.now, startEntry: log,
 			startGeneration: max(s.local.partition.Generation, c.getUint("log-generation")),
+			startTerm:       max(log.term, c.getUint("term")),
 			hasLostRecords:  c.HasArg("lost-records"),
 		}
 		if c.HasArg("claim") {
@@ -56,7 +57,7 @@ func (s *recoveryScript) execute(c command) string {
 		}, s.now))
 	case "witness":
 		witness := &protocol.MembershipWitness{
-			Partition: c.getPartition("members"), MinGeneration: c.getUint("min-generation"),
+			Partition: c.getPartition("members"), MinGeneration: c.getUint("min-generation"), MinTerm: c.getUint("min-term"),
 		}
 		if c.HasArg("substitution-by") {
 			witness.Substitution = &protocol.Substitution{VoterId: c.getUint("substitution-by")}

@@ -9,8 +9,9 @@ import (
 // Batch collects operations that Log.Write applies in order and atomically.
 // The zero value is an empty batch.
 type Batch struct {
-	operations []operation
-	entries    []*raftpb.Entry
+	operations   []operation
+	entries      []*raftpb.Entry
+	requiresSeal bool
 }
 
 type operationKind uint8
@@ -65,6 +66,10 @@ func (b *Batch) Drop(groupID uint64) {
 	b.operations = append(b.operations, operation{kind: operationDrop, groupID: groupID})
 }
 
+// RequireSeal makes Write seal the log with a second sync, so that Open reports any damage
+// to the batch. It is for data that has no other copy.
+func (b *Batch) RequireSeal() { b.requiresSeal = true }
+
 // IsEmpty reports whether the batch has no operations.
 func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
 
@@ -72,7 +77,7 @@ func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
 func (b *Batch) Clear() {
 	clear(b.operations)
 	clear(b.entries)
-	b.operations, b.entries = b.operations[:0], b.entries[:0]
+	*b = Batch{operations: b.operations[:0], entries: b.entries[:0]}
 }
 
 // change is an operation resolved against the state that precedes it.

@@ -2,7 +2,7 @@
 // in one sequence of segment files, so that one sync covers every group.
 //
 // A Batch is atomic, and is durable before it becomes visible. Open discards a
-// torn last write and reports damage to any earlier write as ErrCorrupt.
+// torn last write and reports damage to any earlier or sealed write as ErrCorrupt.
 //
 // Segments are written with zeros before use and recycled afterwards, so a sync
 // changes no file system metadata. A background goroutine releases the oldest
@@ -97,7 +97,13 @@ func Open(options Options) (*Log, error) {
 		writeLock:     make(chan struct{}, 1),
 		groups:        map[uint64]*group{},
 	}
-	if err := l.recoverSegments(); err != nil {
+	err := l.recoverSegments()
+	if err == nil {
+		if err = l.openSeal(); errors.Is(err, ErrDiskFull) {
+			err = nil // The log must open to free space.
+		}
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log %s: %w", options.Directory, err), l.closeFiles())
 	}
 	l.background.Go(l.runReclaimer)
@@ -108,7 +114,7 @@ func Open(options Options) (*Log, error) {
 // progress or follow.
 func (l *Log) Close() error {
 	l.lockWriter()
-	err := l.seal()
+	err := l.writeSeal()
 	l.writer.failure = errClosed
 	l.unlockWriter()
 	close(l.closed)

@@ -212,12 +212,7 @@ func TestDamageIsReported(t *testing.T) {
 	for name, damage := range map[string]func(*testing.T, *rand.Rand, *vfs.MemFS, []*segment){
 		"bit flip in a record": func(t *testing.T, random *rand.Rand, fs *vfs.MemFS, segments []*segment) {
 			s := segments[random.IntN(len(segments))]
-			// The empty record that Close wrote is excluded.
-			if size := s.endOffset - blockBytes - recordHeaderBytes; size > 0 {
-				getFileBuffer(t, fs, s)[blockBytes+random.Int64N(size)] ^= 1 << random.IntN(8)
-			} else {
-				getFileBuffer(t, fs, segments[0])[blockBytes] ^= 1
-			}
+			getFileBuffer(t, fs, s)[blockBytes+random.Int64N(s.endOffset-blockBytes)] ^= 1 << random.IntN(8)
 		},
 		"bit flip in a header": func(t *testing.T, random *rand.Rand, fs *vfs.MemFS, segments []*segment) {
 			getFileBuffer(t, fs, segments[random.IntN(len(segments))])[random.IntN(segmentHeaderBytes)] ^= 1

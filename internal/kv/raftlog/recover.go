@@ -33,6 +33,9 @@ func (l *Log) recoverSegments() error {
 		return err
 	}
 	if len(sequences) == 0 {
+		if err := l.directory.verifySeal(0); err != nil {
+			return err
+		}
 		first, err := l.directory.prepareSegment(1, 0)
 		if err != nil {
 			return err
@@ -60,6 +63,9 @@ func (l *Log) recoverSegments() error {
 		if err := r.replaySegment(s, content.records); err != nil {
 			return err
 		}
+	}
+	if err := l.directory.verifySeal(r.lastRecordNumber); err != nil {
+		return err
 	}
 	for groupID, recovered := range r.groups {
 		if l.groups[groupID], err = recovered.buildGroup(); err != nil {

@@ -22,8 +22,7 @@ const (
 type writer struct {
 	appender         *appender
 	lastRecordNumber uint64
-	idleRecordNumber uint64 // The last record at the previous SealIfIdle.
-	sealRecordNumber uint64
+	seal             seal
 	// failure is permanent: after a failed write or sync the file's content is
 	// unknown, and a second sync may succeed without having written anything.
 	failure    error
@@ -46,6 +45,9 @@ func (w *writer) closeFiles() error {
 	var errs []error
 	if w.appender != nil {
 		errs = append(errs, w.appender.file.Close())
+	}
+	if w.seal.file != nil {
+		errs = append(errs, w.seal.file.Close())
 	}
 	if w.next != nil {
 		errs = append(errs, w.next.file.Close())
@@ -78,7 +80,14 @@ func (l *Log) Write(batch *Batch) error {
 	if err != nil || len(w.changes) == 0 {
 		return err
 	}
-	err = l.writeRecord(w.changes, l.segments[0].sequence, class)
+	if batch.requiresSeal {
+		if err := l.openSeal(); err != nil {
+			return err
+		}
+	}
+	if err = l.writeRecord(w.changes, l.segments[0].sequence, class); err == nil && batch.requiresSeal {
+		err = l.writeSeal()
+	}
 	if l.needsReclaim() {
 		wait.Notify(l.wakeReclaimer)
 	}

@@ -5,7 +5,7 @@ import "encoding/binary"
 // The file is an array of slots of four little-endian 64-bit fields. No slot crosses a
 // page, so the end of the process cannot tear a write to one.
 //
-//	first slot: incarnation | record number | lineage id | has lost records
+//	first slot: incarnation | record number | lineage id | lost record number
 //	replica:    partition id | replica id | floor term | inherit index
 //	peer:       store id | 0 | lineage id | 0
 //	unused:     any | 0 | 0 | 0
@@ -16,9 +16,10 @@ const (
 )
 
 type header struct {
-	position       LogPosition
-	lineageID      uint64
-	hasLostRecords bool
+	position  LogPosition
+	lineageID uint64
+	// lostRecordNumber is the last synced record that the lineage's first log lacked, or 0.
+	lostRecordNumber uint64
 }
 
 type slotKey struct {
@@ -55,12 +56,8 @@ func encodeSlot(fields ...uint64) []byte {
 }
 
 func (m *Marker) writeHeader() {
-	var hasLostRecords uint64
-	if m.header.hasLostRecords {
-		hasLostRecords = 1
-	}
 	position := m.header.position
-	m.writeAt(encodeSlot(position.Incarnation, position.RecordNumber, m.header.lineageID, hasLostRecords), 0)
+	m.writeAt(encodeSlot(position.Incarnation, position.RecordNumber, m.header.lineageID, m.header.lostRecordNumber), 0)
 }
 
 // writeSlot writes the fields that follow key's id, and frees the slot if all are zero.
@@ -81,7 +78,7 @@ func (m *Marker) decodeContent(content []byte) {
 		m.slots.count = index
 		switch {
 		case index == 0:
-			m.header = header{LogPosition{fields[0], fields[1]}, fields[2], fields[3] != 0}
+			m.header = header{LogPosition{fields[0], fields[1]}, fields[2], fields[3]}
 		case !key.isPeer:
 			m.replicas[key.id], m.slots.indexes[key] = Replica{fields[1], fields[2], fields[3]}, index
 		case fields[2] != 0:

@@ -121,8 +121,13 @@ func (m *Marker) Begin(found, started LogPosition) (isCurrent bool) {
 	// A crash between a sync and SetRecordNumber leaves the log ahead of the marker.
 	if isCurrent = isSameStart && found.RecordNumber >= marked.RecordNumber; !isCurrent {
 		m.writeAt(make([]byte, slotBytes*(1+m.slots.count)), 0)
+		// Record numbers continue across starts, so a shorter log is an old copy whichever start wrote it.
+		syncedNumber := max(marked.RecordNumber, m.header.lostRecordNumber)
 		m.clear()
-		m.header = header{lineageID: rand.Uint64() | 1, hasLostRecords: isSameStart}
+		m.header.lineageID = rand.Uint64() | 1
+		if found.RecordNumber < syncedNumber {
+			m.header.lostRecordNumber = syncedNumber
+		}
 	}
 	m.header.position, m.hasBegun = started, true
 	m.writeHeader()
@@ -151,7 +156,7 @@ func (m *Marker) GetLineageID() uint64 {
 func (m *Marker) HasLostRecords() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.header.hasLostRecords
+	return m.header.lostRecordNumber != 0
 }
 
 // ListPartitionIDs returns the partitions that have a Replica, in ascending order.

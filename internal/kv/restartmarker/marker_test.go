@@ -36,6 +36,7 @@ func TestOnlyTheMarkedLogContinuesALineage(t *testing.T) {
 		"unmarked record":   {func(r *restart) { r.found.RecordNumber++ }, true, false},
 		"lost record":       {func(r *restart) { r.found.RecordNumber-- }, false, true},
 		"longer other copy": {func(r *restart) { r.found = LogPosition{4, 99} }, false, false},
+		"earlier start":     {func(r *restart) { r.found = LogPosition{4, 1} }, false, true},
 		"other boot":        {func(r *restart) { r.location.BootID = "second" }, false, false},
 		"other cluster":     {func(r *restart) { r.identity.ClusterId++ }, false, false},
 		"other store":       {func(r *restart) { r.identity.StoreId++ }, false, false},
@@ -61,6 +62,16 @@ func TestOnlyTheMarkedLogContinuesALineage(t *testing.T) {
 			require.Equal(t, test.isCurrent, third.GetReplica(2).ReplicaID == 1)
 			require.Equal(t, test.isCurrent, third.GetPeerLineage(3) == 9)
 		})
+	}
+}
+
+func TestLossIsReportedUntilTheNewestLogReturns(t *testing.T) {
+	location := newTestLocation()
+	openMarker(t, location, testIdentity).Begin(LogPosition{}, LogPosition{5, 20})
+	for _, recordNumber := range []uint64{10, 10, 15, 20} {
+		marker := openMarker(t, location, testIdentity)
+		require.False(t, marker.Begin(LogPosition{5, recordNumber}, LogPosition{6, recordNumber}))
+		require.Equal(t, recordNumber < 20, marker.HasLostRecords(), "record %d", recordNumber)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
@@ -194,11 +196,14 @@ func TestDiskOfTheFirstControllerUndoesNothing(t *testing.T) {
 	})
 }
 
+func configureSoleCopy(o *clusterOptions) {
+	o.controllerCount, o.storeCount, o.settings.ReplicationFactor = 1, 1, 1
+}
+
 // runDamagedSoleCopy requires that the only copy fails every start after damage, and that those
 // starts change nothing: it has all writes again after repair.
 func runDamagedSoleCopy(t *testing.T, damage func(s *scenario, n *node) (repair func())) {
-	configure := func(o *clusterOptions) { o.controllerCount, o.storeCount, o.settings.ReplicationFactor = 1, 1, 1 }
-	runWithControllers(t, 2, configure, func(s *scenario) {
+	runWithControllers(t, 2, configureSoleCopy, func(s *scenario) {
 		n := s.getStore(1)
 		s.insertOrders(10)
 		repair := damage(s, n)
@@ -242,17 +247,71 @@ func TestSoleCopyWithAChangedLogByteStops(t *testing.T) {
 	runDamagedSoleCopy(t, func(_ *scenario, n *node) func() {
 		n.cutPowerKeeping(0)()
 		n.kill()
-		names, err := n.disk.List(dataDirectory + "/log")
-		requireSuccess("list the log", err)
 		flipFirstRecords := func() {
-			for _, name := range names {
-				if strings.HasSuffix(name, ".segment") {
-					n.flipByte(dataDirectory+"/log/"+name, 4096+20)
-				}
+			for _, path := range listSegmentPaths(n.disk) {
+				n.flipByte(path, 4096+20)
 			}
 		}
 		flipFirstRecords()
 		return flipFirstRecords
+	})
+}
+
+// The power fails right after an acknowledgement, so the damage resembles a torn write.
+func TestSoleCopyWithALostLogTailStops(t *testing.T) {
+	runDamagedSoleCopy(t, func(s *scenario, n *node) func() {
+		oldDisk := n.disk.CloneAfterPowerLoss(0)
+		s.writeWatchedRow()
+		n.cutPowerKeeping(0)()
+		n.kill()
+		currentDisk := n.disk.CloneAfterPowerLoss(0)
+		n.restoreSegments(oldDisk)
+		return func() { n.restoreSegments(currentDisk) }
+	})
+}
+
+// restoreSegments replaces the segments of the Raft log with those of source.
+func (n *node) restoreSegments(source *simdisk.Disk) {
+	for _, path := range listSegmentPaths(n.disk) {
+		requireSuccess("remove "+path, n.disk.Remove(path))
+	}
+	for _, path := range listSegmentPaths(source) {
+		requireSuccess("copy "+path, vfs.CopyAcrossFS(source, path, n.disk, path))
+	}
+}
+
+func listSegmentPaths(disk *simdisk.Disk) (paths []string) {
+	names, err := disk.List(dataDirectory + "/log")
+	requireSuccess("list the log", err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".segment") {
+			paths = append(paths, dataDirectory+"/log/"+name)
+		}
+	}
+	return paths
+}
+
+func TestSoleCopyFromAnEarlierStartStops(t *testing.T) {
+	runWithControllers(t, 4, configureSoleCopy, func(s *scenario) {
+		n := s.getStore(1)
+		n.stopGracefully()
+		oldDisk := n.disk.CloneAfterPowerLoss(0)
+		n.start()
+		s.writeWatchedRow()
+		time.Sleep(2 * time.Second) // The controller learns the new term.
+		n.kill()
+		currentDisk := n.disk.CloneAfterPowerLoss(0)
+		n.restoreDisk(oldDisk)
+		// The first start has the restart marker, and the second only the controller.
+		for range 2 {
+			n.start()
+			s.readDirectly(3*time.Second, 1)
+			if _, isLeader := n.getLocalRoute(s.parentID); isLeader {
+				failf("%s leads with a disk from its previous start", n.name)
+			}
+			n.cutPowerKeeping(0)()
+		}
+		n.restoreDisk(currentDisk)
 	})
 }
 
