@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 func checkInvariants(t *testing.T, table *Table) {
@@ -40,40 +42,63 @@ func checkInvariants(t *testing.T, table *Table) {
 	}
 }
 
-// Messages can be lost, repeated and reordered, so no sequence of them may corrupt the table or leak a lock.
-func TestRandomCommandsLeakNothing(t *testing.T) {
-	for seed := range uint64(300) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		choose := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-		s := &script{table: NewTable(), writes: map[uint64]*Write{}}
-		for range 200 {
-			owner, key := 1+random.Uint64N(6), choose("a", "a", "b", "b1", "b2")
-			command := choose("acquire", "acquire", "acquire", "write", "write", "transfer",
-				"renew", "withdraw", "unlock", "release", "pass-on")
-			arguments := key + " " + choose(modeNames...) + " " +
-				choose("", "", "nowait", "preempt", "applied-only", "add=-1", "awaits=1,2,3")
-			isWriting := s.writes[owner] != nil && s.writes[owner].HasLocks()
-			switch {
-			case command == "write" && isWriting:
-				command = choose("applied", "failed")
-			case command == "write":
-				arguments = key + choose("=1 ", "+ ") + choose("", "a=2 ") + choose("", "pass-on", "prepare")
-			case command == "transfer" && (random.IntN(4) > 0 || s.table.HasWrites(wholeSpan.Start, wholeSpan.End)):
-				command, owner = "advance-ms", 300
-			}
-			s.runCommand(strings.Fields(fmt.Sprint(command, " ", owner, " ", arguments)))
-			checkInvariants(t, s.table)
+// runRandomCommands returns the state after a random sequence of messages, with no unfinished write.
+func runRandomCommands(t *testing.T, seed uint64) *script {
+	t.Helper()
+	random := rand.New(rand.NewPCG(seed, 0))
+	choose := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	s := &script{table: NewTable(), writes: map[uint64]*Write{}}
+	for range 1 + random.IntN(200) {
+		owner, key := 1+random.Uint64N(6), choose("a", "a", "b", "b1", "b2")
+		command := choose("acquire", "acquire", "acquire", "acquire", "write", "write", "transfer", "export", "import",
+			"renew", "withdraw", "unlock", "release", "pass-on")
+		arguments := key + " " + choose(modeNames...) + " " +
+			choose("", "", "nowait", "preempt", "applied-only", "add=-1", "awaits=1,2,3")
+		isWriting := s.writes[owner] != nil && s.writes[owner].HasLocks()
+		isExport := command == "transfer" || command == "export"
+		switch {
+		case command == "write" && isWriting:
+			command = choose("applied", "failed")
+		case command == "write":
+			arguments = key + choose("=1 ", "+ ") + choose("", "a=2 ") + choose("", "pass-on", "prepare")
+		case isExport && (random.IntN(4) > 0 || s.table.HasWrites(wholeSpan.Start, wholeSpan.End)):
+			command, owner = "advance-ms", 300
 		}
-		for _, w := range s.writes {
+		s.runCommand(strings.Fields(fmt.Sprint(command, " ", owner, " ", arguments)))
+		checkInvariants(t, s.table)
+	}
+	for owner := range uint64(7) {
+		if w := s.writes[owner]; w != nil {
 			s.table.FinishWrite(w, false)
 		}
+	}
+	return s
+}
+
+// Messages can be lost, repeated and reordered, so no sequence of them may corrupt the table or leak a lock.
+func TestRandomCommandsLeakNothing(t *testing.T) {
+	for seed := range uint64(600) {
+		s := runRandomCommands(t, seed)
 		if s.table.Expire(s.now + Lease); s.table.CountLocks() > 0 || len(s.table.owners) > 0 {
-			t.Fatalf(
-				"seed %d: %d locks and %d owners outlive the lease",
-				seed,
-				s.table.CountLocks(),
-				len(s.table.owners),
-			)
+			t.Fatalf("seed %d: %d locks and %d owners outlive the lease", seed, s.table.CountLocks(), len(s.table.owners))
+		}
+	}
+}
+
+// Deadlock detection follows only edges to other owners' locks. So if one owner alone holds a key,
+// a repeated request of that owner must be granted, whoever else waits.
+func TestNoOwnerWaitsForItself(t *testing.T) {
+	for seed := range uint64(3000) {
+		s := runRandomCommands(t, seed)
+		for id, o := range s.table.owners {
+			if o.waiting == nil {
+				continue
+			}
+			e, request := o.waiting.entry, &protocol.LockRequest{Owner: id, Mode: o.waiting.mode, PollTimeoutMs: 1}
+			isSoleHolder := len(e.holders)+len(e.passedOn) == 1 && e.findClaim(o) != nil
+			if isSoleHolder && !s.table.Acquire(request, e.key, s.now).IsGranted && e.findClaim(o) != nil {
+				t.Fatalf("seed %d: owner %d waits for key %s, which only it holds", seed, id, e.key)
+			}
 		}
 	}
 }

@@ -26,6 +26,8 @@ type script struct {
 	table  *Table
 	now    time.Duration
 	writes map[uint64]*Write
+	// exported holds the claims of a former leader, which may be imported after later requests.
+	exported []*protocol.LockClaim
 }
 
 func TestScripts(t *testing.T) {
@@ -87,6 +89,10 @@ func (s *script) runCommand(words []string) string {
 	case "advance-ms":
 		s.now += time.Duration(number) * time.Millisecond
 		output = []string{fmt.Sprint("expired=", s.table.Expire(s.now))}
+	case "export":
+		s.exported = s.table.Export(wholeSpan.Start, wholeSpan.End, s.now)
+	case "import":
+		s.table.Import(s.exported, s.now)
 	case "transfer":
 		claims := s.table.Export(wholeSpan.Start, wholeSpan.End, s.now)
 		s.table = NewTable()

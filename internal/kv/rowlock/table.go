@@ -134,14 +134,17 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 	defer t.dropIfIdle(o)
 	requested, held := newClaim(e, o, request, now), e.findClaim(o)
 	requested.isUnderPrefix = len(key) > len(e.key)
-	if held != nil {
-		held.expiry = requested.expiry
-	}
+	isWaiting := o.waiting != nil && o.waiting.entry == e
 	switch {
-	case o.waiting != nil && o.waiting.entry == e:
+	case held != nil && held.includes(requested) && (held.state == passedOn || e.isReadableBy(requested)):
+		if isWaiting { // Import has added the lock since the owner joined the queue.
+			t.Withdraw(o.id)
+		}
+	case isWaiting && (held == nil || held.mode != Increment && e.waiters[0] == o.waiting):
 		*o.waiting = *requested
 		t.grantWaiters(e)
-	case held != nil && held.includes(requested) && (held.state == passedOn || e.isReadableBy(requested)):
+	case isWaiting: // The waiters before it may wait for its own lock, and deadlock detection has no such edge.
+		t.enqueue(requested, held)
 	case (len(e.waiters) == 0 || held != nil && held.mode != Increment) && e.isGrantable(requested):
 		e.addHolder(requested)
 		t.grantWaiters(e) // Its mode may have changed.
@@ -159,14 +162,21 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 	if held = e.findClaim(o); held == nil { // The prefix that it waited for is free.
 		return t.Acquire(request, key, now)
 	}
+	// Invariant: only a grant or Renew extends a lease. A lock that its router does not know
+	// publishes no wait, so it would hide a deadlock for as long as polls renewed it.
+	held.expiry = requested.expiry
 	return e.describeGrant(held)
 }
 
 // enqueue adds a waiter. One that already has a weaker lock goes before the others, which
 // may be waiting for it. It gives up an increment, so two such upgrades do not deadlock.
 func (t *Table) enqueue(waiter, held *claim) {
-	e, position := waiter.entry, len(waiter.entry.waiters)
+	e := waiter.entry
+	if previous := waiter.owner.waiting; previous != nil && previous.entry == e {
+		e.removeClaim(previous) // Withdraw would let the waiters behind it pass.
+	}
 	t.Withdraw(waiter.owner.id)
+	position := len(e.waiters)
 	if held != nil {
 		if position = 0; held.mode == Increment {
 			position = e.upgradeCount
