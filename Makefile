@@ -26,12 +26,13 @@ demo: build
 # Needs 16 CPUs: eight for the servers and eight for the load generator.
 compare: build
 	scripts/install-peers.sh
-	go build -o bin/hotsplit-peers ./cmd/hotsplit-peers
+	go -C peers build -o ../bin/hotsplit-peers ./cmd/hotsplit-peers
 	PATH="$$PATH:/usr/sbin:$(CURDIR)/.cache/peers/bin" bin/hotsplit-peers $(ARGS)
 
 test:
 	scripts/install-test-dependencies.sh
 	go test -tags $(TAGS) -timeout 30m ./...
+	go -C peers test ./...
 
 # The core packages whose tests run them inside the test process.
 RACE_PACKAGES := base/transport base/workerpool control/controlclient control/controller kv/admission kv/kvclient \
@@ -47,6 +48,7 @@ test-chaos:
 lint:
 	go vet -tags $(TAGS) ./...
 	golangci-lint run
+	cd peers && go vet ./... && golangci-lint run
 
 # Requires protoc (Debian package protobuf-compiler).
 generate:

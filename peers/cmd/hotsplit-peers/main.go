@@ -20,7 +20,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/tool/bench"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
-	"github.com/hotsplit/hotsplit/internal/tool/peers"
+	"github.com/hotsplit/hotsplit/peers"
 )
 
 type comparison struct {
