@@ -12,8 +12,8 @@ import (
 )
 
 // findIdleTable returns a table that no job is changing. The caller holds mu.
-func (s *service) findIdleTable(tableID uint32) (*protocol.Table, error) {
-	for _, other := range s.runningJobs {
+func (s *clusterState) findIdleTable(tableID uint32) (*protocol.Table, error) {
+	for _, other := range s.jobs.running {
 		if other.record.TableId == tableID && !other.record.Done {
 			return nil, errBusy
 		}
@@ -24,7 +24,7 @@ func (s *service) findIdleTable(tableID uint32) (*protocol.Table, error) {
 // alterTable commits the next version of a table, as changed by edit. The job
 // then pushes it to every partition.
 func (u *update) alterTable(record *protocol.JobRecord, tableID uint32, edit func(*protocol.Table) error) error {
-	current, err := u.service.findIdleTable(tableID)
+	current, err := u.state.findIdleTable(tableID)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (u *update) renameTable(record *protocol.JobRecord, request *protocol.Renam
 	return u.alterTable(record, request.TableId, func(table *protocol.Table) error {
 		record.Description = fmt.Sprintf("rename table %s to %s.%s", table.FormatName(), request.Database, request.Name)
 		table.Database, table.Name = request.Database, request.Name
-		return u.service.claimTableName(table)
+		return u.state.claimTableName(table)
 	})
 }
 
@@ -128,7 +128,7 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 			return err
 		}
 		becomesNotNull := func(column *protocol.Column) bool { return column.RejectsNewNulls }
-		if u.service.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, becomesNotNull) {
+		if u.state.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, becomesNotNull) {
 			return sqlerror.New(sqlerror.NotSupported, "Can't make a column NOT NULL until every node is upgraded")
 		}
 		table.Comment, table.Columns, table.Indexes = requested.Comment, requested.Columns, requested.Indexes

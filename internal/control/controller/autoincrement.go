@@ -10,7 +10,7 @@ import (
 )
 
 // allocateAutoIncrement is not deduplicated: a repeated request leaves a gap.
-func (s *service) allocateAutoIncrement(ctx context.Context, request *protocol.AllocateAutoIncrementRequest) (*protocol.AllocateAutoIncrementResponse, error) {
+func (s *clusterState) allocateAutoIncrement(ctx context.Context, request *protocol.AllocateAutoIncrementRequest) (*protocol.AllocateAutoIncrementResponse, error) {
 	response := &protocol.AllocateAutoIncrementResponse{}
 	return response, s.commitUpdate(ctx, func(u *update) error {
 		if _, err := s.findTable(request.TableId); err != nil {
@@ -42,7 +42,7 @@ func (s *service) allocateAutoIncrement(ctx context.Context, request *protocol.A
 // revokeBlocks ends all blocks of a table with a new version. A router that has
 // the version discards its block, and the stores refuse one that does not.
 func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.RevokeBlocks) error {
-	current, err := u.service.findIdleTable(request.TableId)
+	current, err := u.state.findIdleTable(request.TableId)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.Revo
 		return nil
 	}
 	return u.alterTable(record, request.TableId, func(table *protocol.Table) error {
-		table.AutoIncrementFloor = u.service.autoIncrements[table.Id].GetNextValue()
+		table.AutoIncrementFloor = u.state.autoIncrements[table.Id].GetNextValue()
 		if request.Value >= table.AutoIncrementFloor {
 			return sqlerror.New(sqlerror.WrongArguments, "%s: expected a value below the next one, %d", record.Description, table.AutoIncrementFloor)
 		}
@@ -62,5 +62,5 @@ func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.Revo
 
 func (u *update) putAutoIncrement(record *protocol.AutoIncrementRecord) {
 	u.putRecord(newIDKey(autoIncrementTag, uint64(record.TableId)), record)
-	u.afterCommit(func() { u.service.autoIncrements[record.TableId] = record })
+	u.afterCommit(func() { u.state.autoIncrements[record.TableId] = record })
 }

@@ -24,13 +24,15 @@ var errCatalogNotCopied = errors.New(
 // holds. Every set for which hasReadQuorum holds then has it on two nodes, so one old disk
 // cannot bring back a revoked grant. See journal/catalog-copies.md.
 type catalogCopier struct {
+	state *clusterState
+
 	lock        semaphore // Guards the next three fields.
 	last        *protocol.CatalogCopy
 	isCopied    bool // last has reached a write quorum.
 	cancelCalls context.CancelFunc
 
 	// sharedStoreID is the highest store id in a copy that every controller has saved. A reader's
-	// list of stores may end there, or at any later store. It is guarded by the service's mu.
+	// list of stores may end there, or at any later store. It is guarded by the state's mu.
 	sharedStoreID uint64
 }
 
@@ -90,26 +92,25 @@ func withCatalogCopy[Request, Response any](
 	return func(s *service, ctx context.Context, request Request) (Response, error) {
 		response, err := handler(s, ctx, request)
 		if err == nil {
-			err = s.copyCatalog(ctx)
+			err = s.copier.copyCatalog(ctx)
 		}
 		return response, err
 	}
 }
 
-func (s *service) runCatalogCopies() {
-	for wait.Sleep(s.ctx, catalogCopyInterval) == nil {
-		_ = s.copyCatalog(s.ctx) // The next round repeats it.
+func (c *catalogCopier) runCatalogCopies() {
+	for wait.Sleep(c.state.ctx, catalogCopyInterval) == nil {
+		_ = c.copyCatalog(c.state.ctx) // The next round repeats it.
 	}
 }
 
 // copyCatalog returns once the current catalog is on a write quorum.
-func (s *service) copyCatalog(ctx context.Context) error {
-	c := &s.copier
+func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	if !c.lock.acquire(ctx) {
 		return ctx.Err()
 	}
 	defer c.lock.release()
-	next := s.buildCatalogCopy(c.last.GetVersion().GetSequence())
+	next := c.buildCatalogCopy(c.last.GetVersion().GetSequence())
 	// A sole controller has no standby, and an older one would acknowledge changes without a copy.
 	isUnused := len(next.Controllers) == 1 || clusterversion.Decode(next.Catalog.ClusterVersion) < clusterversion.V2
 	if isUnused || (c.isCopied && next.EqualVT(c.last)) {
@@ -119,13 +120,13 @@ func (s *service) copyCatalog(ctx context.Context) error {
 	if c.last, c.isCopied = next, false; c.cancelCalls != nil {
 		c.cancelCalls()
 	}
-	callContext, cancel := context.WithCancel(s.ctx)
+	callContext, cancel := context.WithCancel(c.state.ctx)
 	outcomes := make(chan bool, 1)
 	c.cancelCalls = cancel
-	s.mu.Lock()
+	c.state.mu.Lock()
 	sharedStoreID := c.sharedStoreID
-	s.startGoroutine(func() { s.sendCatalogCopy(callContext, next, sharedStoreID, outcomes) })
-	s.mu.Unlock()
+	c.state.startGoroutine(func() { c.sendCatalogCopy(callContext, next, sharedStoreID, outcomes) })
+	c.state.mu.Unlock()
 	select {
 	case c.isCopied = <-outcomes:
 	case <-ctx.Done():
@@ -138,33 +139,33 @@ func (s *service) copyCatalog(ctx context.Context) error {
 
 // sendCatalogCopy tells outcomes whether written has reached a write quorum as soon as that is
 // known, and goes on to the slower nodes.
-func (s *service) sendCatalogCopy(
+func (c *catalogCopier) sendCatalogCopy(
 	ctx context.Context, written *protocol.CatalogCopy, sharedStoreID uint64, outcomes chan<- bool,
 ) {
 	defer close(outcomes)
 	reportQuorum := sync.OnceFunc(func() { outcomes <- true })
-	hasSaved, request := map[uint64]bool{}, &protocol.SurveyRequest{ClusterId: s.clusterID, NewCopy: written}
+	hasSaved, request := map[uint64]bool{}, &protocol.SurveyRequest{ClusterId: c.state.clusterID, NewCopy: written}
 	nodes := slices.Concat(written.Controllers, written.Stores)
-	for storeID := range s.controller.client.SurveyNodes(ctx, nodes, request) {
+	for storeID := range c.state.controller.client.SurveyNodes(ctx, nodes, request) {
 		if hasSaved[storeID] = true; hasWriteQuorum(written, sharedStoreID, hasSaved) {
 			reportQuorum()
 		}
 	}
 	if len(written.Stores) > 0 && isOnAllControllers(written, hasSaved) {
-		s.raiseSharedStore(written.Stores[len(written.Stores)-1])
+		c.raiseSharedStore(written.Stores[len(written.Stores)-1])
 	}
 }
 
-func (s *service) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy {
-	route, _ := s.controller.getLeadership()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (c *catalogCopier) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy {
+	route, _ := c.state.controller.getLeadership()
+	c.state.mu.Lock()
+	defer c.state.mu.Unlock()
 	next := &protocol.CatalogCopy{
-		Version: &protocol.CatalogCopyVersion{CatalogVersion: s.catalog.GetVersion(), Term: s.term, Sequence: sequence},
-		Catalog: s.catalog.Catalog, Controllers: route.GetPartition().ListNodes(),
+		Version: &protocol.CatalogCopyVersion{CatalogVersion: c.state.catalog.GetVersion(), Term: c.state.term, Sequence: sequence},
+		Catalog: c.state.catalog.Catalog, Controllers: route.GetPartition().ListNodes(),
 		VoterIds: route.GetPartition().ListVoterStoreIDs(),
 	}
-	for _, state := range s.listStores() {
+	for _, state := range c.state.stores.listStores() {
 		if record := state.record; !record.Forgotten {
 			next.Stores = append(next.Stores, &protocol.NodeAddress{StoreId: record.StoreId, Address: record.Address})
 		}
@@ -172,12 +173,12 @@ func (s *service) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy {
 	return next
 }
 
-func (s *service) raiseSharedStore(node *protocol.NodeAddress) {
+func (c *catalogCopier) raiseSharedStore(node *protocol.NodeAddress) {
 	// A failed commit ends the service, and the next one copies the catalog again.
-	_ = s.commitUpdate(s.ctx, func(u *update) error {
-		if node.StoreId > s.copier.sharedStoreID {
+	_ = c.state.commitUpdate(c.state.ctx, func(u *update) error {
+		if node.StoreId > c.sharedStoreID {
 			u.putRecord(newKey(sharedStoreTag), node)
-			u.afterCommit(func() { s.copier.sharedStoreID = node.StoreId })
+			u.afterCommit(func() { c.sharedStoreID = node.StoreId })
 		}
 		return nil
 	})

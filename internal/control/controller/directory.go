@@ -33,7 +33,7 @@ type directoryEntry struct {
 }
 
 // directory maps keys to the newest known routes. The stores' descriptors are
-// the truth; this is a cache of them. The service's mu guards it.
+// the truth; this is a cache of them. The state's mu guards it.
 //
 // Invariant: entries do not overlap, and the generation that covers a key never
 // decreases. A gap is a piece of a split that has not been reported yet.

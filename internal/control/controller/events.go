@@ -13,7 +13,7 @@ const (
 	eventWaitTimeout   = 2 * time.Second
 )
 
-// eventLog holds the newest events. The service's mu guards it.
+// eventLog holds the newest events. The state's mu guards it.
 type eventLog struct {
 	saved    []*protocol.ClusterEvent // Durable, with consecutive ids.
 	queued   []*protocol.ClusterEvent // Waiting for the next flush, without ids.
@@ -39,7 +39,7 @@ func (l *eventLog) appendEvents(events []*protocol.ClusterEvent) {
 
 // addEvent records event as part of the update.
 func (u *update) addEvent(event *protocol.ClusterEvent) {
-	s := u.service
+	s := u.state
 	event.EventId = s.events.getLastID() + uint64(len(u.events)) + 1
 	if event.UnixNanoseconds == 0 {
 		event.UnixNanoseconds = s.getUnixNanoseconds()
@@ -52,19 +52,19 @@ func (u *update) addEvent(event *protocol.ClusterEvent) {
 }
 
 // queueEvent records event with the next flush.
-func (s *service) queueEvent(event *protocol.ClusterEvent) {
+func (s *clusterState) queueEvent(event *protocol.ClusterEvent) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueEventLocked(event)
 }
 
-func (s *service) queueEventLocked(event *protocol.ClusterEvent) {
+func (s *clusterState) queueEventLocked(event *protocol.ClusterEvent) {
 	event.UnixNanoseconds = s.getUnixNanoseconds()
 	s.events.queued = append(s.events.queued, event)
 	s.flushRequests.notify()
 }
 
-func (s *service) logEvents(events []*protocol.ClusterEvent) {
+func (t *leaderTerm) logEvents(events []*protocol.ClusterEvent) {
 	for _, event := range events {
 		attributes := []any{"kind", event.Kind}
 		if event.Reason != "" {
@@ -76,11 +76,11 @@ func (s *service) logEvents(events []*protocol.ClusterEvent) {
 		if event.Error != "" {
 			attributes = append(attributes, "error", event.Error)
 		}
-		s.logger.Info(event.Description, attributes...)
+		t.logger.Info(event.Description, attributes...)
 	}
 }
 
-func (s *service) listEvents(ctx context.Context, request *protocol.ListEventsRequest) (*protocol.ListEventsResponse, error) {
+func (s *clusterState) listEvents(ctx context.Context, request *protocol.ListEventsRequest) (*protocol.ListEventsResponse, error) {
 	events, appended := s.selectEvents(request)
 	if len(events) == 0 && request.Wait {
 		select {
@@ -93,7 +93,7 @@ func (s *service) listEvents(ctx context.Context, request *protocol.ListEventsRe
 	return &protocol.ListEventsResponse{Events: events}, nil
 }
 
-func (s *service) selectEvents(request *protocol.ListEventsRequest) ([]*protocol.ClusterEvent, <-chan struct{}) {
+func (s *clusterState) selectEvents(request *protocol.ListEventsRequest) ([]*protocol.ClusterEvent, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lastID, events := s.events.getLastID(), s.events.saved

@@ -158,7 +158,7 @@ func (s *service) newReconfigure(record *protocol.OperatorRecord) (*protocol.Rec
 	for role, storeIDs := range [][]uint64{protocol.ReplicaRole_ROLE_VOTER: record.Voters, protocol.ReplicaRole_ROLE_LEARNER: record.Learners} {
 		for _, storeID := range storeIDs {
 			address := record.Partition.FindReplicaOnStore(storeID).GetAddress()
-			if state := s.stores[storeID]; state != nil {
+			if state := s.stores.byID[storeID]; state != nil {
 				address = state.record.Address
 			} else if address == "" {
 				return nil, fmt.Errorf("store %d was removed", storeID)
@@ -216,7 +216,7 @@ func (s *service) callPartitionLeader(ctx context.Context, partition *protocol.D
 
 // callStore sends request once and merges the routes of the response into the
 // directory. A failure is returned both in the response and as an error.
-func (s *service) callStore(ctx context.Context, replica *protocol.Replica, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+func (s *clusterState) callStore(ctx context.Context, replica *protocol.Replica, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response := &protocol.AdminResponse{}

@@ -39,15 +39,15 @@ func (i *startInventory) lacksReplica(partitionID uint64, now time.Time) bool {
 }
 
 // waitForHeartbeats returns once each store has sent another heartbeat or counts as down.
-func (s *service) waitForHeartbeats(ctx context.Context) error {
+func (m *monitor) waitForHeartbeats(ctx context.Context) error {
 	start := time.Now()
 	isAwaited := func(state *storeState) bool {
 		return state.isRunning() && !isLost(state.record) && state.heartbeatTime.Before(start)
 	}
 	for {
-		s.mu.Lock()
-		isWaiting := slices.ContainsFunc(s.listStores(), isAwaited)
-		s.mu.Unlock()
+		m.state.mu.Lock()
+		isWaiting := slices.ContainsFunc(m.state.stores.listStores(), isAwaited)
+		m.state.mu.Unlock()
 		if !isWaiting {
 			return nil
 		}

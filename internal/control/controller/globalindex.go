@@ -16,7 +16,7 @@ func (u *update) placeGlobalIndexes(table *protocol.Table, indexes ...*protocol.
 		if index.Global == nil {
 			continue
 		}
-		if u.service.getClusterVersion() < clusterversion.V2 {
+		if u.state.getClusterVersion() < clusterversion.V2 {
 			return sqlerror.New(sqlerror.NotSupported, "Can't create global index '%s' until every node is upgraded", index.Name)
 		}
 		if err := catalog.ValidateTable(table); err != nil {
@@ -46,10 +46,10 @@ func (u *update) removeGlobalEntries(record *protocol.JobRecord, table *protocol
 	}
 }
 
-func (s *service) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	table, _ := s.findTable(tableID)
+func (j *schemaJob) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	table, _ := j.state.findTable(tableID)
 	for _, index := range table.GetIndexes() {
 		if index.Global != nil {
 			groupIDs = append(groupIDs, index.Global.GroupId)
@@ -59,35 +59,35 @@ func (s *service) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
 }
 
 // backfillIndex fills the job's local or global index.
-func (s *service) backfillIndex(ctx context.Context, current *job, table *protocol.Table) error {
+func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table) error {
 	schema, err := rowcodec.NewSchema(table)
 	if err != nil {
 		return err
 	}
-	record, progress := s.getJobRecord(current), s.newProgressSaver(current)
+	record, progress := j.state.getJobRecord(j.job), j.newProgressSaver()
 	if index := schema.FindIndex(record.BackfillIndexId); index.Global != nil {
-		return s.rows.BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
+		return j.state.rows.BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
 	}
-	return s.rows.BackfillIndex(ctx, table, record.BackfillIndexId, record.ResumeKey, progress)
+	return j.state.rows.BackfillIndex(ctx, table, record.BackfillIndexId, record.ResumeKey, progress)
 }
 
 // retireGlobalIndex removes an index that is no longer public.
 //
 // Invariant: writes maintain the index until all its partitions refuse the versions in which it was
 // public. Otherwise a router with an old catalog would read entries that lack the newest rows.
-func (s *service) retireGlobalIndex(current *job) error {
-	record := s.getJobRecord(current)
-	err := s.pushSchema(record.TableId)
+func (j *schemaJob) retireGlobalIndex() error {
+	record := j.state.getJobRecord(j.job)
+	err := j.pushSchema(record.TableId)
 	if err == nil {
-		err = s.updateJob(current, func(u *update, record *protocol.JobRecord) {
-			if s.catalog.GetTableByID(record.TableId) != nil {
+		err = j.state.updateJob(j.job, func(u *update, record *protocol.JobRecord) {
+			if j.state.catalog.GetTableByID(record.TableId) != nil {
 				u.removeIndex(record, u.editTable(record.TableId), record.RetiredIndexId)
 			}
 			record.RetiredIndexId = 0
 		})
 	}
-	for _, entries := range s.getJobRecord(current).DroppedTables {
-		s.announceDrop(entries, true)
+	for _, entries := range j.state.getJobRecord(j.job).DroppedTables {
+		j.announceDrop(entries, true)
 	}
 	return err
 }

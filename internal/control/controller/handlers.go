@@ -26,35 +26,53 @@ const (
 )
 
 func (c *Controller) registerHandlers() {
-	handleOnLeader(c, protocol.MethodRegisterStore, (*service).registerStore)
-	handleOnLeader(c, protocol.MethodStoreHeartbeat, (*service).handleHeartbeat)
-	handleOnLeader(c, protocol.MethodGetWitnesses, (*service).getWitnesses)
-	handleOnLeader(c, protocol.MethodListRoutes, (*service).listRoutes)
+	getStoreHandler := func(s *service) *storeHandler { return s.storeHandler }
+	getState := func(s *service) *clusterState { return s.clusterState }
+	getRoutePages := func(s *service) *routePageCache { return s.routePages }
+	getNamedLocks := func(s *service) *namedLockTable { return s.namedLocks }
+	getKills := func(s *service) *killRelay { return s.kills }
+	getMonitor := func(s *service) *monitor { return s.monitor }
+	getHotValues := func(s *service) *hotValueTable { return s.hotValues }
+	getMembers := func(s *service) *membership { return s.members }
+
+	handleOnLeader(c, protocol.MethodRegisterStore, bindPart(getStoreHandler, (*storeHandler).registerStore))
+	handleOnLeader(c, protocol.MethodStoreHeartbeat, bindPart(getStoreHandler, (*storeHandler).handleHeartbeat))
+	handleOnLeader(c, protocol.MethodGetWitnesses, bindPart(getState, (*clusterState).getWitnesses))
+	handleOnLeader(c, protocol.MethodListRoutes, bindPart(getRoutePages, (*routePageCache).listRoutes))
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
 	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy((*service).setPrivileges))
-	handleOnLeader(c, protocol.MethodChangeNamedLock, (*service).changeNamedLock)
-	handleOnLeader(c, protocol.MethodKill, (*service).relayKill)
-	handleOnLeader(c, protocol.MethodPollKills, (*service).pollKills)
-	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
+	handleOnLeader(c, protocol.MethodChangeNamedLock, bindPart(getNamedLocks, (*namedLockTable).changeNamedLock))
+	handleOnLeader(c, protocol.MethodKill, bindPart(getKills, (*killRelay).deliverRequest))
+	handleOnLeader(c, protocol.MethodPollKills, bindPart(getKills, (*killRelay).waitForRequest))
+	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, bindPart(getState, (*clusterState).allocateAutoIncrement))
 	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy((*service).changeSchema))
 	handleOnLeader(c, protocol.MethodChangePartitions, (*service).changePartitions)
-	handleOnLeader(c, protocol.MethodChangeStore, (*service).changeStore)
-	handleOnLeader(c, protocol.MethodGetStatus, (*service).getStatus)
-	handleOnLeader(c, protocol.MethodListPartitions, (*service).listPartitions)
-	handleOnLeader(c, protocol.MethodListHotValues, (*service).listHotValues)
-	handleOnLeader(c, protocol.MethodListEvents, (*service).listEvents)
-	handleOnLeader(c, protocol.MethodReportRouter, (*service).reportRouter)
-	handleOnLeader(c, protocol.MethodGetOverview, (*service).getOverview)
-	handleOnLeader(c, protocol.MethodListLoadSamples, (*service).listLoadSamples)
+	handleOnLeader(c, protocol.MethodChangeStore, bindPart(getStoreHandler, (*storeHandler).changeStore))
+	handleOnLeader(c, protocol.MethodGetStatus, bindPart(getMonitor, (*monitor).getStatus))
+	handleOnLeader(c, protocol.MethodListPartitions, bindPart(getState, (*clusterState).listPartitions))
+	handleOnLeader(c, protocol.MethodListHotValues, bindPart(getHotValues, (*hotValueTable).listHotValues))
+	handleOnLeader(c, protocol.MethodListEvents, bindPart(getState, (*clusterState).listEvents))
+	handleOnLeader(c, protocol.MethodReportRouter, bindPart(getMonitor, (*monitor).reportRouter))
+	handleOnLeader(c, protocol.MethodGetOverview, bindPart(getMonitor, (*monitor).serveOverview))
+	handleOnLeader(c, protocol.MethodListLoadSamples, bindPart(getMonitor, (*monitor).listLoadSamples))
 	handleOnLeader(c, protocol.MethodSetSettings, (*service).setSettings)
-	handleOnLeader(c, protocol.MethodJoinController, (*service).joinController)
-	handleOnLeader(c, protocol.MethodRemoveController, (*service).removeController)
+	handleOnLeader(c, protocol.MethodJoinController, bindPart(getMembers, (*membership).joinController))
+	handleOnLeader(c, protocol.MethodRemoveController, bindPart(getMembers, (*membership).removeController))
 	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
 	transport.HandleUnary(c.config.Server, protocol.MethodProbeController,
 		func(_ context.Context, request *protocol.ProbeControllerRequest) (*protocol.ControllerReply, error) {
 			c.learnClusterVersion(request)
 			return c.newReply(c.answerProbe(request), nil), nil
 		})
+}
+
+// bindPart makes a handler from a method of the part of a service that getPart returns.
+func bindPart[Part, Request, Response any](
+	getPart func(*service) Part, method func(Part, context.Context, Request) (Response, error),
+) func(*service, context.Context, Request) (Response, error) {
+	return func(s *service, ctx context.Context, request Request) (Response, error) {
+		return method(getPart(s), ctx, request)
+	}
 }
 
 type marshaler interface {
@@ -103,7 +121,7 @@ func (c *Controller) handleWatch(call transport.Call) {
 	}
 	s, err := c.getService(protocol.MethodWatch)
 	if err == nil {
-		err = s.checkRouterVersion(request.BinaryVersion)
+		err = s.upgrader.checkRouterVersion(request.BinaryVersion)
 	}
 	if err == nil {
 		err = s.watchers.addWatch(call, request)

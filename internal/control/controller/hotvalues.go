@@ -25,6 +25,13 @@ const (
 	rowSearchInterval = 30 * time.Second
 )
 
+// hotValueTable holds the planner's hot values, and finds their column values.
+type hotValueTable struct {
+	state  *clusterState
+	values []placement.HotValue  // Guarded by state.mu.
+	texts  map[string]*valueText // Guarded by state.mu. By hash vector prefix.
+}
+
 // valueText holds the names and values of leading partition columns.
 type valueText struct {
 	names, values []string  // Empty if they are unknown.
@@ -42,24 +49,24 @@ func (t *valueText) String() string {
 	return strings.Join(pairs, ", ")
 }
 
-func (s *service) listHotValues(ctx context.Context, request *protocol.ListHotValuesRequest) (*protocol.ListHotValuesResponse, error) {
+func (t *hotValueTable) listHotValues(ctx context.Context, request *protocol.ListHotValuesRequest) (*protocol.ListHotValuesResponse, error) {
 	limit := defaultHotValueCount
 	if request.Limit != 0 {
 		limit = clampLimit(request.Limit, maxHotValueCount)
 	}
 	isSelected := func(groupID uint32) bool { return request.GroupId == 0 || request.GroupId == groupID }
-	return &protocol.ListHotValuesResponse{Values: s.describeHotValues(ctx, limit, isSelected)}, nil
+	return &protocol.ListHotValuesResponse{Values: t.describeHotValues(ctx, limit, isSelected)}, nil
 }
 
 // describeHotValues returns the limit hottest values for whose group isSelected returns true.
-func (s *service) describeHotValues(
+func (t *hotValueTable) describeHotValues(
 	ctx context.Context, limit int, isSelected func(groupID uint32) bool,
 ) (values []*protocol.HotValue) {
 	var sampleKeys [][]byte
 	var columnCounts []int
-	s.mu.Lock()
-	for _, hot := range s.hotValues {
-		group := s.catalog.GetGroupByID(hashvector.GetGroupID(hot.Prefix))
+	t.state.mu.Lock()
+	for _, hot := range t.values {
+		group := t.state.catalog.GetGroupByID(hashvector.GetGroupID(hot.Prefix))
 		if group == nil || len(values) == limit || !isSelected(group.Id) {
 			continue
 		}
@@ -68,18 +75,18 @@ func (s *service) describeHotValues(
 			StoreCount: uint32(hot.StoreCount), Unsplittable: hot.IsUnsplittable,
 		}
 		start, end := hashvector.NormalizeBoundary(hot.Prefix), hashvector.NormalizeBoundary(hashvector.GetPrefixEnd(hot.Prefix))
-		for _, entry := range s.directory.listSpan(start, end) {
+		for _, entry := range t.state.directory.listSpan(start, end) {
 			value.PartitionIds = append(value.PartitionIds, entry.route.Partition.PartitionId)
 		}
 		values = append(values, value)
 		sampleKeys, columnCounts = append(sampleKeys, hot.SampleKey), append(columnCounts, hot.ColumnCount)
 	}
-	s.mu.Unlock()
+	t.state.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, 2*rowLookupTimeout)
 	defer cancel()
 	for index, value := range values {
-		if text := s.findValueText(ctx, value.Prefix, sampleKeys[index], columnCounts[index]); text != nil {
+		if text := t.findValueText(ctx, value.Prefix, sampleKeys[index], columnCounts[index]); text != nil {
 			value.ColumnNames, value.ColumnValues = text.names, text.values
 		}
 	}
@@ -87,36 +94,36 @@ func (s *service) describeHotValues(
 }
 
 // isHotKey reports whether key belongs to a value that the planner treats as hot.
-func (s *service) isHotKey(key []byte) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.hotValues, func(value placement.HotValue) bool {
+func (t *hotValueTable) isHotKey(key []byte) bool {
+	t.state.mu.Lock()
+	defer t.state.mu.Unlock()
+	return slices.ContainsFunc(t.values, func(value placement.HotValue) bool {
 		return value.IsHot && bytes.HasPrefix(key, value.Prefix)
 	})
 }
 
 // findValueText is decodeValue with a fallback to any row of prefix. Stores report no sampleKey
 // for a split value whose pieces are each lightly loaded.
-func (s *service) findValueText(ctx context.Context, prefix, sampleKey []byte, columnCount int) *valueText {
-	if text := s.decodeValue(ctx, sampleKey, columnCount); text != nil {
+func (t *hotValueTable) findValueText(ctx context.Context, prefix, sampleKey []byte, columnCount int) *valueText {
+	if text := t.decodeValue(ctx, sampleKey, columnCount); text != nil {
 		return text
 	}
-	s.mu.Lock()
-	cached, tables := s.valueTexts[string(prefix)], s.catalog.ListGroupTables(hashvector.GetGroupID(prefix))
-	s.mu.Unlock()
+	t.state.mu.Lock()
+	cached, tables := t.texts[string(prefix)], t.state.catalog.ListGroupTables(hashvector.GetGroupID(prefix))
+	t.state.mu.Unlock()
 	if cached.isKnown() || cached != nil && time.Since(cached.searchTime) < rowSearchInterval || ctx.Err() != nil {
 		return cached
 	}
-	s.cacheValueText(string(prefix), &valueText{searchTime: time.Now()})
+	t.cacheValueText(string(prefix), &valueText{searchTime: time.Now()})
 	for _, schema := range tables {
 		scan := kvclient.Scan{Schema: schema, Limit: 1}
 		scan.Range = schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
 		scan.Range.Prefix = prefix
-		scanner := s.rows.Scan(ctx, scan)
+		scanner := t.state.rows.Scan(ctx, scan)
 		row, hasRow := scanner.Next()
 		scanner.Close()
 		if hasRow {
-			return s.decodeValue(ctx, row.Key, columnCount)
+			return t.decodeValue(ctx, row.Key, columnCount)
 		}
 	}
 	return nil
@@ -124,20 +131,20 @@ func (s *service) findValueText(ctx context.Context, prefix, sampleKey []byte, c
 
 // decodeValue returns the first columnCount partition column values of a row
 // key, or nil. A string key holds only collation weights, so its row is read.
-func (s *service) decodeValue(ctx context.Context, key []byte, columnCount int) *valueText {
+func (t *hotValueTable) decodeValue(ctx context.Context, key []byte, columnCount int) *valueText {
 	if len(key) < hashvector.GroupPrefixLength {
 		return nil
 	}
-	s.mu.Lock()
-	snapshot := s.catalog
+	t.state.mu.Lock()
+	snapshot := t.state.catalog
 	layout := snapshot.GetGroupByID(hashvector.GetGroupID(key)).GetLayout()
 	if layout == nil || columnCount > int(layout.ColumnCount) || len(key) < hashvector.GetPrefixLength(layout, columnCount) {
-		s.mu.Unlock()
+		t.state.mu.Unlock()
 		return nil
 	}
 	prefix := string(key[:hashvector.GetPrefixLength(layout, columnCount)])
-	text := s.valueTexts[prefix]
-	s.mu.Unlock()
+	text := t.texts[prefix]
+	t.state.mu.Unlock()
 	tableID, _ := rowcodec.GetIndexID(layout, key)
 	schema := snapshot.GetTableByID(tableID)
 	if text.isKnown() {
@@ -150,7 +157,7 @@ func (s *service) decodeValue(ctx context.Context, key []byte, columnCount int) 
 	if !ok {
 		ctx, cancel := context.WithTimeout(ctx, rowLookupTimeout)
 		defer cancel()
-		row, err := s.rows.Get(ctx, schema, key)
+		row, err := t.state.rows.Get(ctx, schema, key)
 		if values, ok = schema.DecodePartitionValues(key, row); err != nil || !ok {
 			return nil
 		}
@@ -159,17 +166,17 @@ func (s *service) decodeValue(ctx context.Context, key []byte, columnCount int) 
 	for index, column := range schema.PartitionColumns[:columnCount] {
 		text.names, text.values = append(text.names, schema.Columns[column].Name), append(text.values, formatValue(values[index]))
 	}
-	s.cacheValueText(prefix, text)
+	t.cacheValueText(prefix, text)
 	return text
 }
 
-func (s *service) cacheValueText(prefix string, text *valueText) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.valueTexts) >= maxValueTextCount {
-		clear(s.valueTexts)
+func (t *hotValueTable) cacheValueText(prefix string, text *valueText) {
+	t.state.mu.Lock()
+	defer t.state.mu.Unlock()
+	if len(t.texts) >= maxValueTextCount {
+		clear(t.texts)
 	}
-	s.valueTexts[prefix] = text
+	t.texts[prefix] = text
 }
 
 func formatValue(value rowcodec.Value) string {

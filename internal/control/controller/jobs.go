@@ -28,8 +28,14 @@ var errBusy = errors.New("a conflicting job is running")
 // job is a change that a client requested. Its first effects and its record are
 // committed together, which makes a repeated request harmless.
 type job struct {
-	record *protocol.JobRecord // Guarded by the service's mu.
+	record *protocol.JobRecord // Guarded by the state's mu.
 	done   chan struct{}       // Closed once record.Done is durable.
+}
+
+// jobTable holds the running and the recently finished jobs. The state's mu guards it.
+type jobTable struct {
+	byRequestID map[uint64]*job
+	running     map[uint64]*job // By job id.
 }
 
 func isRunning(record *protocol.JobRecord) bool {
@@ -47,10 +53,10 @@ func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*u
 		return nil, sqlerror.New(sqlerror.WrongArguments, "expected a nonzero request_id")
 	}
 	err := s.commitUpdate(ctx, func(u *update) error {
-		if s.jobs[requestID] != nil {
+		if s.jobs.byRequestID[requestID] != nil {
 			return nil
 		}
-		if len(s.runningJobs) >= maxRunningJobCount {
+		if len(s.jobs.running) >= maxRunningJobCount {
 			return errBusy
 		}
 		record := &protocol.JobRecord{RequestId: requestID, JobId: u.allocateTaskID(), StartUnixNanoseconds: s.getUnixNanoseconds()}
@@ -62,7 +68,7 @@ func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*u
 		}
 		u.putJob(record)
 		u.trimJobs()
-		u.afterCommit(func() { s.launchJob(s.jobs[requestID]) })
+		u.afterCommit(func() { s.launchJob(s.jobs.byRequestID[requestID]) })
 		return nil
 	})
 	if errors.Is(err, errBusy) {
@@ -78,7 +84,7 @@ func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*u
 
 func (s *service) waitForJob(ctx context.Context, requestID uint64) (*protocol.JobResponse, error) {
 	s.mu.Lock()
-	submitted := s.jobs[requestID]
+	submitted := s.jobs.byRequestID[requestID]
 	s.mu.Unlock()
 	if submitted == nil {
 		return nil, errNotLeader
@@ -96,7 +102,7 @@ func (s *service) waitForJob(ctx context.Context, requestID uint64) (*protocol.J
 	return &protocol.JobResponse{Done: true}, nil
 }
 
-func (s *service) getJobRecord(current *job) *protocol.JobRecord {
+func (s *clusterState) getJobRecord(current *job) *protocol.JobRecord {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return current.record
@@ -104,43 +110,43 @@ func (s *service) getJobRecord(current *job) *protocol.JobRecord {
 
 func (u *update) putJob(record *protocol.JobRecord) {
 	u.putRecord(newIDKey(jobTag, record.JobId), record)
-	u.afterCommit(func() { u.service.installJob(record) })
+	u.afterCommit(func() { u.state.jobs.installJob(record) })
 }
 
-func (s *service) installJob(record *protocol.JobRecord) {
-	installed := s.jobs[record.RequestId]
+func (t *jobTable) installJob(record *protocol.JobRecord) {
+	installed := t.byRequestID[record.RequestId]
 	if installed == nil {
 		installed = &job{done: make(chan struct{})}
-		s.jobs[record.RequestId] = installed
+		t.byRequestID[record.RequestId] = installed
 	}
 	if record.Done && !installed.record.GetDone() {
 		close(installed.done)
 	}
 	installed.record = record
 	if isRunning(record) {
-		s.runningJobs[record.JobId] = installed
+		t.running[record.JobId] = installed
 	} else {
-		delete(s.runningJobs, record.JobId)
+		delete(t.running, record.JobId)
 	}
 }
 
 // trimJobs deletes the oldest finished jobs, many at a time.
 func (u *update) trimJobs() {
-	s := u.service
-	if len(s.jobs) < 2*retainedJobCount {
+	s := u.state
+	if len(s.jobs.byRequestID) < 2*retainedJobCount {
 		return
 	}
-	jobs := slices.SortedFunc(maps.Values(s.jobs), func(left, right *job) int { return cmp.Compare(left.record.JobId, right.record.JobId) })
+	jobs := slices.SortedFunc(maps.Values(s.jobs.byRequestID), func(left, right *job) int { return cmp.Compare(left.record.JobId, right.record.JobId) })
 	for _, old := range jobs[:len(jobs)-retainedJobCount] {
 		if record := old.record; !isRunning(record) {
 			u.deleteRecord(newIDKey(jobTag, record.JobId))
-			u.afterCommit(func() { delete(s.jobs, record.RequestId) })
+			u.afterCommit(func() { delete(s.jobs.byRequestID, record.RequestId) })
 		}
 	}
 }
 
 // updateJob commits what edit does to a copy of the job's record.
-func (s *service) updateJob(current *job, edit func(*update, *protocol.JobRecord)) error {
+func (s *clusterState) updateJob(current *job, edit func(*update, *protocol.JobRecord)) error {
 	return s.commitUpdate(s.ctx, func(u *update) error {
 		record := current.record.CloneVT()
 		edit(u, record)
@@ -156,16 +162,17 @@ func (s *service) launchJob(current *job) {
 		return
 	}
 	s.startGoroutine(func() {
+		schemaChange := &schemaJob{s.clusterState, current}
 		if !record.Done {
-			run := s.runSchemaJob
+			run := schemaChange.run
 			if isManual(record) {
-				run = s.runManualJob
+				run = func() error { return s.runManualJob(current) }
 			}
-			if err := run(current); s.ctx.Err() != nil || s.finishJob(current, err) != nil {
+			if err := run(); s.ctx.Err() != nil || s.finishJob(current, err) != nil {
 				return
 			}
 		}
-		s.runPurges(current)
+		schemaChange.runPurges()
 	})
 }
 
@@ -188,7 +195,7 @@ func (u *update) addJobEvent(record *protocol.JobRecord) {
 	if !isManual(record) {
 		u.addEvent(&protocol.ClusterEvent{
 			Kind: "schema", GroupId: record.GroupId, Description: record.Description, Error: record.ErrorMessage,
-			DurationNanoseconds: max(0, u.service.getUnixNanoseconds()-record.StartUnixNanoseconds),
+			DurationNanoseconds: max(0, u.state.getUnixNanoseconds()-record.StartUnixNanoseconds),
 		})
 	}
 }

@@ -22,6 +22,8 @@ const (
 // other. It finds a router by the prefix of a connection id. The state is not
 // replicated: routers claim their prefixes again with each poll. The zero value is ready.
 type killRelay struct {
+	startTime time.Time // Of the term.
+
 	mu     sync.Mutex
 	claims map[uint32]*prefixClaim // Guarded by mu. By prefix.
 	// results maps the id of each request in progress to a chan *protocol.KillResult.
@@ -68,14 +70,6 @@ func (r *killRelay) claimPrefix(poll *protocol.PollKillsRequest) (_ uint32, _ ch
 	return poll.Prefix, nil, false
 }
 
-func (s *service) pollKills(ctx context.Context, poll *protocol.PollKillsRequest) (*protocol.PollKillsResponse, error) {
-	return s.kills.waitForRequest(ctx, poll)
-}
-
-func (s *service) relayKill(ctx context.Context, request *protocol.KillRequest) (*protocol.KillResult, error) {
-	return s.kills.deliverRequest(ctx, request, time.Since(s.startTime) > maxKillPollInterval)
-}
-
 func (r *killRelay) waitForRequest(
 	ctx context.Context, poll *protocol.PollKillsRequest,
 ) (*protocol.PollKillsResponse, error) {
@@ -96,15 +90,16 @@ func (r *killRelay) waitForRequest(
 	return response, nil
 }
 
-// deliverRequest returns the router's result. knowsAllRouters is false shortly after an election.
+// deliverRequest returns the router's result.
 func (r *killRelay) deliverRequest(
-	ctx context.Context, request *protocol.KillRequest, knowsAllRouters bool,
+	ctx context.Context, request *protocol.KillRequest,
 ) (*protocol.KillResult, error) {
 	id := request.ConnectionId
 	r.mu.Lock()
 	claim := *r.getClaim(id >> protocol.ConnectionCounterBits)
 	r.mu.Unlock()
 	errUnknown := sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %d; no reachable router has it", id)
+	knowsAllRouters := time.Since(r.startTime) > maxKillPollInterval
 	if time.Since(claim.conflictTime) < maxKillPollInterval {
 		return nil, sqlerror.New(sqlerror.KillDenied,
 			"two routers may have thread id %d; send the KILL to the router of that connection", id)

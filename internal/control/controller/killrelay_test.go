@@ -22,6 +22,6 @@ func TestKillIsNeverRelayedToAContestedPrefix(t *testing.T) {
 	require.EqualValues(t, protocol.MaxConnectionPrefix, claim(3, true))
 
 	request := &protocol.KillRequest{ConnectionId: protocol.MaxConnectionPrefix << protocol.ConnectionCounterBits}
-	_, err := relay.deliverRequest(t.Context(), request, true)
+	_, err := relay.deliverRequest(t.Context(), request)
 	require.True(t, sqlerror.HasCode(err, sqlerror.KillDenied), err)
 }

@@ -24,9 +24,9 @@ const (
 
 // isCollectingReports reports whether a new leader has yet to hear from a store that may be
 // running. Until then its counts of leaderless partitions mean nothing. The caller holds mu.
-func (s *service) isCollectingReports() bool {
-	age := time.Since(s.monitor.startTime)
-	for _, state := range s.stores {
+func (t *storeTable) isCollectingReports(servingSince time.Time) bool {
+	age := time.Since(servingSince)
+	for _, state := range t.byID {
 		isAwaited := age < firstHeartbeatTimeout || state.isRunning() && age < firstReportTimeout
 		if isAwaited && !isLost(state.record) && state.fullReportTime.IsZero() {
 			return true

@@ -28,10 +28,10 @@ func (s *service) changePartitions(ctx context.Context, request *protocol.Change
 		if group.Layout == nil {
 			return sqlerror.New(sqlerror.WrongArguments, "Table group '%s' has no partitions until a table joins it", group.Name)
 		}
-		if s.groups[group.Id].Creating || s.isAwaitingFirstReports() {
+		if s.groups[group.Id].Creating || s.stores.isAwaitingFirstReports() {
 			return errBusy
 		}
-		for _, other := range s.runningJobs {
+		for _, other := range s.jobs.running {
 			if isManual(other.record) && other.record.GroupId == group.Id {
 				return errBusy
 			}
@@ -53,7 +53,7 @@ func (s *service) changePartitions(ctx context.Context, request *protocol.Change
 }
 
 // findPartitions returns distinct partitions of group in key order. The caller holds mu.
-func (s *service) findPartitions(group *protocol.TableGroup, partitionIDs ...uint64) ([]*directoryEntry, error) {
+func (s *clusterState) findPartitions(group *protocol.TableGroup, partitionIDs ...uint64) ([]*directoryEntry, error) {
 	var entries []*directoryEntry
 	for _, partitionID := range partitionIDs {
 		entry := s.directory.byID[partitionID]
@@ -92,7 +92,7 @@ func (u *update) beginHotValueSplit(record *protocol.JobRecord, group *protocol.
 }
 
 func (u *update) beginPartitionSplit(record *protocol.JobRecord, group *protocol.TableGroup, partitionID uint64) error {
-	entries, err := u.service.findPartitions(group, partitionID)
+	entries, err := u.state.findPartitions(group, partitionID)
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func findMidpoint(partition *protocol.Descriptor) []byte {
 }
 
 func (u *update) beginMerge(record *protocol.JobRecord, group *protocol.TableGroup, partitionIDs []uint64) error {
-	s := u.service
+	s := u.state
 	entries, err := s.findPartitions(group, partitionIDs...)
 	if err != nil {
 		return err
@@ -166,16 +166,16 @@ func (u *update) beginMerge(record *protocol.JobRecord, group *protocol.TableGro
 }
 
 func (u *update) beginMove(record *protocol.JobRecord, group *protocol.TableGroup, request *protocol.MovePartitions) error {
-	s := u.service
+	s := u.state
 	entries, err := s.findPartitions(group, request.PartitionIds...)
 	if err != nil {
 		return err
 	}
-	target, err := s.findStore(request.Store)
+	target, err := s.stores.findStore(request.Store)
 	if err != nil {
 		return err
 	}
-	if s.getLiveness(target) != protocol.StoreState_STORE_UP || target.record.Draining {
+	if s.stores.getLiveness(target) != protocol.StoreState_STORE_UP || target.record.Draining {
 		return sqlerror.New(sqlerror.WrongArguments, "Can't move partitions to store %d: it is not up, or is draining", target.record.StoreId)
 	}
 	for _, entry := range entries {

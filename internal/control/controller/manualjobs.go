@@ -19,9 +19,9 @@ const maxManualFailureCount = 8
 
 // listManualSpans returns the key ranges that manual jobs are changing, as
 // descriptors with only a span. The planner keeps out. The caller holds mu.
-func (s *service) listManualSpans() []*protocol.Descriptor {
+func (t *jobTable) listManualSpans() []*protocol.Descriptor {
 	var spans []*protocol.Descriptor
-	for _, running := range s.runningJobs {
+	for _, running := range t.running {
 		record := running.record
 		spans = append(spans, record.MovedPartitions...)
 		if span := record.MergeSpan; span != nil {
@@ -48,7 +48,7 @@ func (s *service) runManualJob(current *job) error {
 			if next, isReached = s.planManualStep(record); next == nil {
 				return nil
 			}
-			if err := cmp.Or(s.checkRequiredStores(next, storeDownTimeout), s.checkNoRepairDue(next.Voters)); err != nil {
+			if err := cmp.Or(s.checkRequiredStores(next, storeDownTimeout), s.stores.checkNoRepairDue(next.Voters)); err != nil {
 				return newManualJobError(record, err)
 			}
 			busyPartitions := s.mapBusyPartitions()
@@ -57,8 +57,8 @@ func (s *service) runManualJob(current *job) error {
 			}
 			if awaited == nil {
 				next.Reason, next.Urgent, isOwn = "requested: "+record.Description, true, true
-				u.addOperator(next, func(started *operator) { awaited = started })
-			} else if len(awaited.record.Voters) > 0 && !s.isRepair(awaited.record) {
+				s.addOperator(u, next, func(started *operator) { awaited = started })
+			} else if len(awaited.record.Voters) > 0 && !s.stores.isRepair(awaited.record) {
 				awaited.cancel(errCancelledByUser)
 			}
 			return nil
@@ -86,16 +86,16 @@ func (s *service) runManualJob(current *job) error {
 }
 
 // isRepair reports whether a move adds a voter, or starts with a dead or lost one. The caller holds mu.
-func (s *service) isRepair(move *protocol.OperatorRecord) bool {
+func (t *storeTable) isRepair(move *protocol.OperatorRecord) bool {
 	voters := move.Partition.ListVoterStoreIDs()
-	return len(move.Voters) > len(voters) || s.checkNoRepairDue(voters) != nil
+	return len(move.Voters) > len(voters) || t.checkNoRepairDue(voters) != nil
 }
 
 // checkNoRepairDue fails if a voter is dead or lost. A manual change neither keeps
 // such a voter nor interrupts its replacement. The caller holds mu.
-func (s *service) checkNoRepairDue(voters []uint64) error {
+func (t *storeTable) checkNoRepairDue(voters []uint64) error {
 	for _, storeID := range voters {
-		if liveness := s.getLiveness(s.stores[storeID]); liveness == protocol.StoreState_STORE_DEAD || liveness == protocol.StoreState_STORE_LOST {
+		if liveness := t.getLiveness(t.byID[storeID]); liveness == protocol.StoreState_STORE_DEAD || liveness == protocol.StoreState_STORE_LOST {
 			return fmt.Errorf("store %d is %s; retry once its replicas are replaced", storeID, FormatStoreState(liveness))
 		}
 	}
@@ -196,7 +196,7 @@ func (s *service) planMoveStep(record *protocol.JobRecord) (next *protocol.Opera
 			}
 			voters := partition.ListVoterStoreIDs()
 			if !slices.Contains(voters, targetID) {
-				voters[s.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
+				voters[s.stores.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
 			}
 			return newMove(partition, voters, targetID), false
 		}
@@ -207,14 +207,14 @@ func (s *service) planMoveStep(record *protocol.JobRecord) (next *protocol.Opera
 // selectReplacedVoter returns the index of the voter that gives way to the
 // target: one on its machine or in its zone, so that the replicas stay as
 // diverse as they were, or else the leader.
-func (s *service) selectReplacedVoter(voters []uint64, leaderStoreID, targetID uint64) int {
-	target := s.stores[targetID].getRecord()
+func (t *storeTable) selectReplacedVoter(voters []uint64, leaderStoreID, targetID uint64) int {
+	target := t.byID[targetID].getRecord()
 	bestIndex, bestScore := 0, -1
 	for index, storeID := range voters {
-		record, score := s.stores[storeID].getRecord(), 0
+		record, score := t.byID[storeID].getRecord(), 0
 		for _, isPreferred := range []bool{
 			record.GetZone() == target.GetZone(), record.GetMachine() == target.GetMachine(),
-			s.getLiveness(s.stores[storeID]) != protocol.StoreState_STORE_UP, storeID == leaderStoreID,
+			t.getLiveness(t.byID[storeID]) != protocol.StoreState_STORE_UP, storeID == leaderStoreID,
 		} {
 			if score *= 2; isPreferred {
 				score++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -12,22 +13,30 @@ import (
 
 const maxControllerCount = 7
 
+// membership changes the members of the controller group.
+type membership struct {
+	state *clusterState
+	lock  semaphore // Held while the group changes.
+	// silentProbes is set by superviseMembers. It counts unanswered probes by controller id.
+	silentProbes atomic.Pointer[map[uint64]int]
+}
+
 // joinController makes a controller a voter, in place of any member that has
 // the same address.
-func (s *service) joinController(ctx context.Context, request *protocol.JoinControllerRequest) (*protocol.JobResponse, error) {
+func (m *membership) joinController(ctx context.Context, request *protocol.JoinControllerRequest) (*protocol.JobResponse, error) {
 	identity := request.Identity
 	if identity.GetStoreId() == 0 || identity.Address == "" {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "join controller: expected an identity with an id and an address")
 	}
-	if err := s.checkClusterID(identity); err != nil {
+	if err := m.state.checkClusterID(identity); err != nil {
 		return nil, err
 	}
-	if err := s.checkNodeVersion("controller "+identity.Address, identity.FormatVersion); err != nil {
+	if err := m.state.checkNodeVersion("controller "+identity.Address, identity.FormatVersion); err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	isRemoved := slices.Contains(s.cluster.GetRemovedControllerIds(), identity.StoreId)
-	s.mu.Unlock()
+	m.state.mu.Lock()
+	isRemoved := slices.Contains(m.state.cluster.GetRemovedControllerIds(), identity.StoreId)
+	m.state.mu.Unlock()
 	if isRemoved {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "controller %s was removed from the cluster; to add it again, start it with an empty data directory", identity.Address)
 	}
@@ -35,30 +44,30 @@ func (s *service) joinController(ctx context.Context, request *protocol.JoinCont
 	isPredecessor := func(member *protocol.Replica) bool {
 		return member.Address == identity.Address && member.StoreId != identity.StoreId
 	}
-	if route, _ := s.controller.getLeadership(); isVoterOn(route.GetPartition(), identity.StoreId) && !slices.ContainsFunc(route.Partition.Replicas, isPredecessor) {
+	if route, _ := m.state.controller.getLeadership(); isVoterOn(route.GetPartition(), identity.StoreId) && !slices.ContainsFunc(route.Partition.Replicas, isPredecessor) {
 		return &protocol.JobResponse{Done: true}, nil
 	}
-	if err := s.controller.checkHasWitness(identity.Address); err != nil {
+	if err := m.state.controller.checkHasWitness(identity.Address); err != nil {
 		return nil, err
 	}
 	joining := &protocol.Replica{StoreId: identity.StoreId, Address: identity.Address}
-	return s.replaceMember(ctx, identity.Address, joining, "joined")
+	return m.replaceMember(ctx, identity.Address, joining, "joined")
 }
 
 // removeController removes a member. A leader that removes itself hands over
 // its leadership first, and the client's retry finishes the change.
-func (s *service) removeController(ctx context.Context, request *protocol.RemoveControllerRequest) (*protocol.JobResponse, error) {
-	route, _ := s.controller.getLeadership()
+func (m *membership) removeController(ctx context.Context, request *protocol.RemoveControllerRequest) (*protocol.JobResponse, error) {
+	route, _ := m.state.controller.getLeadership()
 	members := route.GetPartition().GetReplicas()
 	index := slices.IndexFunc(members, func(member *protocol.Replica) bool { return member.Address == request.Address })
 	if index < 0 {
-		return &protocol.JobResponse{Done: true}, s.confirmLeadership(ctx)
+		return &protocol.JobResponse{Done: true}, m.state.confirmLeadership(ctx)
 	}
-	if err := s.checkRemainingQuorum(ctx, route.Partition, request.Address); err != nil {
+	if err := m.checkRemainingQuorum(ctx, route.Partition, request.Address); err != nil {
 		return nil, err
 	}
-	err := s.commitUpdate(ctx, func(u *update) error {
-		if !slices.Contains(s.cluster.RemovedControllerIds, members[index].StoreId) {
+	err := m.state.commitUpdate(ctx, func(u *update) error {
+		if !slices.Contains(m.state.cluster.RemovedControllerIds, members[index].StoreId) {
 			cluster := u.editCluster()
 			cluster.RemovedControllerIds = append(cluster.RemovedControllerIds, members[index].StoreId)
 		}
@@ -67,13 +76,13 @@ func (s *service) removeController(ctx context.Context, request *protocol.Remove
 	if err != nil {
 		return nil, err
 	}
-	return s.replaceMember(ctx, request.Address, nil, "was removed")
+	return m.replaceMember(ctx, request.Address, nil, "was removed")
 }
 
 // checkRemainingQuorum refuses a removal that would leave no running majority.
-func (s *service) checkRemainingQuorum(ctx context.Context, group *protocol.Descriptor, removedAddress string) error {
+func (m *membership) checkRemainingQuorum(ctx context.Context, group *protocol.Descriptor, removedAddress string) error {
 	voterCount, runningCount := 0, 0
-	for index, probe := range s.controller.probeControllers(ctx, listAddresses(group)) {
+	for index, probe := range m.state.controller.probeControllers(ctx, listAddresses(group)) {
 		if member := group.Replicas[index]; member.Address != removedAddress && member.IsNewVoter() {
 			voterCount++
 			if probe.GetIdentity().GetStoreId() == member.StoreId {
@@ -87,23 +96,23 @@ func (s *service) checkRemainingQuorum(ctx context.Context, group *protocol.Desc
 	return nil
 }
 
-// replaceMember is reconfigureGroup under membershipLock. Changes run one at a
+// replaceMember is reconfigureGroup under lock. Changes run one at a
 // time: a new Reconfigure target would cancel the previous one.
-func (s *service) replaceMember(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
+func (m *membership) replaceMember(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, jobWaitTimeout)
 	defer cancel()
-	if !s.membershipLock.acquire(ctx) {
+	if !m.lock.acquire(ctx) {
 		return &protocol.JobResponse{}, nil
 	}
-	defer s.membershipLock.release()
-	return s.reconfigureGroup(ctx, address, joining, outcome)
+	defer m.lock.release()
+	return m.reconfigureGroup(ctx, address, joining, outcome)
 }
 
 // reconfigureGroup advances the group, until ctx ends, toward its current members
 // without the one at address, plus joining if that is not nil.
-func (s *service) reconfigureGroup(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
+func (m *membership) reconfigureGroup(ctx context.Context, address string, joining *protocol.Replica, outcome string) (*protocol.JobResponse, error) {
 	for ctx.Err() == nil {
-		route, isLeader := s.controller.getLeadership()
+		route, isLeader := m.state.controller.getLeadership()
 		if !isLeader {
 			return nil, errNotLeader
 		}
@@ -119,12 +128,12 @@ func (s *service) reconfigureGroup(ctx context.Context, address string, joining 
 		if len(target) > maxControllerCount {
 			return nil, sqlerror.New(sqlerror.WrongArguments, "join controller %s: the group already has %d members", address, maxControllerCount)
 		}
-		response := s.store.Admin(ctx, &protocol.AdminRequest{
+		response := m.state.store.Admin(ctx, &protocol.AdminRequest{
 			PartitionId: protocol.ControllerPartitionID, ExpectedGeneration: route.Partition.Generation,
 			Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: &protocol.Reconfigure{Replicas: target, Urgent: true}},
 		})
 		if response.Done {
-			s.queueEvent(&protocol.ClusterEvent{Kind: "controller", Description: fmt.Sprintf("controller %s %s", address, outcome)})
+			m.state.queueEvent(&protocol.ClusterEvent{Kind: "controller", Description: fmt.Sprintf("controller %s %s", address, outcome)})
 			return &protocol.JobResponse{Done: true}, nil
 		}
 		if response.Failure != nil {
@@ -139,20 +148,6 @@ func newMember(member *protocol.Replica, isVoter bool) *protocol.Replica {
 		return &protocol.Replica{StoreId: member.StoreId, Address: member.Address}
 	}
 	return &protocol.Replica{StoreId: member.StoreId, Address: member.Address, Role: protocol.ReplicaRole_ROLE_LEARNER}
-}
-
-// checkClusterID makes a node of another cluster try its other addresses, one
-// of which may be its own cluster's controller.
-func (s *service) checkClusterID(identity *protocol.StoreIdentity) error {
-	if identity.GetClusterId() != s.clusterID {
-		return fmt.Errorf("node %s belongs to cluster %016x, but this controller to cluster %016x", identity.GetAddress(), identity.GetClusterId(), s.clusterID)
-	}
-	return nil
-}
-
-func (s *service) listControllerAddresses() []string {
-	route, _ := s.controller.getLeadership()
-	return listAddresses(route.GetPartition())
 }
 
 func listAddresses(partition *protocol.Descriptor) []string {

@@ -57,7 +57,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		sendGauge(m.leader, 0)
 		return
 	}
-	status, _ := s.getStatus(context.Background(), nil)
+	status, _ := s.monitor.getStatus(context.Background(), nil)
 	sendGauge(m.leader, 1)
 	if status.IsCollectingReports { // The counts would raise false alerts.
 		return

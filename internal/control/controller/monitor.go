@@ -32,12 +32,13 @@ var errNoOverview = errors.New("the leader has no current measurement yet")
 // about nodes that are down. No decision depends on its records, so it loads them after the
 // service has started and writes them outside commitUpdate: it delays no failover and no split.
 type monitor struct {
-	service   *service
+	state     *clusterState
+	members   *membership
+	upgrader  *upgrader
+	hotValues *hotValueTable
 	routers   *routerReports
-	startTime time.Time // When the service began to serve. Guarded by service.mu.
-	// silentProbes is set by superviseMembers. It counts unanswered probes by controller id.
-	silentProbes atomic.Pointer[map[uint64]int]
-	latest       atomic.Pointer[observation]
+	startTime time.Time // When the service began to serve. Guarded by state.mu.
+	latest    atomic.Pointer[observation]
 
 	// Used only by run.
 	liveness       *livenessTable
@@ -57,30 +58,30 @@ type observation struct {
 	series   loadhistory.Series
 }
 
-func newMonitor(s *service) *monitor {
+func newMonitor(state *clusterState, members *membership, upgrader *upgrader, hotValues *hotValueTable) *monitor {
 	return &monitor{
-		service: s, routers: newRouterReports(), liveness: newLivenessTable(), unsaved: map[string]recordWrite{},
+		state: state, members: members, upgrader: upgrader, hotValues: hotValues,
+		routers: newRouterReports(), liveness: newLivenessTable(), unsaved: map[string]recordWrite{},
 	}
 }
 
-// start begins to sample. The caller holds service.mu.
+// start begins to sample. The caller holds state.mu.
 func (m *monitor) start() {
-	s := m.service
-	m.startTime, m.listeningSince, m.saveTime, m.lastEventID = time.Now(), time.Now(), time.Now(), s.events.getLastID()
-	s.startGoroutine(func() {
-		if err := m.run(); s.ctx.Err() == nil {
-			s.cancel(err)
+	m.startTime, m.listeningSince, m.saveTime, m.lastEventID = time.Now(), time.Now(), time.Now(), m.state.events.getLastID()
+	m.state.startGoroutine(func() {
+		if err := m.run(); m.state.ctx.Err() == nil {
+			m.state.cancel(err)
 		}
 	})
 }
 
 func (m *monitor) run() error {
 	_, end := hashvector.GetGroupSpan(hashvector.ControllerGroupID)
-	if err := m.service.scanRecords(newKey(livenessTag), end, m.loadRecord); err != nil {
+	if err := m.state.scanRecords(newKey(livenessTag), end, m.loadRecord); err != nil {
 		return err
 	}
 	sampleTime := time.Now()
-	for wait.Sleep(m.service.ctx, sampleInterval-time.Since(sampleTime)) == nil {
+	for wait.Sleep(m.state.ctx, sampleInterval-time.Since(sampleTime)) == nil {
 		sample := m.beginSample(time.Since(sampleTime))
 		sampleTime = time.Now()
 		overview := m.observeCluster(sample)
@@ -123,14 +124,14 @@ func (m *monitor) loadRecord(tag byte, value []byte) (err error) {
 		})
 	}
 	if err != nil {
-		m.service.logger.Warn("skipping a record of the load history", "error", err)
+		m.state.logger.Warn("skipping a record of the load history", "error", err)
 	}
 	return nil
 }
 
 // beginSample returns an empty sample that ends now. elapsed is the time since the previous one.
 func (m *monitor) beginSample(elapsed time.Duration) *protocol.LoadSample {
-	endTime := m.service.controller.config.Now().UnixMilli()
+	endTime := m.state.controller.config.Now().UnixMilli()
 	sample := &protocol.LoadSample{StartTime: endTime - sampleInterval.Milliseconds(), EndTime: endTime}
 	if elapsed > sampleInterval+maxSampleDelay {
 		m.listeningSince = time.Now()
@@ -160,7 +161,7 @@ func (m *monitor) saveRecords() error {
 		for index, key := range keys {
 			writes[index] = m.unsaved[key]
 		}
-		if err := m.service.writeRecords(writes); err != nil {
+		if err := m.state.writeRecords(writes); err != nil {
 			return err
 		}
 	}
@@ -177,17 +178,17 @@ func (m *monitor) getOverview() *protocol.Overview {
 	return nil
 }
 
-func (s *service) getOverview(context.Context, *protocol.GetOverviewRequest) (*protocol.Overview, error) {
-	if overview := s.monitor.getOverview(); overview != nil {
+func (m *monitor) serveOverview(context.Context, *protocol.GetOverviewRequest) (*protocol.Overview, error) {
+	if overview := m.getOverview(); overview != nil {
 		return overview, nil
 	}
 	return nil, errNoOverview
 }
 
-func (s *service) listLoadSamples(
+func (m *monitor) listLoadSamples(
 	_ context.Context, request *protocol.ListLoadSamplesRequest,
 ) (*protocol.ListLoadSamplesResponse, error) {
-	latest := s.monitor.latest.Load()
+	latest := m.latest.Load()
 	if latest == nil {
 		return nil, errNoOverview
 	}

@@ -23,7 +23,7 @@ var (
 
 // operator is a running split, merge or move. Its record is saved before the
 // first request to a store and deleted after the last, and a new leader
-// resumes it. The service's mu guards progress.
+// resumes it. The state's mu guards progress.
 type operator struct {
 	record   *protocol.OperatorRecord
 	isManual bool
@@ -55,8 +55,7 @@ func convertToPlacement(record *protocol.OperatorRecord) placement.Operator {
 
 // addOperator saves and starts an operator. onStart, if not nil, marks it as
 // manual and receives it under mu.
-func (u *update) addOperator(record *protocol.OperatorRecord, onStart func(*operator)) {
-	s := u.service
+func (s *service) addOperator(u *update, record *protocol.OperatorRecord, onStart func(*operator)) {
 	record.OperatorId, record.StartUnixNanoseconds = u.allocateTaskID(), s.getUnixNanoseconds()
 	record.FirstChildId = u.allocatePartitionIDs(len(record.SplitKeys))
 	u.deleteEndedOperators()
@@ -113,8 +112,8 @@ func (s *service) endOperator(running *operator, pieceCount int, err error) {
 	}
 
 	if record.HotKey != nil {
-		event.IsValueSplit = event.Kind == "split" && (record.Urgent || s.isHotKey(record.HotKey))
-		if text := s.decodeValue(s.ctx, record.HotKey, int(record.HotColumnCount)); text != nil {
+		event.IsValueSplit = event.Kind == "split" && (record.Urgent || s.hotValues.isHotKey(record.HotKey))
+		if text := s.hotValues.decodeValue(s.ctx, record.HotKey, int(record.HotColumnCount)); text != nil {
 			event.Description += " for " + text.String()
 		}
 	}
@@ -136,9 +135,9 @@ func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilenc
 		storeIDs = append(storeIDs, record.LeaderStoreId)
 	}
 	for _, storeID := range storeIDs {
-		state := s.stores[storeID]
-		liveness := s.getLiveness(state)
-		if liveness != protocol.StoreState_STORE_UP && (liveness != protocol.StoreState_STORE_DOWN || s.measureSilence(state) >= maxSilence) {
+		state := s.stores.byID[storeID]
+		liveness := s.stores.getLiveness(state)
+		if liveness != protocol.StoreState_STORE_UP && (liveness != protocol.StoreState_STORE_DOWN || s.stores.measureSilence(state) >= maxSilence) {
 			return fmt.Errorf("store %d is %s", storeID, FormatStoreState(liveness))
 		}
 	}
@@ -150,7 +149,7 @@ func (s *service) cancelBlockedOperators() {
 	for _, running := range s.operators {
 		err := s.checkRequiredStores(running.record, running.getMaxSilence())
 		if err == nil && running.isManual {
-			err = s.checkNoRepairDue(running.record.Voters)
+			err = s.stores.checkNoRepairDue(running.record.Voters)
 		}
 		if err != nil {
 			running.cancel(err)
@@ -159,7 +158,7 @@ func (s *service) cancelBlockedOperators() {
 }
 
 // listOperators returns the running operators, oldest first. The caller holds mu.
-func (s *service) listOperators() []*operator {
+func (s *clusterState) listOperators() []*operator {
 	return slices.SortedFunc(maps.Values(s.operators), func(left, right *operator) int {
 		return cmp.Compare(left.record.OperatorId, right.record.OperatorId)
 	})

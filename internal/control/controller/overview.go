@@ -16,7 +16,7 @@ const (
 	// A sample has the hottest sampledValueCount values, of which at most groupValueCount are of one table group.
 	sampledValueCount = 12
 	groupValueCount   = 6
-	// sampledPageSize bounds the time for which a sample holds the service's mu.
+	// sampledPageSize bounds the time for which a sample holds the state's mu.
 	sampledPageSize = 1000
 	// labelTimeout bounds the delay of a sample by the row lookups for its labels.
 	labelTimeout = 300 * time.Millisecond
@@ -24,13 +24,12 @@ const (
 
 // observeCluster completes sample and returns the overview that contains it.
 func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview {
-	s := m.service
 	overview := &protocol.Overview{Sample: sample}
-	route, _ := s.controller.getLeadership()
-	s.mu.Lock()
-	status, isPlannerWaiting := s.newStatus(route), s.isAwaitingReports()
-	stores := s.addStoreStatus(status)
-	s.mu.Unlock()
+	route, _ := m.state.controller.getLeadership()
+	m.state.mu.Lock()
+	status, isPlannerWaiting := m.newStatus(route), m.state.stores.isAwaitingReports()
+	stores := m.state.stores.addStoreStatus(status)
+	m.state.mu.Unlock()
 	overview.GroupNames = m.readDirectory(status, stores)
 	overview.PartitionCount, overview.OperatorCount = status.PartitionCount, uint32(len(status.Operators))
 	overview.Operators = status.Operators[:min(len(status.Operators), listedOperatorCount)]
@@ -47,12 +46,12 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 		sample.UnavailableCount, overview.UnderReplicatedCount = status.UnavailableCount, status.UnderReplicatedCount
 	}
 	loadhistory.RecordStatements(sample, m.routers.takeStatements())
-	events, _ := s.selectEvents(&protocol.ListEventsRequest{AfterId: m.lastEventID})
+	events, _ := m.state.selectEvents(&protocol.ListEventsRequest{AfterId: m.lastEventID})
 	if len(events) > 0 {
 		m.lastEventID = events[len(events)-1].EventId
 		loadhistory.RecordEvents(sample, events)
 	}
-	overview.LatestEvents, _ = s.selectEvents(&protocol.ListEventsRequest{Latest: true, Limit: latestEventCount})
+	overview.LatestEvents, _ = m.state.selectEvents(&protocol.ListEventsRequest{Latest: true, Limit: latestEventCount})
 	return overview
 }
 
@@ -67,7 +66,7 @@ func (m *monitor) observeNodes(overview *protocol.Overview, status *protocol.Clu
 		}
 		if store.State != protocol.StoreState_STORE_LOST {
 			condition := m.classifyStore(store)
-			if conditions[condition]++; condition == nodeDown && m.service.isStoreStarting(store.StoreId) {
+			if conditions[condition]++; condition == nodeDown && m.isStoreStarting(store.StoreId) {
 				condition = nodeUnknown
 			}
 			m.liveness.observeNode(newStoreNode(store.StoreId, store.Address), condition, now)
@@ -91,7 +90,7 @@ func (m *monitor) observeNodes(overview *protocol.Overview, status *protocol.Clu
 		m.saveTime = time.Time{} // Makes the next save due.
 	}
 	for _, event := range events {
-		m.service.queueEvent(event)
+		m.state.queueEvent(event)
 	}
 	return conditions
 }
@@ -108,15 +107,15 @@ func (m *monitor) classifyStore(store *protocol.StoreStatus) nodeCondition {
 }
 
 // isStoreStarting reports whether a store has just registered, and may not have sent a heartbeat yet.
-func (s *service) isStoreStarting(storeID uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	state := s.stores[storeID]
+func (m *monitor) isStoreStarting(storeID uint64) bool {
+	m.state.mu.Lock()
+	defer m.state.mu.Unlock()
+	state := m.state.stores.byID[storeID]
 	return state != nil && state.heartbeatTime.IsZero() && time.Since(state.registrationTime) < firstReportTimeout
 }
 
 func (m *monitor) classifyController(member *protocol.ControllerStatus) nodeCondition {
-	switch silentProbes := m.silentProbes.Load(); {
+	switch silentProbes := m.members.silentProbes.Load(); {
 	case silentProbes != nil && (*silentProbes)[member.ControllerId] == 0:
 		return nodeUp
 	case silentProbes != nil && (*silentProbes)[member.ControllerId] >= downProbeCount:
@@ -130,16 +129,16 @@ func (m *monitor) classifyController(member *protocol.ControllerStatus) nodeCond
 func (m *monitor) readDirectory(
 	status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus,
 ) map[uint32]string {
-	s, now, groupNames := m.service, time.Now(), map[uint32]string{}
+	now, groupNames := time.Now(), map[uint32]string{}
 	m.partitions = m.partitions[:0]
 	var group *protocol.TableGroup
 	readEntry := func(entry *directoryEntry) {
-		s.addPartitionStatus(status, stores, entry, now)
+		m.state.stores.addPartitionStatus(status, stores, entry, now)
 		if groupID := hashvector.GetGroupID(entry.start); group.GetId() != groupID {
-			if group = s.catalog.GetGroupByID(groupID); group == nil {
+			if group = m.state.catalog.GetGroupByID(groupID); group == nil {
 				return
 			}
-			groupNames[groupID] = s.getDisplayName(group)
+			groupNames[groupID] = m.state.getDisplayName(group)
 		}
 		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
 		m.partitions = append(m.partitions, partition)
@@ -147,8 +146,8 @@ func (m *monitor) readDirectory(
 	for next := new(directoryEntry); next != nil; {
 		first, count := next, 0
 		next = nil
-		s.mu.Lock()
-		s.directory.byStart.AscendGreaterOrEqual(first, func(entry *directoryEntry) bool {
+		m.state.mu.Lock()
+		m.state.directory.byStart.AscendGreaterOrEqual(first, func(entry *directoryEntry) bool {
 			if count++; count > sampledPageSize {
 				next = entry
 				return false
@@ -156,13 +155,13 @@ func (m *monitor) readDirectory(
 			readEntry(entry)
 			return true
 		})
-		s.mu.Unlock()
+		m.state.mu.Unlock()
 	}
 	return groupNames
 }
 
 // getDisplayName names an implicit group, whose own name is generated, after its table. The caller holds mu.
-func (s *service) getDisplayName(group *protocol.TableGroup) string {
+func (s *clusterState) getDisplayName(group *protocol.TableGroup) string {
 	if tables := s.catalog.ListGroupTables(group.Id); group.Implicit && len(tables) == 1 {
 		return tables[0].Table.Database + "." + tables[0].Table.Name
 	}
@@ -170,10 +169,10 @@ func (s *service) getDisplayName(group *protocol.TableGroup) string {
 }
 
 func (m *monitor) listHotValues() []*protocol.HotValue {
-	ctx, cancel := context.WithTimeout(m.service.ctx, labelTimeout)
+	ctx, cancel := context.WithTimeout(m.state.ctx, labelTimeout)
 	defer cancel()
 	valueCounts := map[uint32]int{}
-	return m.service.describeHotValues(ctx, sampledValueCount, func(groupID uint32) bool {
+	return m.hotValues.describeHotValues(ctx, sampledValueCount, func(groupID uint32) bool {
 		valueCounts[groupID]++
 		return valueCounts[groupID] <= groupValueCount
 	})

@@ -12,17 +12,18 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
-// BenchmarkSampleDirectory measures what one sample does under the service's mu.
+// BenchmarkSampleDirectory measures what one sample does under the state's mu.
 func BenchmarkSampleDirectory(b *testing.B) {
 	const storeCount, partitionCount = 300, 60_000
 	layout, future := hashvector.NewLayout(2), time.Now().Add(time.Hour)
-	s := &service{stores: map[uint64]*storeState{}, directory: newDirectory(func(*protocol.Route, bool) {})}
+	s := &clusterState{directory: newDirectory(func(*protocol.Route, bool) {})}
+	s.stores.byID = map[uint64]*storeState{}
 	var err error
 	groups := []*protocol.TableGroup{{Id: hashvector.FirstUserGroupID, Name: "orders", Layout: layout}}
 	s.catalog, err = catalog.NewSnapshot(&protocol.Catalog{Groups: groups}, nil)
 	require.NoError(b, err)
 	for storeID := uint64(1); storeID <= storeCount; storeID++ {
-		s.stores[storeID] = &storeState{record: &protocol.StoreRecord{StoreId: storeID}, heartbeatTime: future}
+		s.stores.byID[storeID] = &storeState{record: &protocol.StoreRecord{StoreId: storeID}, heartbeatTime: future}
 	}
 	start, end := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
 	boundaries := slices.Concat(
@@ -35,10 +36,10 @@ func BenchmarkSampleDirectory(b *testing.B) {
 		entry := s.directory.mergeRoute(&protocol.Route{Partition: partition, LeaderStoreId: index%storeCount + 1})
 		entry.load, entry.loadTime = &protocol.PartitionLoad{WritesPerSecond: 4}, future
 	}
-	m := newMonitor(s)
+	m := &monitor{state: s}
 	for b.Loop() {
 		status := &protocol.ClusterStatus{Settings: &protocol.ClusterSettings{ReplicationFactor: 3}}
-		m.readDirectory(status, s.addStoreStatus(status))
+		m.readDirectory(status, s.stores.addStoreStatus(status))
 	}
 	require.Len(b, m.partitions, partitionCount)
 }

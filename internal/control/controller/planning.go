@@ -34,7 +34,7 @@ func (s *service) runPlanner() {
 		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
 		s.cancelBlockedOperators()
-		if s.isAwaitingReports() {
+		if s.stores.isAwaitingReports() {
 			s.mu.Unlock()
 			continue
 		}
@@ -63,11 +63,11 @@ func (s *service) runPlanner() {
 // updateLiveness marks stores dead. Silence does not count while this process
 // was paused or heard from no store at all: then the fault is likely its own.
 func (s *service) updateLiveness(sinceLastRound time.Duration) {
-	if sinceLastRound > storeDownTimeout || s.countRunningStores() == 0 {
-		s.observingSince = time.Now()
+	if sinceLastRound > storeDownTimeout || s.stores.countRunningStores() == 0 {
+		s.stores.observingSince = time.Now()
 	}
-	for _, state := range s.stores {
-		if !state.isDead && s.getLiveness(state) == protocol.StoreState_STORE_DEAD {
+	for _, state := range s.stores.byID {
+		if !state.isDead && s.stores.getLiveness(state) == protocol.StoreState_STORE_DEAD {
 			state.isDead = true
 			s.queueEventLocked(newStoreEvent(state.record, "is dead; replacing its replicas"))
 		}
@@ -76,11 +76,11 @@ func (s *service) updateLiveness(sinceLastRound time.Duration) {
 
 // isAwaitingReports reports whether a store that may be running has yet to
 // describe itself to this service. The caller holds mu.
-func (s *service) isAwaitingReports() bool {
-	if time.Since(s.observingSince) > reportGracePeriod {
+func (t *storeTable) isAwaitingReports() bool {
+	if time.Since(t.observingSince) > reportGracePeriod {
 		return false
 	}
-	for _, state := range s.stores {
+	for _, state := range t.byID {
 		if !isLost(state.record) && !state.isDead && (state.fullReportTime.IsZero() || !state.isRunning()) {
 			return true
 		}
@@ -90,18 +90,18 @@ func (s *service) isAwaitingReports() bool {
 
 // isAwaitingFirstReports is isAwaitingReports for requests, which must not wait
 // for longer than the grace period after a failover.
-func (s *service) isAwaitingFirstReports() bool {
-	return time.Since(s.startTime) < reportGracePeriod && s.isAwaitingReports()
+func (t *storeTable) isAwaitingFirstReports() bool {
+	return time.Since(t.startTime) < reportGracePeriod && t.isAwaitingReports()
 }
 
 // fillView overwrites view with the planner's input. The caller holds mu.
-func (s *service) fillView(view *placement.Cluster) {
+func (s *clusterState) fillView(view *placement.Cluster) {
 	view.Now = time.Now()
 	view.Stores, view.Partitions, view.Operators, view.Pins = view.Stores[:0], view.Partitions[:0], view.Operators[:0], view.Pins[:0]
-	for _, state := range s.listStores() {
+	for _, state := range s.stores.listStores() {
 		view.Stores = append(view.Stores, placement.Store{
 			ID: state.record.StoreId, Zone: state.record.Zone, Machine: state.record.Machine,
-			State: s.getPlacementState(state), IsDraining: state.record.Draining, Statistics: state.statistics,
+			State: s.stores.getPlacementState(state), IsDraining: state.record.Draining, Statistics: state.statistics,
 		})
 	}
 	s.directory.byStart.Ascend(func(entry *directoryEntry) bool {
@@ -124,12 +124,12 @@ func (s *service) fillView(view *placement.Cluster) {
 	}
 }
 
-func (s *service) getPlacementGroup(group *protocol.GroupRecord) placement.Group {
+func (s *clusterState) getPlacementGroup(group *protocol.GroupRecord) placement.Group {
 	return placement.Group{ReplicaCount: int(s.cluster.Settings.ReplicationFactor), InitialPartitionCount: int(group.InitialPartitionCount)}
 }
 
-func (s *service) getPlacementState(state *storeState) placement.StoreState {
-	switch liveness := s.getLiveness(state); {
+func (t *storeTable) getPlacementState(state *storeState) placement.StoreState {
+	switch liveness := t.getLiveness(state); {
 	case liveness == protocol.StoreState_STORE_LOST:
 		return placement.StoreLost
 	case liveness == protocol.StoreState_STORE_DEAD:
@@ -143,7 +143,7 @@ func (s *service) getPlacementState(state *storeState) placement.StoreState {
 
 func (s *service) applyPlan(plan *placement.Plan) error {
 	s.mu.Lock()
-	s.hotValues = plan.HotValues
+	s.hotValues.values = plan.HotValues
 	for _, running := range s.operators {
 		if !running.isManual && slices.Contains(plan.Cancellations, running.record.Partition.PartitionId) {
 			running.cancel(errCancelledByPlanner)
@@ -154,11 +154,11 @@ func (s *service) applyPlan(plan *placement.Plan) error {
 		return nil
 	}
 	return s.commitUpdate(s.ctx, func(u *update) error {
-		busyPartitions, manualSpans := s.mapBusyPartitions(), s.listManualSpans()
+		busyPartitions, manualSpans := s.mapBusyPartitions(), s.jobs.listManualSpans()
 		for index := range plan.Operators {
 			record := convertFromPlacement(&plan.Operators[index])
 			if s.isStartable(record.Partition, busyPartitions, manualSpans) && (record.Right == nil || s.isStartable(record.Right, busyPartitions, manualSpans)) {
-				u.addOperator(record, nil)
+				s.addOperator(u, record, nil)
 			}
 		}
 		u.deletePins(func(pin *protocol.KeySpan) bool {
@@ -175,7 +175,7 @@ func (s *service) applyPlan(plan *placement.Plan) error {
 func (s *service) isStartable(partition *protocol.Descriptor, busyPartitions map[uint64]*operator, manualSpans []*protocol.Descriptor) bool {
 	entry := s.directory.byID[partition.PartitionId]
 	return entry != nil && entry.route.Partition.Generation == partition.Generation && busyPartitions[partition.PartitionId] == nil &&
-		(!slices.ContainsFunc(manualSpans, partition.Overlaps) || s.checkNoRepairDue(partition.ListVoterStoreIDs()) != nil)
+		(!slices.ContainsFunc(manualSpans, partition.Overlaps) || s.stores.checkNoRepairDue(partition.ListVoterStoreIDs()) != nil)
 }
 
 func newPinKey(pin *protocol.KeySpan) []byte {
@@ -183,7 +183,7 @@ func newPinKey(pin *protocol.KeySpan) []byte {
 }
 
 func (u *update) addPin(pin *protocol.KeySpan) {
-	s := u.service
+	s := u.state
 	if !slices.ContainsFunc(s.pins, pin.EqualVT) {
 		u.putRecord(newPinKey(pin), pin)
 		u.afterCommit(func() { s.pins = append(s.pins, pin) })
@@ -191,7 +191,7 @@ func (u *update) addPin(pin *protocol.KeySpan) {
 }
 
 func (u *update) deletePins(isDeleted func(*protocol.KeySpan) bool) {
-	s := u.service
+	s := u.state
 	for _, pin := range s.pins {
 		if isDeleted(pin) {
 			u.deleteRecord(newPinKey(pin))

@@ -52,7 +52,7 @@ func newIDKey(tag byte, id uint64) []byte {
 
 // writeRecords persists writes atomically, in this term or not at all. It ends
 // the service if the write may have failed.
-func (s *service) writeRecords(writes []recordWrite) error {
+func (t *leaderTerm) writeRecords(writes []recordWrite) error {
 	pairs := make([]statemachine.RawPair, len(writes))
 	for index, write := range writes {
 		pairs[index].Key = write.key
@@ -65,15 +65,15 @@ func (s *service) writeRecords(writes []recordWrite) error {
 		}
 	}
 	request := statemachine.NewRawWrite(pairs)
-	request.RequiredTerm = s.term
+	request.RequiredTerm = t.term
 	if size := request.SizeVT(); size > protocol.MaxWriteRequestBytes {
 		return sqlerror.New(sqlerror.CapacityExceeded, "the change needs %d bytes of metadata, above the limit of %d; not applied", size, protocol.MaxWriteRequestBytes)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(t.ctx, writeTimeout)
 	defer cancel()
-	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return s.store.Write(ctx, request).Failure }); failure != nil {
+	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return t.store.Write(ctx, request).Failure }); failure != nil {
 		err := fmt.Errorf("write the controller's records: %s: %s", failure.Code, failure.Message)
-		s.cancel(err)
+		t.cancel(err)
 		return err
 	}
 	return nil
@@ -86,21 +86,6 @@ func retryWhileOverloaded(ctx context.Context, attempt func() *protocol.Failure)
 			return failure
 		}
 	}
-}
-
-// confirmLeadership succeeds only if no other controller had begun to lead when
-// it was called, so what the caller then reads from memory is current.
-func (s *service) confirmLeadership(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	request := &protocol.ReadRequest{Key: newKey(barrierTag)}
-	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return s.store.Read(ctx, request).Failure }); failure != nil {
-		return fmt.Errorf("%w: %s: %s", errNotLeader, failure.Code, failure.Message)
-	}
-	if !s.isLeader() || s.ctx.Err() != nil {
-		return errNotLeader
-	}
-	return nil
 }
 
 // loadState reads all records but the monitor's. It runs before the service is shared.
@@ -118,10 +103,10 @@ func (s *service) loadState() (err error) {
 }
 
 // scanRecords calls load for each record in [start, end), in key order.
-func (s *service) scanRecords(start, end []byte, load func(tag byte, value []byte) error) error {
+func (t *leaderTerm) scanRecords(start, end []byte, load func(tag byte, value []byte) error) error {
 	for !bytes.Equal(start, end) {
-		ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
-		response := s.store.Read(ctx, statemachine.NewRawScan(start, end))
+		ctx, cancel := context.WithTimeout(t.ctx, writeTimeout)
+		response := t.store.Read(ctx, statemachine.NewRawScan(start, end))
 		cancel()
 		if failure := response.Failure; failure != nil {
 			return fmt.Errorf("read the controller's records: %s: %s", failure.Code, failure.Message)
@@ -153,7 +138,7 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 	case namedLockTag:
 		return decodeRecord(value, s.namedLocks.addLock)
 	case jobTag:
-		return decodeRecord(value, s.installJob)
+		return decodeRecord(value, s.jobs.installJob)
 	case catalogTag:
 		definition := &protocol.Catalog{}
 		err := definition.UnmarshalVT(value)
@@ -178,7 +163,7 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 	case substitutionTag:
 		return decodeRecord(value, func(query *protocol.WitnessQuery) { s.substitutions[query.Partition.PartitionId] = query })
 	case storeTag:
-		return decodeRecord(value, func(record *protocol.StoreRecord) { s.stores[record.StoreId] = &storeState{record: record} })
+		return decodeRecord(value, func(record *protocol.StoreRecord) { s.stores.byID[record.StoreId] = &storeState{record: record} })
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -13,6 +14,15 @@ const (
 	routePageLifetime = 500 * time.Millisecond
 	maxRoutePageCount = 256
 )
+
+// routePageCache holds the encoded full pages of routes, which all routers ask for when they start.
+type routePageCache struct {
+	state *clusterState
+
+	mu        sync.Mutex // Guards the fields below.
+	pages     map[routePageKey]encodedMessage
+	resetTime time.Time // When pages was last emptied.
+}
 
 type routePageKey struct{ start, end string }
 
@@ -28,27 +38,26 @@ func (m *encodedMessage) UnmarshalVTUnsafe(payload []byte) error {
 // MarshalVT implements marshaler.
 func (m encodedMessage) MarshalVT() ([]byte, error) { return m, nil }
 
-// listRoutes caches the full pages, which all routers ask for when they start.
-func (s *service) listRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (marshaler, error) {
+func (c *routePageCache) listRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (marshaler, error) {
 	key, limit := routePageKey{string(request.Start), string(request.End)}, clampLimit(request.Limit, maxPageSize)
-	s.mu.Lock()
-	if time.Since(s.routePageTime) > routePageLifetime {
-		s.routePages, s.routePageTime = map[routePageKey]encodedMessage{}, time.Now()
+	c.mu.Lock()
+	if time.Since(c.resetTime) > routePageLifetime {
+		c.pages, c.resetTime = map[routePageKey]encodedMessage{}, time.Now()
 	}
-	pages := s.routePages
+	pages := c.pages
 	encoded := pages[key]
-	s.mu.Unlock()
+	c.mu.Unlock()
 	if encoded != nil && request.Compact && limit == maxPageSize {
 		return encoded, nil
 	}
 
-	routes, err := s.ListRoutes(ctx, request.Start, request.End, limit)
+	routes, err := c.state.ListRoutes(ctx, request.Start, request.End, limit)
 	if err != nil || !request.Compact {
 		return &protocol.ListRoutesResponse{Routes: routes}, err
 	}
 	encoded, err = (&protocol.ListRoutesResponse{Page: protocol.NewRoutePage(routes)}).MarshalVT()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if err == nil && len(routes) == maxPageSize && len(pages) < maxRoutePageCount {
 		pages[key] = encoded
 	}

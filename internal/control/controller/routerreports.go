@@ -31,8 +31,8 @@ func newRouterReports() *routerReports {
 	return &routerReports{routers: map[string]routerState{}, statements: loadhistory.NewStatementCounts()}
 }
 
-func (s *service) reportRouter(_ context.Context, report *protocol.RouterReport) (*protocol.ControllerAck, error) {
-	return &protocol.ControllerAck{}, s.monitor.routers.addReport(report)
+func (m *monitor) reportRouter(_ context.Context, report *protocol.RouterReport) (*protocol.ControllerAck, error) {
+	return &protocol.ControllerAck{}, m.routers.addReport(report)
 }
 
 func (r *routerReports) addReport(report *protocol.RouterReport) error {

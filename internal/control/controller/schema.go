@@ -51,7 +51,7 @@ func (u *update) createDatabase(record *protocol.JobRecord, database *protocol.D
 	if err := catalog.ValidateName(database.Name, sqlerror.WrongDatabaseName); err != nil {
 		return err
 	}
-	if u.service.catalog.GetDatabase(database.Name) != nil {
+	if u.state.catalog.GetDatabase(database.Name) != nil {
 		return sqlerror.New(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", database.Name)
 	}
 	definition := u.editCatalog()
@@ -61,11 +61,11 @@ func (u *update) createDatabase(record *protocol.JobRecord, database *protocol.D
 }
 
 func (u *update) dropDatabase(record *protocol.JobRecord, name string) error {
-	database := u.service.catalog.GetDatabase(name)
+	database := u.state.catalog.GetDatabase(name)
 	if database == nil {
 		return sqlerror.New(sqlerror.DropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name)
 	}
-	for _, schema := range u.service.catalog.ListTables(name) {
+	for _, schema := range u.state.catalog.ListTables(name) {
 		u.removeTable(record, schema.Table, false)
 	}
 	definition := u.editCatalog()
@@ -78,7 +78,7 @@ func (u *update) createTableGroup(record *protocol.JobRecord, request *protocol.
 	if err := catalog.ValidateName(request.Name, sqlerror.WrongArguments); err != nil {
 		return err
 	}
-	if u.service.catalog.GetGroup(request.Name) != nil {
+	if u.state.catalog.GetGroup(request.Name) != nil {
 		return sqlerror.New(sqlerror.TableExists, "Table group '%s' already exists", request.Name)
 	}
 	if err := checkLastHashBits(request.Layout); err != nil {
@@ -108,11 +108,11 @@ func (u *update) addGroup(name string) *protocol.TableGroup {
 
 func (u *update) putGroup(group *protocol.GroupRecord) {
 	u.putRecord(newIDKey(groupTag, uint64(group.GroupId)), group)
-	u.afterCommit(func() { u.service.groups[group.GroupId] = group })
+	u.afterCommit(func() { u.state.groups[group.GroupId] = group })
 }
 
 func (u *update) dropTableGroup(record *protocol.JobRecord, name string) error {
-	s := u.service
+	s := u.state
 	group := s.catalog.GetGroup(name)
 	if group == nil {
 		return sqlerror.New(sqlerror.DropUnknownTable, "Unknown table group '%s'", name)
@@ -135,7 +135,7 @@ func (u *update) removeGroup(record *protocol.JobRecord, groupID uint32) {
 // deleteGroupRecords lets the stores delete a group: they are told so when they
 // next report one of its partitions.
 func (u *update) deleteGroupRecords(groupID uint32) {
-	s := u.service
+	s := u.state
 	u.deleteRecord(newIDKey(groupTag, uint64(groupID)))
 	u.deletePins(func(pin *protocol.KeySpan) bool { return hashvector.GetGroupID(pin.Start) == groupID })
 	u.afterCommit(func() {
@@ -147,17 +147,16 @@ func (u *update) deleteGroupRecords(groupID uint32) {
 }
 
 func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRequest) (*protocol.GetCatalogResponse, error) {
-	if err := s.checkRouterVersion(request.BinaryVersion); err != nil {
+	if err := s.upgrader.checkRouterVersion(request.BinaryVersion); err != nil {
 		return nil, err
 	}
-	if err := s.confirmLeadership(ctx); err != nil {
+	definition, err := s.GetCatalog(ctx)
+	if err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	response := &protocol.GetCatalogResponse{ClusterId: s.clusterID}
-	if s.catalog.GetVersion() != request.KnownVersion {
-		response.Catalog = s.catalog.Catalog
+	if definition.Version != request.KnownVersion {
+		response.Catalog = definition
 	}
 	return response, nil
 }

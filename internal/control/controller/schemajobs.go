@@ -33,12 +33,17 @@ const (
 
 var errObsolete = sqlerror.New(sqlerror.UnknownTable, "The table was dropped while it was being changed")
 
-// runSchemaJob brings the stores in line with the job's catalog change.
-func (s *service) runSchemaJob(current *job) error {
-	record := s.getJobRecord(current)
+// schemaJob brings the stores in line with one job's catalog change.
+type schemaJob struct {
+	state *clusterState
+	job   *job
+}
+
+func (j *schemaJob) run() error {
+	record := j.state.getJobRecord(j.job)
 	if record.TableId != 0 {
-		for _, groupID := range append([]uint32{record.GroupId}, s.listIndexGroupIDs(record.TableId)...) {
-			if err := s.createReplicas(groupID); err != nil {
+		for _, groupID := range append([]uint32{record.GroupId}, j.listIndexGroupIDs(record.TableId)...) {
+			if err := j.createReplicas(groupID); err != nil {
 				return err
 			}
 		}
@@ -46,22 +51,22 @@ func (s *service) runSchemaJob(current *job) error {
 	// A router with an old catalog must be refused before DROP or TRUNCATE
 	// returns, or its acknowledged writes would go to a table that nobody reads.
 	for _, table := range record.DroppedTables {
-		s.announceDrop(table, slices.Contains(record.DroppedGroupIds, table.GroupId))
+		j.announceDrop(table, slices.Contains(record.DroppedGroupIds, table.GroupId))
 	}
 	if record.TableId == 0 {
 		return nil
 	}
 	if record.BackfillIndexId != 0 {
-		if err := s.buildIndex(current); err != nil {
+		if err := j.buildIndex(); err != nil {
 			return err
 		}
 	}
-	if s.getJobRecord(current).RetiredIndexId != 0 {
-		if err := s.retireGlobalIndex(current); err != nil {
+	if j.state.getJobRecord(j.job).RetiredIndexId != 0 {
+		if err := j.retireGlobalIndex(); err != nil {
 			return err
 		}
 	}
-	return s.pushSchema(record.TableId)
+	return j.pushSchema(record.TableId)
 }
 
 func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint64) *protocol.AdminRequest {
@@ -72,36 +77,36 @@ func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint6
 }
 
 // createReplicas creates the initial replicas of a group, unless that is done.
-func (s *service) createReplicas(groupID uint32) error {
+func (j *schemaJob) createReplicas(groupID uint32) error {
 	var routes []*protocol.Route
-	s.mu.Lock()
-	concurrency := min(creationsPerStore*(1+len(s.stores)), maxCreationCount)
-	isCreating := s.groups[groupID].GetCreating()
+	j.state.mu.Lock()
+	concurrency := min(creationsPerStore*(1+len(j.state.stores.byID)), maxCreationCount)
+	isCreating := j.state.groups[groupID].GetCreating()
 	if isCreating {
-		for _, entry := range s.directory.listSpan(hashvector.GetGroupSpan(groupID)) {
+		for _, entry := range j.state.directory.listSpan(hashvector.GetGroupSpan(groupID)) {
 			// A later generation proves that the partition exists, and is not empty.
 			if entry.route.Partition.Generation == 1 {
 				routes = append(routes, entry.route)
 			}
 		}
 	}
-	s.mu.Unlock()
+	j.state.mu.Unlock()
 	if !isCreating {
 		return nil
 	}
-	err := s.runStep(s.ctx, func() bool { return s.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
+	err := j.runStep(j.state.ctx, func() bool { return j.state.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
 		var creations errgroup.Group
 		creations.SetLimit(concurrency)
 		for _, route := range groupByStores(routes) {
-			creations.Go(func() error { return s.createMajority(ctx, route) })
+			creations.Go(func() error { return j.createMajority(ctx, route) })
 		}
 		return creations.Wait()
 	})
 	if err != nil {
 		return err
 	}
-	return s.commitUpdate(s.ctx, func(u *update) error {
-		if group := s.groups[groupID].CloneVT(); group != nil {
+	return j.state.commitUpdate(j.state.ctx, func(u *update) error {
+		if group := j.state.groups[groupID].CloneVT(); group != nil {
 			group.Creating = false
 			u.putGroup(group)
 		}
@@ -129,19 +134,19 @@ func groupByStores(routes []*protocol.Route) []*protocol.Route {
 
 // createMajority creates a partition on its running stores until a majority has
 // it. The leader sends the others a snapshot when they return.
-func (s *service) createMajority(ctx context.Context, route *protocol.Route) error {
+func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route) error {
 	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
 	missing := slices.Clone(route.Partition.Replicas)
 	for ctx.Err() == nil {
 		// In parallel, or the first two would elect a leader and copy to the third.
 		var calls sync.WaitGroup
 		for index, replica := range missing {
-			s.mu.Lock()
-			isUp := s.getLiveness(s.stores[replica.StoreId]) == protocol.StoreState_STORE_UP
-			s.mu.Unlock()
+			j.state.mu.Lock()
+			isUp := j.state.stores.getLiveness(j.state.stores.byID[replica.StoreId]) == protocol.StoreState_STORE_UP
+			j.state.mu.Unlock()
 			if isUp {
 				calls.Go(func() {
-					if _, err := s.callStore(ctx, replica, createTimeout, request); err == nil {
+					if _, err := j.state.callStore(ctx, replica, createTimeout, request); err == nil {
 						missing[index] = nil
 					}
 				})
@@ -157,25 +162,25 @@ func (s *service) createMajority(ctx context.Context, route *protocol.Route) err
 	return ctx.Err()
 }
 
-func (s *service) announceDrop(table *protocol.Table, isGroupDropped bool) {
-	ctx := s.ctx
+func (j *schemaJob) announceDrop(table *protocol.Table, isGroupDropped bool) {
+	ctx := j.state.ctx
 	if isGroupDropped {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, dropNoticeTimeout)
 		defer cancel()
 	}
 	// The step fails only if the group is gone or about to be, or the term ended.
-	_ = s.runStep(ctx, func() bool { return s.groups[table.GroupId] != nil }, func(ctx context.Context) error {
-		return s.rows.DropTable(ctx, table)
+	_ = j.runStep(ctx, func() bool { return j.state.groups[table.GroupId] != nil }, func(ctx context.Context) error {
+		return j.state.rows.DropTable(ctx, table)
 	})
 }
 
-func (s *service) pushSchema(tableID uint32) error {
-	return s.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
-		err := s.rows.PushSchema(ctx, table)
+func (j *schemaJob) pushSchema(tableID uint32) error {
+	return j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
+		err := j.state.rows.PushSchema(ctx, table)
 		for _, index := range table.Indexes {
 			if index.Global != nil && err == nil {
-				err = s.rows.PushSchema(ctx, rowcodec.NewEntryTable(table, index))
+				err = j.state.rows.PushSchema(ctx, rowcodec.NewEntryTable(table, index))
 			}
 		}
 		return err
@@ -184,14 +189,14 @@ func (s *service) pushSchema(tableID uint32) error {
 
 // buildIndex fills an index that every partition maintains and makes it public.
 // If the rows violate it, the index is removed instead.
-func (s *service) buildIndex(current *job) error {
-	record := s.getJobRecord(current)
-	if err := s.pushSchema(record.TableId); err != nil {
+func (j *schemaJob) buildIndex() error {
+	record := j.state.getJobRecord(j.job)
+	if err := j.pushSchema(record.TableId); err != nil {
 		return err
 	}
 	var violation *sqlerror.Error
-	err := s.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
-		err := s.backfillIndex(ctx, current, table)
+	err := j.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
+		err := j.backfillIndex(ctx, table)
 		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
 			violation = refusal
 			return nil
@@ -201,16 +206,16 @@ func (s *service) buildIndex(current *job) error {
 	if err != nil {
 		return err
 	}
-	return s.updateJob(current, func(u *update, record *protocol.JobRecord) {
+	return j.state.updateJob(j.job, func(u *update, record *protocol.JobRecord) {
 		indexID := record.BackfillIndexId
 		record.BackfillIndexId, record.ResumeKey = 0, nil
-		if s.catalog.GetTableByID(record.TableId) == nil {
+		if j.state.catalog.GetTableByID(record.TableId) == nil {
 			return
 		}
 		table := u.editTable(record.TableId)
 		if violation != nil {
 			record.ErrorCode, record.ErrorMessage = uint32(violation.Code), violation.Message
-			if s.catalog.GetTableByID(table.Id).FindIndex(indexID).Global != nil {
+			if j.state.catalog.GetTableByID(table.Id).FindIndex(indexID).Global != nil {
 				record.RetiredIndexId = indexID
 				return
 			}
@@ -223,19 +228,19 @@ func (s *service) buildIndex(current *job) error {
 }
 
 // runPurges deletes dropped rows and index entries after the client has its answer.
-func (s *service) runPurges(current *job) {
-	for _, purge := range s.getJobRecord(current).Purges {
+func (j *schemaJob) runPurges() {
+	for _, purge := range j.state.getJobRecord(j.job).Purges {
 		// A step fails only if its table or group is gone, and then so is its work.
 		if purge.IndexId != 0 {
-			_ = s.runTableStep(purge.Table.Id, func(ctx context.Context, table *protocol.Table) error {
-				return s.rows.PurgeIndex(ctx, table, purge.IndexId, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+			_ = j.runTableStep(purge.Table.Id, func(ctx context.Context, table *protocol.Table) error {
+				return j.state.rows.PurgeIndex(ctx, table, purge.IndexId, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
 			})
 		} else {
-			_ = s.runStep(s.ctx, func() bool { return s.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
-				return s.rows.PurgeTable(ctx, purge.Table, s.getJobRecord(current).ResumeKey, s.newProgressSaver(current))
+			_ = j.runStep(j.state.ctx, func() bool { return j.state.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
+				return j.state.rows.PurgeTable(ctx, purge.Table, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
 			})
 		}
-		err := s.updateJob(current, func(_ *update, record *protocol.JobRecord) {
+		err := j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) {
 			record.Purges, record.ResumeKey = record.Purges[1:], nil
 		})
 		if err != nil {
@@ -244,23 +249,23 @@ func (s *service) runPurges(current *job) {
 	}
 }
 
-func (s *service) newProgressSaver(current *job) kvclient.Progress {
+func (j *schemaJob) newProgressSaver() kvclient.Progress {
 	saveTime := time.Now()
 	return func(resumeKey []byte) {
 		if time.Since(saveTime) > progressSaveInterval {
 			saveTime = time.Now()
 			// A failed commit ends the service, and with it the step.
-			_ = s.updateJob(current, func(_ *update, record *protocol.JobRecord) { record.ResumeKey = slices.Clone(resumeKey) })
+			_ = j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) { record.ResumeKey = slices.Clone(resumeKey) })
 		}
 	}
 }
 
 // runTableStep runs step with the table's current definition for as long as the table exists.
-func (s *service) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
-	return s.runStep(s.ctx, func() bool { return s.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
-		s.mu.Lock()
-		table, err := s.findTable(tableID)
-		s.mu.Unlock()
+func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
+	return j.runStep(j.state.ctx, func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
+		j.state.mu.Lock()
+		table, err := j.state.findTable(tableID)
+		j.state.mu.Unlock()
 		if err != nil {
 			return err
 		}
@@ -270,18 +275,18 @@ func (s *service) runTableStep(tableID uint32, step func(context.Context, *proto
 
 // runStep repeats step until it succeeds or ctx ends. It gives up with
 // errObsolete once isNeeded, which runs under mu, returns false.
-func (s *service) runStep(ctx context.Context, isNeeded func() bool, step func(context.Context) error) error {
+func (j *schemaJob) runStep(ctx context.Context, isNeeded func() bool, step func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	defer cancel(nil)
 	waitGroup.Go(func() {
 		for wait.Sleep(ctx, retryInterval) == nil {
-			s.mu.Lock()
+			j.state.mu.Lock()
 			if !isNeeded() {
 				cancel(errObsolete)
 			}
-			s.mu.Unlock()
+			j.state.mu.Unlock()
 		}
 	})
 	for {
@@ -292,6 +297,6 @@ func (s *service) runStep(ctx context.Context, isNeeded func() bool, step func(c
 		if wait.Sleep(ctx, stepRetryInterval) != nil {
 			return context.Cause(ctx)
 		}
-		s.logger.Warn("repeating a step of a schema job", "error", err)
+		j.state.logger.Warn("repeating a step of a schema job", "error", err)
 	}
 }

@@ -2,93 +2,45 @@ package controller
 
 import (
 	"context"
-	"fmt"
-	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
-	"github.com/hotsplit/hotsplit/internal/control/placement"
-	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/kv/store"
 )
 
-const quorumCheckInterval = time.Second
-
-// service is the controller's leader for one term. Its memory is a cache of
-// the records in partition 1, plus what heartbeats report.
+// service is the controller's leader for one term. It loads, starts and stops the parts.
 type service struct {
-	controller *Controller
-	store      *store.Store
-	rows       *kvclient.Client // Reaches user partitions, for schema jobs.
-	logger     *slog.Logger
-	term       uint64
-	clusterID  uint64
-	startTime  time.Time
-
-	ctx       context.Context // Ends with the term.
-	cancel    context.CancelCauseFunc
+	*clusterState
 	isServing atomic.Bool
-	watchers  *watchHub
-	kills     killRelay
-	upgrade   upgradeState
-	copier    catalogCopier
-	monitor   *monitor
 
-	updateLock     semaphore // Held by commitUpdate.
-	membershipLock semaphore // Held while the controller group changes.
-	planRequests   signal
-	flushRequests  signal
-
-	// mu guards the fields below. It is never held across I/O. Protobuf messages
-	// in them are immutable: a change installs a modified copy.
-	mu             sync.Mutex
-	waitGroup      sync.WaitGroup // Added to under mu, and only before ctx ends.
-	cluster        *protocol.ClusterRecord
-	catalog        *catalog.Snapshot
-	groups         map[uint32]*protocol.GroupRecord
-	autoIncrements map[uint32]*protocol.AutoIncrementRecord
-	stores         map[uint64]*storeState
-	directory      *directory
-	pins           []*protocol.KeySpan
-	operators      map[uint64]*operator // By operator id.
-	endedOperators []uint64             // Ids whose records are still to be deleted.
-	jobs           map[uint64]*job      // By request id.
-	runningJobs    map[uint64]*job      // By job id.
-	events         eventLog
-	namedLocks     namedLockTable
-	hotValues      []placement.HotValue
-	valueTexts     map[string]*valueText // By hash vector prefix.
-	routePages     map[routePageKey]encodedMessage
-	routePageTime  time.Time // When routePages was last emptied.
-	manualMoves    []uint64  // Partition ids to tell the planner about.
-	// observingSince is when this service last began to receive heartbeats
-	// without interruption. Earlier silence does not count against a store.
-	observingSince    time.Time
-	forgottenStoreIDs []uint64
-	substitutions     map[uint64]*protocol.WitnessQuery // Granted, by partition id.
+	members      *membership
+	upgrader     *upgrader
+	storeHandler *storeHandler
+	copier       *catalogCopier
+	routePages   *routePageCache
+	hotValues    *hotValueTable
+	namedLocks   *namedLockTable
+	kills        *killRelay
+	monitor      *monitor
 }
 
 func newService(ctx context.Context, c *Controller, term uint64) *service {
+	state := newClusterState(newLeaderTerm(ctx, c, term))
 	s := &service{
-		controller: c, store: c.store.Load(), logger: c.config.Logger, term: term, clusterID: c.identity.Load().ClusterId, startTime: time.Now(),
-		updateLock: make(semaphore, 1), membershipLock: make(semaphore, 1),
-		planRequests: make(signal, 1), flushRequests: make(signal, 1),
-		groups: map[uint32]*protocol.GroupRecord{}, autoIncrements: map[uint32]*protocol.AutoIncrementRecord{},
-		stores: map[uint64]*storeState{}, operators: map[uint64]*operator{}, jobs: map[uint64]*job{}, runningJobs: map[uint64]*job{},
-		valueTexts: map[string]*valueText{}, events: eventLog{appended: make(chan struct{})},
+		clusterState: state,
+		members:      &membership{state: state, lock: make(semaphore, 1)},
+		storeHandler: &storeHandler{state},
+		copier:       &catalogCopier{state: state, lock: make(semaphore, 1)},
+		routePages:   &routePageCache{state: state},
+		hotValues:    &hotValueTable{state: state, texts: map[string]*valueText{}},
+		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}},
+		kills:        &killRelay{startTime: state.startTime},
 	}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.copier.lock, s.substitutions = make(semaphore, 1), map[uint64]*protocol.WitnessQuery{}
-	s.monitor = newMonitor(s)
-	s.watchers = newWatchHub(s.clusterID, term, s.listControllerAddresses)
-	s.directory = newDirectory(s.watchers.queueRoute)
-	s.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: s, Now: c.config.Now})
+	s.upgrader = &upgrader{state: state, members: s.members}
+	s.monitor = newMonitor(state, s.members, s.upgrader, s.hotValues)
 	return s
 }
 
@@ -110,21 +62,21 @@ func (s *service) start() error {
 
 // startServing resumes the saved operators and jobs. The caller holds mu.
 func (s *service) startServing() {
-	s.observingSince = time.Now()
+	s.stores.observingSince = time.Now()
 	s.rows.UpdateClusterVersion(s.catalog)
-	s.updateForgottenStores()
+	s.stores.updateForgottenStores()
 	s.watchers.publishCatalog(s.catalog.Catalog)
 	s.startGoroutine(func() { s.watchers.deliverChanges(s.ctx) })
 	s.startGoroutine(s.flushChanges)
 	s.startGoroutine(s.runPlanner)
-	s.startGoroutine(s.superviseMembers)
-	s.startGoroutine(s.runUpgrade)
+	s.startGoroutine(s.members.superviseMembers)
+	s.startGoroutine(s.upgrader.runUpgrade)
 	s.monitor.start()
-	s.startGoroutine(s.runCatalogCopies)
+	s.startGoroutine(s.copier.runCatalogCopies)
 	for _, saved := range s.operators {
 		s.launchOperator(saved)
 	}
-	for _, saved := range s.runningJobs {
+	for _, saved := range s.jobs.running {
 		s.launchJob(saved)
 	}
 	s.isServing.Store(true)
@@ -155,39 +107,10 @@ func (s *service) initializeCluster() {
 	})
 }
 
-// checkQuorum ends a service that is cut off from its group, so that stores and
-// routers which can still reach it go and find the new leader.
-func (s *service) checkQuorum() {
-	for wait.Sleep(s.ctx, quorumCheckInterval) == nil {
-		if err := s.confirmLeadership(s.ctx); err != nil {
-			s.cancel(fmt.Errorf("confirm the leadership: %w", err))
-		}
-	}
-}
-
-func (s *service) isLeader() bool {
-	route, isLeader := s.controller.getLeadership()
-	return isLeader && route.LeaderTerm == s.term
-}
-
-// startGoroutine runs function, unless the service has ended. The caller holds mu.
-func (s *service) startGoroutine(function func()) {
-	if s.ctx.Err() == nil {
-		s.waitGroup.Go(function)
-	}
-}
-
 // stop ends the service and waits for its goroutines.
 func (s *service) stop() {
-	s.mu.Lock()
-	s.cancel(errNotLeader)
-	s.mu.Unlock()
-	s.waitGroup.Wait()
+	s.stopGoroutines()
 	s.rows.Close()
-}
-
-func (s *service) getUnixNanoseconds() int64 {
-	return s.controller.config.Now().UnixNano()
 }
 
 // semaphore is a lock that may be held across I/O. It has capacity 1.

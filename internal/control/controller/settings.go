@@ -80,8 +80,8 @@ func (s *service) setSettings(ctx context.Context, request *protocol.ClusterSett
 		if settings.EqualVT(s.cluster.Settings) {
 			return nil
 		}
-		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > len(s.stores) {
-			return sqlerror.New(sqlerror.WrongArguments, "replication factor %d exceeds the store count %d; add stores first", factor, len(s.stores))
+		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > len(s.stores.byID) {
+			return sqlerror.New(sqlerror.WrongArguments, "replication factor %d exceeds the store count %d; add stores first", factor, len(s.stores.byID))
 		}
 		u.editCluster().Settings = settings
 		u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: FormatSettings(settings)})

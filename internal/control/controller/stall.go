@@ -58,7 +58,7 @@ func (s *service) recordProgress(running *operator, stall *stallDetector, genera
 	stallDuration := stall.measureStall(now, generation, progress)
 	timeout := stallTimeout + time.Duration(stall.copiedBytes/installBytesPerSecond)*time.Second
 	for _, copied := range progress {
-		target := s.stores[copied.StoreId]
+		target := s.stores.byID[copied.StoreId]
 		if target == nil {
 			continue
 		}

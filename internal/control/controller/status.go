@@ -8,13 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 const (
-	// maxPageSize bounds the time for which one listing holds the service's mu.
+	// maxPageSize bounds the time for which one listing holds the state's mu.
 	maxPageSize = protocol.MaxRoutePageSize
 	// leaderChangeTimeout is how long a partition waits for its next leader's
 	// report before it counts as unavailable. It covers a leadership transfer.
@@ -23,20 +22,7 @@ const (
 	maxListedPartitionCount = 20
 )
 
-// ListRoutes implements kvclient.Directory.
-func (s *service) ListRoutes(_ context.Context, start, end []byte, limit int) ([]*protocol.Route, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.directory.listRoutes(start, end, limit), nil
-}
-
-// GetCatalog implements kvclient.Directory.
-func (s *service) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
-	response, err := s.getCatalog(ctx, &protocol.GetCatalogRequest{BinaryVersion: uint32(clusterversion.Latest)})
-	return response.GetCatalog(), err
-}
-
-func (s *service) listPartitions(_ context.Context, request *protocol.ListPartitionsRequest) (*protocol.ListPartitionsResponse, error) {
+func (s *clusterState) listPartitions(_ context.Context, request *protocol.ListPartitionsRequest) (*protocol.ListPartitionsResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	response, limit, now := &protocol.ListPartitionsResponse{}, clampLimit(request.Limit, maxPageSize), time.Now()
@@ -53,19 +39,19 @@ func (s *service) listPartitions(_ context.Context, request *protocol.ListPartit
 	return response, nil
 }
 
-func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequest) (*protocol.ClusterStatus, error) {
+func (m *monitor) getStatus(ctx context.Context, request *protocol.GetStatusRequest) (*protocol.ClusterStatus, error) {
 	if request.GetIsFresh() {
-		if err := s.waitForHeartbeats(ctx); err != nil {
+		if err := m.waitForHeartbeats(ctx); err != nil {
 			return nil, err
 		}
 	}
-	route, _ := s.controller.getLeadership()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	status := s.newStatus(route)
-	stores, now := s.addStoreStatus(status), time.Now()
-	for _, entry := range s.directory.byID {
-		s.addPartitionStatus(status, stores, entry, now)
+	route, _ := m.state.controller.getLeadership()
+	m.state.mu.Lock()
+	defer m.state.mu.Unlock()
+	status := m.newStatus(route)
+	stores, now := m.state.stores.addStoreStatus(status), time.Now()
+	for _, entry := range m.state.directory.byID {
+		m.state.stores.addPartitionStatus(status, stores, entry, now)
 	}
 	unavailable := status.UnavailablePartitions
 	slices.SortFunc(unavailable, func(a, b *protocol.UnavailablePartition) int {
@@ -76,17 +62,17 @@ func (s *service) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 }
 
 // newStatus returns a status without stores and partitions. route is the controller group's. The caller holds mu.
-func (s *service) newStatus(route *protocol.Route) *protocol.ClusterStatus {
-	status := &protocol.ClusterStatus{ClusterId: s.clusterID, RouterCount: uint32(s.watchers.getRouterCount())}
+func (m *monitor) newStatus(route *protocol.Route) *protocol.ClusterStatus {
+	status := &protocol.ClusterStatus{ClusterId: m.state.clusterID, RouterCount: uint32(m.state.watchers.getRouterCount())}
 	for _, member := range route.GetPartition().GetReplicas() {
 		status.Controllers = append(status.Controllers, &protocol.ControllerStatus{
 			ControllerId: member.StoreId, Address: member.Address, Leader: member.StoreId == route.LeaderStoreId, Voter: member.IsNewVoter(),
 		})
 	}
-	status.Settings, status.CatalogVersion = s.cluster.Settings, s.catalog.GetVersion()
-	status.ClusterVersion, status.UpgradeBlockers = uint32(s.getClusterVersion()), s.upgrade.listBlockers()
-	status.IsCollectingReports, status.DownNodes = s.isCollectingReports(), s.monitor.getOverview().GetDownNodes()
-	for _, running := range s.listOperators() {
+	status.Settings, status.CatalogVersion = m.state.cluster.Settings, m.state.catalog.GetVersion()
+	status.ClusterVersion, status.UpgradeBlockers = uint32(m.state.getClusterVersion()), m.upgrader.listBlockers()
+	status.IsCollectingReports, status.DownNodes = m.state.stores.isCollectingReports(m.startTime), m.getOverview().GetDownNodes()
+	for _, running := range m.state.listOperators() {
 		record := running.record
 		operatorStatus := &protocol.OperatorStatus{
 			OperatorId: record.OperatorId, Kind: getKindName(record), GroupId: hashvector.GetGroupID(record.Partition.Start), PartitionId: record.Partition.PartitionId,
@@ -95,8 +81,8 @@ func (s *service) newStatus(route *protocol.Route) *protocol.ClusterStatus {
 		operatorStatus.SourceStoreIds, operatorStatus.TargetStoreIds = getMembershipChange(record)
 		status.Operators = append(status.Operators, operatorStatus)
 	}
-	for _, jobID := range slices.Sorted(maps.Keys(s.runningJobs)) {
-		if record := s.runningJobs[jobID].record; record.Done {
+	for _, jobID := range slices.Sorted(maps.Keys(m.state.jobs.running)) {
+		if record := m.state.jobs.running[jobID].record; record.Done {
 			status.Jobs = append(status.Jobs, "purge after "+record.Description)
 		} else {
 			status.Jobs = append(status.Jobs, record.Description)
@@ -106,14 +92,14 @@ func (s *service) newStatus(route *protocol.Route) *protocol.ClusterStatus {
 }
 
 // addStoreStatus adds the stores, and returns them by id. The caller holds mu.
-func (s *service) addStoreStatus(status *protocol.ClusterStatus) map[uint64]*protocol.StoreStatus {
+func (t *storeTable) addStoreStatus(status *protocol.ClusterStatus) map[uint64]*protocol.StoreStatus {
 	now := time.Now()
-	stores := make(map[uint64]*protocol.StoreStatus, len(s.stores))
-	for _, state := range s.listStores() {
+	stores := make(map[uint64]*protocol.StoreStatus, len(t.byID))
+	for _, state := range t.listStores() {
 		record := state.record
 		storeStatus := &protocol.StoreStatus{
 			StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Machine: record.Machine,
-			State: s.getLiveness(state), Statistics: state.statistics,
+			State: t.getLiveness(state), Statistics: state.statistics,
 		}
 		if !state.heartbeatTime.IsZero() {
 			storeStatus.HeartbeatAgeNanoseconds = int64(now.Sub(state.heartbeatTime))
@@ -142,7 +128,7 @@ func (e *directoryEntry) getCurrentLoad(
 }
 
 // addPartitionStatus counts one partition in status and in its stores. The caller holds mu.
-func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
+func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
 	partition, load := entry.route.Partition, entry.getCurrentLoad(stores, now)
 	status.PartitionCount++
 	var voterCount, laggingCount, oldVoterCount, workingOldVoterCount int
@@ -152,7 +138,7 @@ func (s *service) addPartitionStatus(status *protocol.ClusterStatus, stores map[
 		if replica.IsNewVoter() {
 			voterCount++
 		}
-		storeStatus, state := stores[replica.StoreId], s.stores[replica.StoreId]
+		storeStatus, state := stores[replica.StoreId], t.byID[replica.StoreId]
 		if storeStatus == nil {
 			continue
 		}

@@ -11,19 +11,19 @@ import (
 
 // Stores 2 and 4 are a majority of the new voters, but store 2 is the only working old one.
 func TestJointPartitionNeedsAMajorityOfBothHalves(t *testing.T) {
-	s, stores, partition := &service{stores: map[uint64]*storeState{}}, map[uint64]*protocol.StoreStatus{}, &protocol.Descriptor{PartitionId: 3}
+	table, stores, partition := &storeTable{byID: map[uint64]*storeState{}}, map[uint64]*protocol.StoreStatus{}, &protocol.Descriptor{PartitionId: 3}
 	for index, role := range []protocol.ReplicaRole{protocol.ReplicaRole_ROLE_VOTER, protocol.ReplicaRole_ROLE_VOTER, protocol.ReplicaRole_ROLE_DEMOTING, protocol.ReplicaRole_ROLE_INCOMING} {
 		storeID := uint64(index + 1)
 		partition.Replicas = append(partition.Replicas, &protocol.Replica{StoreId: storeID, Role: role})
-		s.stores[storeID], stores[storeID] = &storeState{record: &protocol.StoreRecord{StoreId: storeID}}, &protocol.StoreStatus{State: protocol.StoreState_STORE_UP}
+		table.byID[storeID], stores[storeID] = &storeState{record: &protocol.StoreRecord{StoreId: storeID}}, &protocol.StoreStatus{State: protocol.StoreState_STORE_UP}
 	}
 	countUnavailable := func() int {
 		status := &protocol.ClusterStatus{Settings: &protocol.ClusterSettings{ReplicationFactor: 3}}
-		s.addPartitionStatus(status, stores, &directoryEntry{route: &protocol.Route{Partition: partition, LeaderStoreId: 2}}, time.Now())
+		table.addPartitionStatus(status, stores, &directoryEntry{route: &protocol.Route{Partition: partition, LeaderStoreId: 2}}, time.Now())
 		return len(status.UnavailablePartitions)
 	}
 	stores[3].State = protocol.StoreState_STORE_LOST
 	require.Zero(t, countUnavailable())
-	s.stores[1].recoveringIDs = []uint64{3}
+	table.byID[1].recoveringIDs = []uint64{3}
 	require.Equal(t, 1, countUnavailable())
 }

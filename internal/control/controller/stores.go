@@ -1,10 +1,8 @@
 package controller
 
 import (
-	"context"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"strconv"
 	"time"
@@ -53,14 +51,25 @@ func isLost(record *protocol.StoreRecord) bool {
 	return record.Superseded || record.Forgotten
 }
 
-// getLiveness returns the state of a store, ignoring a drain. The caller holds mu.
-func (s *service) getLiveness(state *storeState) protocol.StoreState {
+// storeTable holds the stores and judges their liveness. The state's mu guards it.
+type storeTable struct {
+	byID         map[uint64]*storeState
+	forgottenIDs []uint64
+	getCluster   func() *protocol.ClusterRecord
+	startTime    time.Time // Of the term.
+	// observingSince is when this service last began to receive heartbeats
+	// without interruption. Earlier silence does not count against a store.
+	observingSince time.Time
+}
+
+// getLiveness returns the state of a store, ignoring a drain.
+func (t *storeTable) getLiveness(state *storeState) protocol.StoreState {
 	switch {
 	case state == nil || isLost(state.record):
 		return protocol.StoreState_STORE_LOST
 	case state.isRunning():
 		return protocol.StoreState_STORE_UP
-	case state.isDead || s.measureSilence(state) > time.Duration(s.cluster.Settings.StoreDeadTimeoutNanoseconds):
+	case state.isDead || t.measureSilence(state) > time.Duration(t.getCluster().Settings.StoreDeadTimeoutNanoseconds):
 		return protocol.StoreState_STORE_DEAD
 	default:
 		return protocol.StoreState_STORE_DOWN
@@ -68,23 +77,23 @@ func (s *service) getLiveness(state *storeState) protocol.StoreState {
 }
 
 // measureSilence returns for how long a store could have sent a heartbeat but has not.
-func (s *service) measureSilence(state *storeState) time.Duration {
-	return min(time.Since(state.heartbeatTime), time.Since(state.registrationTime), time.Since(s.observingSince))
+func (t *storeTable) measureSilence(state *storeState) time.Duration {
+	return min(time.Since(state.heartbeatTime), time.Since(state.registrationTime), time.Since(t.observingSince))
 }
 
-// listStores returns the stores in id order. The caller holds mu.
-func (s *service) listStores() []*storeState {
-	states := make([]*storeState, 0, len(s.stores))
-	for _, storeID := range slices.Sorted(maps.Keys(s.stores)) {
-		states = append(states, s.stores[storeID])
+// listStores returns the stores in id order.
+func (t *storeTable) listStores() []*storeState {
+	states := make([]*storeState, 0, len(t.byID))
+	for _, storeID := range slices.Sorted(maps.Keys(t.byID)) {
+		states = append(states, t.byID[storeID])
 	}
 	return states
 }
 
-// findStore resolves a decimal id or an address. The caller holds mu.
-func (s *service) findStore(name string) (*storeState, error) {
+// findStore resolves a decimal id or an address.
+func (t *storeTable) findStore(name string) (*storeState, error) {
 	var found *storeState
-	for _, state := range s.listStores() {
+	for _, state := range t.listStores() {
 		if name == strconv.FormatUint(state.record.StoreId, 10) || name == state.record.Address && (found == nil || !state.record.Superseded) {
 			found = state
 		}
@@ -95,133 +104,47 @@ func (s *service) findStore(name string) (*storeState, error) {
 	return found, nil
 }
 
-func (u *update) putStore(record *protocol.StoreRecord, outcome string) {
-	s := u.service
-	u.putRecord(newIDKey(storeTag, record.StoreId), record)
-	if outcome != "" {
-		u.addEvent(newStoreEvent(record, outcome))
-	}
-	u.afterCommit(func() {
-		if s.stores[record.StoreId] == nil {
-			s.stores[record.StoreId] = &storeState{registrationTime: time.Now()}
-		}
-		s.stores[record.StoreId].record = record
-		s.updateForgottenStores()
-	})
-}
-
-func newStoreEvent(record *protocol.StoreRecord, outcome string) *protocol.ClusterEvent {
-	return &protocol.ClusterEvent{Kind: "store", Description: fmt.Sprintf("store %d at %s %s", record.StoreId, record.Address, outcome)}
-}
-
-// updateForgottenStores recomputes the list for heartbeat responses. The caller holds mu.
+// updateForgottenStores recomputes the list for heartbeat responses.
 //
 // Invariant: only the operator's forget or remove puts a store on the list. A
 // superseded store may have been started on the wrong directory, and its own disk
 // may hold the only copy of writes that a rolled-back peer has lost.
-func (s *service) updateForgottenStores() {
-	s.forgottenStoreIDs = slices.Clone(s.cluster.RemovedStoreIds)
-	for storeID, state := range s.stores {
+func (t *storeTable) updateForgottenStores() {
+	t.forgottenIDs = slices.Clone(t.getCluster().RemovedStoreIds)
+	for storeID, state := range t.byID {
 		if state.record.Forgotten {
-			s.forgottenStoreIDs = append(s.forgottenStoreIDs, storeID)
+			t.forgottenIDs = append(t.forgottenIDs, storeID)
 		}
 	}
-	slices.Sort(s.forgottenStoreIDs)
-}
-
-func (s *service) registerStore(ctx context.Context, request *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error) {
-	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 {
-		return nil, sqlerror.New(sqlerror.WrongArguments, "register store %q: expected a host:port address and a nonzero nonce", request.Address)
-	}
-	response := &protocol.RegisterStoreResponse{ClusterId: s.clusterID}
-	return response, s.commitUpdate(ctx, func(u *update) error {
-		if err := s.checkNodeVersion("store "+request.Address, request.BinaryVersion); err != nil {
-			return err
-		}
-		response.ClusterVersion = s.catalog.Catalog.ClusterVersion
-		for _, state := range s.stores {
-			if state.record.Nonce == request.Nonce && state.record.Address == request.Address {
-				response.StoreId = state.record.StoreId
-				return nil
-			}
-		}
-		if len(s.stores) >= maxStoreCount {
-			return sqlerror.New(sqlerror.CapacityExceeded, "register store %s: the cluster has %d stores, which is the limit", request.Address, maxStoreCount)
-		}
-		cluster := u.editCluster()
-		response.StoreId = cluster.NextStoreId
-		cluster.NextStoreId++
-		record := &protocol.StoreRecord{StoreId: response.StoreId, Nonce: request.Nonce, Address: request.Address}
-		u.supersedeStoresAt(record)
-		u.putStore(record, "registered")
-		return nil
-	})
-}
-
-// supersedeStoresAt makes the other stores at successor's address lost.
-func (u *update) supersedeStoresAt(successor *protocol.StoreRecord) {
-	for _, state := range u.service.listStores() {
-		if record := state.record; record.Address == successor.Address && record.StoreId != successor.StoreId && !record.Superseded {
-			record = record.CloneVT()
-			record.Superseded = true
-			u.putStore(record, fmt.Sprintf("is lost: store %d has its address", successor.StoreId))
-		}
-	}
-}
-
-func (s *service) changeStore(ctx context.Context, request *protocol.ChangeStoreRequest) (*protocol.ControllerAck, error) {
-	return &protocol.ControllerAck{}, s.commitUpdate(ctx, func(u *update) error {
-		state, err := s.findStore(request.Store)
-		if err != nil {
-			return err
-		}
-		record := state.record.CloneVT()
-		var outcome string
-		switch request.Action {
-		case protocol.StoreAction_STORE_ACTION_DRAIN:
-			record.Draining, outcome, err = true, "is draining", s.checkSpareStores(state)
-		case protocol.StoreAction_STORE_ACTION_UNDRAIN:
-			record.Draining, outcome = false, "accepts replicas again"
-		case protocol.StoreAction_STORE_ACTION_FORGET:
-			record.Forgotten, outcome, err = true, "was declared gone for good", s.checkStoreStopped(state)
-		case protocol.StoreAction_STORE_ACTION_REMOVE:
-			return u.removeStore(state)
-		default:
-			err = sqlerror.New(sqlerror.WrongArguments, "change store %s: unknown action %d", request.Store, request.Action)
-		}
-		if err == nil && !record.EqualVT(state.record) {
-			u.putStore(record, outcome)
-		}
-		return err
-	})
+	slices.Sort(t.forgottenIDs)
 }
 
 // checkSpareStores refuses a drain that could never finish.
-func (s *service) checkSpareStores(drained *storeState) error {
+func (t *storeTable) checkSpareStores(drained *storeState) error {
 	spareCount := 0
-	for _, state := range s.stores {
+	for _, state := range t.byID {
 		if state != drained && !state.record.Draining && !isLost(state.record) {
 			spareCount++
 		}
 	}
-	if factor := int(s.cluster.Settings.ReplicationFactor); spareCount < factor {
+	if factor := int(t.getCluster().Settings.ReplicationFactor); spareCount < factor {
 		return sqlerror.New(sqlerror.WrongArguments, "drain store %d: %d stores would remain, fewer than the replication factor %d; add a store first", drained.record.StoreId, spareCount, factor)
 	}
 	return nil
 }
 
-func (s *service) checkStoreStopped(state *storeState) error {
+func (t *storeTable) checkStoreStopped(state *storeState) error {
 	if state.isRunning() && !isLost(state.record) {
 		return sqlerror.New(sqlerror.WrongArguments, "store %d sent a heartbeat %v ago; stop it first, or drain it", state.record.StoreId, time.Since(state.heartbeatTime).Round(time.Millisecond))
 	}
-	if time.Since(s.startTime) < storeDownTimeout {
+	if time.Since(t.startTime) < storeDownTimeout {
 		return fmt.Errorf("waiting to see whether store %d is running", state.record.StoreId)
 	}
 	return nil
 }
 
-func (s *service) countRunningStores() (count int) {
-	for _, state := range s.stores {
+func (t *storeTable) countRunningStores() (count int) {
+	for _, state := range t.byID {
 		if state.isRunning() {
 			count++
 		}
@@ -229,26 +152,17 @@ func (s *service) countRunningStores() (count int) {
 	return count
 }
 
-func (u *update) removeStore(state *storeState) error {
-	s, storeID := u.service, state.record.StoreId
-	if count := s.directory.replicaCounts[storeID]; count > 0 {
-		return sqlerror.New(sqlerror.WrongArguments, "remove store %d: it still has %d replicas; run \"hotsplit store drain %d\" first", storeID, count, storeID)
+// authorizeStore returns the state of a store that may still report.
+func (t *storeTable) authorizeStore(identity *protocol.StoreIdentity) (*storeState, error) {
+	state := t.byID[identity.StoreId]
+	switch {
+	case state == nil && identity.StoreId >= t.getCluster().NextStoreId:
+		// Only a deposed leader can be unaware of a store.
+		return nil, errNotLeader
+	case state == nil || state.record.Forgotten:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "store %d was removed from the cluster; to add it again, start it with an empty data directory", identity.StoreId)
+	case state.record.Address != identity.Address:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "store %d is registered at %s, not %s; a store keeps its address", identity.StoreId, state.record.Address, identity.Address)
 	}
-	if s.getLiveness(state) == protocol.StoreState_STORE_UP && !state.record.Draining {
-		return sqlerror.New(sqlerror.WrongArguments, "remove store %d: it is running and may receive replicas; run \"hotsplit store drain %d\" first", storeID, storeID)
-	}
-	for _, running := range s.operators {
-		if slices.Contains(running.record.Voters, storeID) || slices.Contains(running.record.Learners, storeID) {
-			return fmt.Errorf("waiting for a move that involves store %d", storeID)
-		}
-	}
-	cluster := u.editCluster()
-	cluster.RemovedStoreIds = append(cluster.RemovedStoreIds[max(0, len(cluster.RemovedStoreIds)-retainedRemovedStoreCount+1):], storeID)
-	u.deleteRecord(newIDKey(storeTag, storeID))
-	u.addEvent(newStoreEvent(state.record, "was removed"))
-	u.afterCommit(func() {
-		delete(s.stores, storeID)
-		s.updateForgottenStores()
-	})
-	return nil
+	return state, nil
 }

@@ -13,7 +13,7 @@ import (
 // Invariant: a partition's grant keeps its voter and its learner until it is deleted. Two grants
 // could form quorums that share no node, or only one with an old disk.
 func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
-	s := u.service
+	s := u.state
 	for _, query := range queries {
 		partition, requested := query.Partition, query.Substitution
 		if partition == nil {
@@ -37,7 +37,7 @@ func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
 
 // deleteEndedSubstitutions deletes the grants that the routes saved with u make unnecessary.
 func (u *update) deleteEndedSubstitutions() {
-	s := u.service
+	s := u.state
 	for _, partitionID := range slices.Sorted(maps.Keys(s.substitutions)) {
 		if s.hasSubstitutionEnded(s.substitutions[partitionID].Partition) {
 			u.deleteRecord(newIDKey(substitutionTag, partitionID))
@@ -48,7 +48,7 @@ func (u *update) deleteEndedSubstitutions() {
 
 // hasSubstitutionEnded reports whether granted was dropped, or is saved as merged away or with other
 // voters. The caller holds mu.
-func (s *service) hasSubstitutionEnded(granted *protocol.Descriptor) bool {
+func (s *clusterState) hasSubstitutionEnded(granted *protocol.Descriptor) bool {
 	owner := s.directory.findOwner(granted.Start)
 	if owner == nil {
 		return !s.acceptDescriptor(granted, nil)

@@ -19,40 +19,40 @@ const (
 // again when it answers. A dead voter would use up the group's tolerance of one more
 // failure, and would block every member that restarts, which waits for its report.
 // Silence is counted in probes, so a pause of this process demotes nobody.
-func (s *service) superviseMembers() {
+func (m *membership) superviseMembers() {
 	silentProbes := map[uint64]int{} // By controller id.
-	for wait.Sleep(s.ctx, memberProbeInterval) == nil {
-		route, _ := s.controller.getLeadership()
+	for wait.Sleep(m.state.ctx, memberProbeInterval) == nil {
+		route, _ := m.state.controller.getLeadership()
 		group, previous := route.GetPartition(), silentProbes
 		silentProbes = map[uint64]int{}
-		for index, probe := range s.controller.probeControllers(s.ctx, listAddresses(group)) {
+		for index, probe := range m.state.controller.probeControllers(m.state.ctx, listAddresses(group)) {
 			if storeID := group.Replicas[index].StoreId; probe.GetIdentity().GetStoreId() != storeID {
 				silentProbes[storeID] = previous[storeID] + 1
 			}
 		}
-		s.monitor.silentProbes.Store(new(silentProbes))
+		m.silentProbes.Store(new(silentProbes))
 		for _, member := range group.GetReplicas() {
-			s.correctRole(group, member, silentProbes)
+			m.correctRole(group, member, silentProbes)
 		}
 	}
 }
 
 // correctRole changes the role of member if that is due and group is still current.
 // A change that fails or is interrupted is taken up again after the next probe.
-func (s *service) correctRole(group *protocol.Descriptor, member *protocol.Replica, silentProbes map[uint64]int) {
-	ctx, cancel := context.WithTimeout(s.ctx, jobWaitTimeout)
+func (m *membership) correctRole(group *protocol.Descriptor, member *protocol.Replica, silentProbes map[uint64]int) {
+	ctx, cancel := context.WithTimeout(m.state.ctx, jobWaitTimeout)
 	defer cancel()
-	if !s.membershipLock.acquire(ctx) {
+	if !m.lock.acquire(ctx) {
 		return
 	}
-	defer s.membershipLock.release()
-	if route, _ := s.controller.getLeadership(); route.GetPartition().GetGeneration() != group.Generation {
+	defer m.lock.release()
+	if route, _ := m.state.controller.getLeadership(); route.GetPartition().GetGeneration() != group.Generation {
 		return
 	}
-	s.mu.Lock()
-	isRemoved := slices.Contains(s.cluster.RemovedControllerIds, member.StoreId)
-	isDead := time.Duration(silentProbes[member.StoreId])*memberProbeInterval > time.Duration(s.cluster.Settings.StoreDeadTimeoutNanoseconds)
-	s.mu.Unlock()
+	m.state.mu.Lock()
+	isRemoved := slices.Contains(m.state.cluster.RemovedControllerIds, member.StoreId)
+	isDead := time.Duration(silentProbes[member.StoreId])*memberProbeInterval > time.Duration(m.state.cluster.Settings.StoreDeadTimeoutNanoseconds)
+	m.state.mu.Unlock()
 	// A successor at the same address removes the member when it joins.
 	isAddressShared := slices.ContainsFunc(group.Replicas, func(other *protocol.Replica) bool { return other != member && other.Address == member.Address })
 	otherVoters := slices.DeleteFunc(group.ListVoterStoreIDs(), func(storeID uint64) bool { return storeID == member.StoreId })
@@ -61,9 +61,9 @@ func (s *service) correctRole(group *protocol.Descriptor, member *protocol.Repli
 	case isRemoved || isAddressShared:
 	case isDead && member.Role != protocol.ReplicaRole_ROLE_LEARNER:
 		if len(runningVoters) >= minVoterCount && 2*len(runningVoters) > len(otherVoters) {
-			_, _ = s.reconfigureGroup(ctx, member.Address, newMember(member, false), "is dead and no longer votes")
+			_, _ = m.reconfigureGroup(ctx, member.Address, newMember(member, false), "is dead and no longer votes")
 		}
 	case silentProbes[member.StoreId] == 0 && member.Role != protocol.ReplicaRole_ROLE_VOTER:
-		_, _ = s.reconfigureGroup(ctx, member.Address, newMember(member, true), "votes again")
+		_, _ = m.reconfigureGroup(ctx, member.Address, newMember(member, true), "votes again")
 	}
 }

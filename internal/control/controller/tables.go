@@ -15,7 +15,7 @@ import (
 const maxInitialPartitionCount = 65536
 
 // findTable returns the current definition of a table. The caller holds mu.
-func (s *service) findTable(tableID uint32) (*protocol.Table, error) {
+func (s *clusterState) findTable(tableID uint32) (*protocol.Table, error) {
 	schema := s.catalog.GetTableByID(tableID)
 	if schema == nil {
 		return nil, sqlerror.New(sqlerror.UnknownTable, "Table with id %d doesn't exist; it was dropped or truncated", tableID)
@@ -25,7 +25,7 @@ func (s *service) findTable(tableID uint32) (*protocol.Table, error) {
 
 // claimTableName checks that table's name is free and spells its database as
 // the catalog does.
-func (s *service) claimTableName(table *protocol.Table) error {
+func (s *clusterState) claimTableName(table *protocol.Table) error {
 	database := s.catalog.GetDatabase(table.Database)
 	if database == nil {
 		return sqlerror.New(sqlerror.UnknownDatabase, "Unknown database '%s'", table.Database)
@@ -38,7 +38,7 @@ func (s *service) claimTableName(table *protocol.Table) error {
 }
 
 func (u *update) createTable(record *protocol.JobRecord, request *protocol.CreateTable) error {
-	s, table := u.service, request.Table
+	s, table := u.state, request.Table
 	if table == nil {
 		return sqlerror.New(sqlerror.WrongArguments, "create table: expected a table definition")
 	}
@@ -75,7 +75,7 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 
 // editGroupOf returns the update's copy of the group that table joins.
 func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol.TableGroup, error) {
-	s := u.service
+	s := u.state
 	if groupName == "" {
 		name := fmt.Sprintf("tg%d", u.editCluster().NextGroupId)
 		for s.catalog.GetGroup(name) != nil {
@@ -113,8 +113,8 @@ func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) err
 
 // placeGroup adds the initial partitions of a group to the directory.
 func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) error {
-	s := u.service
-	if s.isAwaitingFirstReports() {
+	s := u.state
+	if s.stores.isAwaitingFirstReports() {
 		return errBusy
 	}
 	view := &placement.Cluster{}
@@ -151,7 +151,7 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	for index, initial := range placed {
 		partition := &protocol.Descriptor{PartitionId: firstID + uint64(index), Generation: 1, Start: initial.Start, End: initial.End, Layout: group.Layout, NextReplicaId: 1}
 		for _, storeID := range initial.StoreIDs {
-			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: s.stores[storeID].record.Address})
+			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: s.stores.byID[storeID].record.Address})
 			partition.NextReplicaId++
 		}
 		routes[index] = &protocol.Route{Partition: partition, LeaderStoreId: initial.StoreIDs[0]}
@@ -166,7 +166,7 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 }
 
 func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
-	table, err := u.service.findTable(tableID)
+	table, err := u.state.findTable(tableID)
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
 // removeTable removes a table from the catalog, and with the last table of an
 // implicit group also the group, unless keepGroup is set.
 func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, keepGroup bool) {
-	s, definition := u.service, u.editCatalog()
+	s, definition := u.state, u.editCatalog()
 	definition.Tables = slices.DeleteFunc(definition.Tables, func(other *protocol.Table) bool { return other.Id == table.Id })
 	u.deleteRecord(newIDKey(autoIncrementTag, uint64(table.Id)))
 	u.afterCommit(func() { delete(s.autoIncrements, table.Id) })
@@ -193,7 +193,7 @@ func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, 
 	// The table's purge takes over those of its dropped indexes.
 	purged := table.CloneVT()
 	purged.Indexes = slices.DeleteFunc(purged.Indexes, func(index *protocol.Index) bool { return index.Global != nil })
-	for _, other := range s.runningJobs {
+	for _, other := range s.jobs.running {
 		for _, purge := range other.record.Purges {
 			if purge.Table.Id == table.Id && purge.IndexId != 0 {
 				purged.Indexes = append(purged.Indexes, &protocol.Index{Id: purge.IndexId})
@@ -204,7 +204,7 @@ func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, 
 }
 
 func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error {
-	table, err := u.service.findIdleTable(tableID)
+	table, err := u.state.findIdleTable(tableID)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 
 // update is one atomic change to the controller's records.
 type update struct {
-	service *service
+	state   *clusterState
 	cluster *protocol.ClusterRecord // Nil if unchanged.
 	catalog *protocol.Catalog       // Nil if unchanged.
 	events  []*protocol.ClusterEvent
@@ -42,7 +42,7 @@ type recordWrite struct {
 // Invariant: persisted state in memory equals what partition 1 holds. Updates
 // run one at a time, and a write that fails, or whose outcome is unknown, ends
 // the service, so that the next one loads the truth.
-func (s *service) commitUpdate(ctx context.Context, build func(u *update) error) error {
+func (s *clusterState) commitUpdate(ctx context.Context, build func(u *update) error) error {
 	if !s.updateLock.acquire(ctx) {
 		return errNotLeader
 	}
@@ -50,7 +50,7 @@ func (s *service) commitUpdate(ctx context.Context, build func(u *update) error)
 	if s.ctx.Err() != nil {
 		return errNotLeader
 	}
-	u := &update{service: s}
+	u := &update{state: s}
 	s.mu.Lock()
 	err := build(u)
 	s.mu.Unlock()
@@ -96,7 +96,7 @@ func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
 		return nil, sqlerror.New(sqlerror.CapacityExceeded, "the catalog would have %d bytes, above the limit of %d; not applied", size, maxCatalogBytes)
 	}
 	u.putRecord(newKey(catalogTag), u.catalog)
-	snapshot, err := catalog.NewSnapshot(u.catalog, u.service.catalog)
+	snapshot, err := catalog.NewSnapshot(u.catalog, u.state.catalog)
 	if err != nil {
 		return nil, sqlerror.From(err)
 	}
@@ -106,7 +106,7 @@ func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
 // editCluster returns the update's copy of the cluster record.
 func (u *update) editCluster() *protocol.ClusterRecord {
 	if u.cluster == nil {
-		u.cluster = u.service.cluster.CloneVT()
+		u.cluster = u.state.cluster.CloneVT()
 	}
 	return u.cluster
 }
@@ -114,7 +114,7 @@ func (u *update) editCluster() *protocol.ClusterRecord {
 // editCatalog returns the update's copy of the catalog, with the next version.
 func (u *update) editCatalog() *protocol.Catalog {
 	if u.catalog == nil {
-		u.catalog = u.service.catalog.Catalog.CloneVT()
+		u.catalog = u.state.catalog.Catalog.CloneVT()
 		u.catalog.Version++
 	}
 	return u.catalog
@@ -156,7 +156,7 @@ func (u *update) allocatePartitionIDs(count int) uint64 {
 // flushChanges persists, in batches, what need not be durable at once: changed
 // routes, which heartbeats would report again, and the ends of operators, which
 // a new leader would observe again.
-func (s *service) flushChanges() {
+func (s *clusterState) flushChanges() {
 	for wait.Sleep(s.ctx, minFlushInterval) == nil && s.flushRequests.wait(s.ctx, maxFlushInterval) {
 		err := s.commitUpdate(s.ctx, func(u *update) error {
 			for start, route := range s.directory.takeUnsavedRoutes(maxFlushedRoutes) {
@@ -188,7 +188,7 @@ func (u *update) deleteEndedOperators() {
 		return
 	}
 	u.deletesEndedOperators = true
-	s := u.service
+	s := u.state
 	endedCount := len(s.endedOperators)
 	for _, operatorID := range s.endedOperators {
 		u.deleteRecord(newIDKey(operatorTag, operatorID))

@@ -15,24 +15,27 @@ import (
 // it covers a watch that times out at a deposed leader and one that is held here.
 const routerAbsenceTimeout = 15 * time.Second
 
-// upgradeState is what the leader knows about the nodes that hold the cluster version back.
-type upgradeState struct {
-	mu            sync.Mutex
-	oldRouterTime time.Time // When a router of an older release last asked for the catalog.
+// upgrader raises the cluster version, and knows which nodes hold it back.
+type upgrader struct {
+	state   *clusterState
+	members *membership
+
+	mu            sync.Mutex // Guards the fields below.
+	oldRouterTime time.Time  // When a router of an older release last asked for the catalog.
 	blockers      []string
 }
 
-func (u *upgradeState) listBlockers() []string {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.blockers
+func (g *upgrader) listBlockers() []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.blockers
 }
 
 // getClusterVersion returns the committed cluster version. It needs no lock.
-func (s *service) getClusterVersion() clusterversion.Version { return s.rows.GetClusterVersion() }
+func (s *clusterState) getClusterVersion() clusterversion.Version { return s.rows.GetClusterVersion() }
 
 // checkNodeVersion refuses a node whose binary is too old for the cluster.
-func (s *service) checkNodeVersion(node string, versionField uint32) error {
+func (s *clusterState) checkNodeVersion(node string, versionField uint32) error {
 	if version := clusterversion.Decode(versionField); version < s.getClusterVersion() {
 		return sqlerror.New(sqlerror.WrongArguments,
 			"%s supports cluster version %d, and the cluster has version %d; upgrade its hotsplit binary",
@@ -42,21 +45,21 @@ func (s *service) checkNodeVersion(node string, versionField uint32) error {
 }
 
 // checkRouterVersion is checkNodeVersion for the readers of the catalog, which have no records.
-func (s *service) checkRouterVersion(versionField uint32) error {
+func (g *upgrader) checkRouterVersion(versionField uint32) error {
 	if clusterversion.Decode(versionField) < clusterversion.Latest {
-		s.upgrade.mu.Lock()
-		s.upgrade.oldRouterTime = time.Now()
-		s.upgrade.mu.Unlock()
+		g.mu.Lock()
+		g.oldRouterTime = time.Now()
+		g.mu.Unlock()
 	}
-	return s.checkNodeVersion("this process", versionField)
+	return g.state.checkNodeVersion("this process", versionField)
 }
 
 // runUpgrade raises the cluster version to that of this binary once every node supports it.
-func (s *service) runUpgrade() {
-	for s.getClusterVersion() < clusterversion.Latest && wait.Sleep(s.ctx, memberProbeInterval) == nil {
-		if s.membershipLock.acquire(s.ctx) { // No controller joins between the probes and the update.
-			s.tryUpgrade()
-			s.membershipLock.release()
+func (g *upgrader) runUpgrade() {
+	for g.state.getClusterVersion() < clusterversion.Latest && wait.Sleep(g.state.ctx, memberProbeInterval) == nil {
+		if g.members.lock.acquire(g.state.ctx) { // No controller joins between the probes and the update.
+			g.tryUpgrade()
+			g.members.lock.release()
 		}
 	}
 }
@@ -64,21 +67,21 @@ func (s *service) runUpgrade() {
 // Invariant: no binary below the cluster version applies a log entry. A node reports the
 // format version of its data directory, which older binaries refuse to open, and the
 // update that raises the version sees every registered store.
-func (s *service) tryUpgrade() {
-	blockers := s.listOldControllers()
+func (g *upgrader) tryUpgrade() {
+	blockers := g.listOldControllers()
 	// A failed commit ends the service, and the next one tries again.
-	_ = s.commitUpdate(s.ctx, func(u *update) error {
-		for _, state := range s.listStores() {
+	_ = g.state.commitUpdate(g.state.ctx, func(u *update) error {
+		for _, state := range g.state.stores.listStores() {
 			if !isLost(state.record) && state.version < clusterversion.Latest {
 				blockers = append(blockers, fmt.Sprintf("store %d at %s", state.record.StoreId, state.record.Address))
 			}
 		}
-		s.upgrade.mu.Lock()
-		defer s.upgrade.mu.Unlock()
-		if time.Since(s.upgrade.oldRouterTime) < routerAbsenceTimeout {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if time.Since(g.oldRouterTime) < routerAbsenceTimeout {
 			blockers = append(blockers, "a router")
 		}
-		if s.upgrade.blockers = blockers; len(blockers) == 0 && time.Since(s.observingSince) > routerAbsenceTimeout {
+		if g.blockers = blockers; len(blockers) == 0 && time.Since(g.state.stores.observingSince) > routerAbsenceTimeout {
 			u.editCatalog().ClusterVersion = uint32(clusterversion.Latest)
 			description := fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)
 			u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: description})
@@ -88,9 +91,9 @@ func (s *service) tryUpgrade() {
 }
 
 // listOldControllers names the members that do not answer with the latest version.
-func (s *service) listOldControllers() (names []string) {
-	addresses := s.listControllerAddresses()
-	for index, probe := range s.controller.probeControllers(s.ctx, addresses) {
+func (g *upgrader) listOldControllers() (names []string) {
+	addresses := g.state.listControllerAddresses()
+	for index, probe := range g.state.controller.probeControllers(g.state.ctx, addresses) {
 		if clusterversion.Decode(probe.GetIdentity().GetFormatVersion()) < clusterversion.Latest {
 			names = append(names, "controller "+addresses[index])
 		}

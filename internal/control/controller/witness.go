@@ -10,7 +10,7 @@ import (
 )
 
 // getWitnesses tells restarted replicas what the directory holds for their partitions.
-func (s *service) getWitnesses(
+func (s *clusterState) getWitnesses(
 	ctx context.Context, request *protocol.WitnessRequest,
 ) (*protocol.WitnessResponse, error) {
 	if err := s.checkClusterID(&protocol.StoreIdentity{ClusterId: request.ClusterId}); err != nil {
@@ -64,7 +64,7 @@ func (d *directory) getWitness(partition *protocol.Descriptor, storeID uint64) *
 // a later descriptor. A store lets a sole voter promote only at the generation of the request.
 // Otherwise that voter could return with an old disk, find nobody to ask, and lead beside
 // the real group.
-func (s *service) saveSoleVoterRoute(ctx context.Context, partition *protocol.Descriptor) error {
+func (s *clusterState) saveSoleVoterRoute(ctx context.Context, partition *protocol.Descriptor) error {
 	if !partition.CanHaveSoleVoter() {
 		return nil
 	}
