@@ -102,7 +102,7 @@ func (s *Store) createReplica(ctx context.Context, create *protocol.CreateReplic
 		if s.replicas.get(partition.PartitionId) != nil {
 			return nil
 		}
-		if err := s.checkSpan(partition, initialIndex); err != nil {
+		if err := s.installer.checkSpan(partition, initialIndex); err != nil {
 			return fmt.Errorf("create partition %d: %w", partition.PartitionId, err)
 		}
 		batch := s.db.NewBatch()

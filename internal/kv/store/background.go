@@ -35,7 +35,7 @@ const (
 )
 
 // burstSizer chooses the duration of a store's bursts. It is safe for concurrent use.
-// Its times count from Store.start.
+// Its times count from lifecycle.start.
 type burstSizer struct {
 	overloadedUntil, latestDuration atomic.Int64
 }
@@ -60,22 +60,22 @@ func (z *burstSizer) recordWait(now, waitDuration time.Duration) time.Duration {
 
 // burst paces one goroutine's background work.
 type burst struct {
-	store    *Store
-	end      time.Duration // Since Store.start.
+	engine   *engine
+	end      time.Duration // Since lifecycle.start.
 	keyCount int
 }
 
-func (s *Store) newBurst() burst {
-	now := time.Since(s.start)
-	return burst{store: s, end: now + s.bursts.getFirstDuration(now)}
+func (e *engine) newBurst() burst {
+	now := time.Since(e.start)
+	return burst{engine: e, end: now + e.bursts.getFirstDuration(now)}
 }
 
 // yieldIfDue lets requests run once the burst is over.
 func (b *burst) yieldIfDue() {
-	if start := time.Since(b.store.start); start > b.end {
-		b.store.config.Yield()
-		now := time.Since(b.store.start)
-		b.end = now + b.store.bursts.recordWait(now, now-start)
+	if start := time.Since(b.engine.start); start > b.end {
+		b.engine.config.Yield()
+		now := time.Since(b.engine.start)
+		b.end = now + b.engine.bursts.recordWait(now, now-start)
 	}
 }
 

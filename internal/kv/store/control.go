@@ -105,7 +105,7 @@ func (r *replica) executeControl(entry *multiraft.Entry, control *protocol.Contr
 		return nil
 	case *protocol.ControlCommand_Membership:
 		if command.Membership.FindReplica(r.replicaID) == nil {
-			r.store.learnDescriptor(r.id, command.Membership, false)
+			r.store.destroyer.learnDescriptor(r.id, command.Membership, false)
 			return errRemoved
 		}
 		return r.applyMembership(entry, command.Membership)

@@ -21,44 +21,44 @@ func IsMarkedCorrupt(fileSystem vfs.FS, directory string) bool {
 	return err == nil
 }
 
-func (s *Store) isSoleVoter(partition *protocol.Descriptor) bool {
-	return partition.FindSoleVoter(nil).GetStoreId() == s.config.Identity.StoreId
+func (f *raftFiles) isSoleVoter(partition *protocol.Descriptor) bool {
+	return partition.FindSoleVoter(nil).GetStoreId() == f.engine.config.Identity.StoreId
 }
 
 // openLog opens the Raft log, and replaces a corrupt one if peers can restore its entries.
-func (s *Store) openLog() (err error) {
-	fileSystem, directory := s.config.FS, s.config.Directory
+func (f *raftFiles) openLog() (err error) {
+	fileSystem, directory := f.engine.config.FS, f.engine.config.Directory
 	options := raftlog.Options{
-		FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: s.config.LogSegmentBytes,
-		OnSync: s.marker.SetRecordNumber,
+		FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: f.engine.config.LogSegmentBytes,
+		OnSync: f.marker.SetRecordNumber,
 	}
 	if names, _ := fileSystem.List(options.Directory); len(names) == 0 {
-		if err := s.checkNoSoleVoter(errors.New("the Raft log is missing")); err != nil {
+		if err := f.checkNoSoleVoter(errors.New("the Raft log is missing")); err != nil {
 			return err
 		}
 	}
-	if s.log, err = raftlog.Open(options); !errors.Is(err, raftlog.ErrCorrupt) {
+	if f.log, err = raftlog.Open(options); !errors.Is(err, raftlog.ErrCorrupt) {
 		return err
 	}
-	if err := s.checkNoSoleVoter(err); err != nil {
+	if err := f.checkNoSoleVoter(err); err != nil {
 		return err
 	}
 	// Without its log the store is equivalent to a rolled-back disk.
-	s.logger.Error("the Raft log is corrupt; replicas catch up from their peers", "error", err)
+	f.engine.logger.Error("the Raft log is corrupt; replicas catch up from their peers", "error", err)
 	if err = quarantine(fileSystem, directory, logDirectoryName); err == nil {
-		s.log, err = raftlog.Open(options)
+		f.log, err = raftlog.Open(options)
 	}
 	return err
 }
 
 // checkNoSoleVoter fails if damage to the whole log affects a partition that has no other voter.
-func (s *Store) checkNoSoleVoter(damage error) error {
-	return s.visitRecords(func(partitionID uint64, kind byte) error {
+func (f *raftFiles) checkNoSoleVoter(damage error) error {
+	return f.engine.visitRecords(func(partitionID uint64, kind byte) error {
 		if kind != kindState {
 			return nil
 		}
 		var state protocol.ReplicaState
-		if _, err := getRecord(s.db, partitionID, kind, &state); err != nil || !s.isSoleVoter(state.Partition) {
+		if _, err := getRecord(f.engine.db, partitionID, kind, &state); err != nil || !f.isSoleVoter(state.Partition) {
 			return err
 		}
 		return fmt.Errorf("%w; partition %d has no other voter: %w", damage, partitionID, ErrSoleCopyDamaged)
@@ -67,10 +67,10 @@ func (s *Store) checkNoSoleVoter(damage error) error {
 
 // checkSoleCopy fails if the log of a sole voter does not continue its tables. A sole voter
 // receives no snapshot and applies only synced entries, so no crash can cause that.
-func (s *Store) checkSoleCopy(partition *protocol.Descriptor, applied *protocol.AppliedState) error {
-	stored, exists := s.log.GetState(partition.PartitionId)
+func (f *raftFiles) checkSoleCopy(partition *protocol.Descriptor, applied *protocol.AppliedState) error {
+	stored, exists := f.log.GetState(partition.PartitionId)
 	isNew := !exists && applied.Index == initialIndex
-	if !s.isSoleVoter(partition) || isNew || (stored.BaseIndex <= applied.Index && applied.Index <= stored.LastIndex) {
+	if !f.isSoleVoter(partition) || isNew || (stored.BaseIndex <= applied.Index && applied.Index <= stored.LastIndex) {
 		return nil
 	}
 	return fmt.Errorf(

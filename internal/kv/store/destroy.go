@@ -22,8 +22,9 @@ const (
 	releaseDelay = 5 * time.Second
 )
 
-// destroyer queues the replicas that newer descriptors have made obsolete.
+// destroyer deletes the replicas that newer descriptors have made obsolete.
 type destroyer struct {
+	store  *Store
 	wakeup chan struct{}
 	// spanAwaited is notified when a snapshot waits for the span of an obsolete replica.
 	spanAwaited chan struct{}
@@ -37,7 +38,8 @@ type destroyRequest struct {
 	isForSnapshot bool
 }
 
-func (d *destroyer) initialize() {
+func (d *destroyer) initialize(s *Store) {
+	d.store = s
 	d.wakeup, d.spanAwaited, d.requests = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64]destroyRequest{}
 }
 
@@ -55,10 +57,9 @@ func (r *replica) isObsolete(newer *protocol.Descriptor) bool {
 
 // learnDescriptor destroys the replica of partitionID, and cancels a snapshot for
 // it, if newer makes them obsolete. It does not block.
-func (s *Store) learnDescriptor(partitionID uint64, newer *protocol.Descriptor, isForSnapshot bool) {
-	s.pulls.cancelIfRemoved(newer, s.config.Identity.StoreId)
-	if r := s.replicas.get(partitionID); r != nil && r.isObsolete(newer) {
-		d := &s.destroyer
+func (d *destroyer) learnDescriptor(partitionID uint64, newer *protocol.Descriptor, isForSnapshot bool) {
+	d.store.pulls.cancelIfRemoved(newer, d.store.config.Identity.StoreId)
+	if r := d.store.replicas.get(partitionID); r != nil && r.isObsolete(newer) {
 		d.mu.Lock()
 		d.requests[partitionID] = destroyRequest{newer, isForSnapshot || d.requests[partitionID].isForSnapshot}
 		d.mu.Unlock()
@@ -67,35 +68,34 @@ func (s *Store) learnDescriptor(partitionID uint64, newer *protocol.Descriptor, 
 }
 
 // dropGroups destroys all replicas of dropped table groups.
-func (s *Store) dropGroups(groupIDs []uint32) {
-	for _, r := range s.replicas.list() {
+func (d *destroyer) dropGroups(groupIDs []uint32) {
+	for _, r := range d.store.replicas.list() {
 		if slices.Contains(groupIDs, hashvector.GetGroupID(r.start)) {
-			s.learnDescriptor(r.id, &protocol.Descriptor{PartitionId: r.id, Generation: math.MaxUint64}, false)
+			d.learnDescriptor(r.id, &protocol.Descriptor{PartitionId: r.id, Generation: math.MaxUint64}, false)
 		}
 	}
 }
 
-func (s *Store) runDestroyer() {
-	d := &s.destroyer
+func (d *destroyer) run() {
 	var destroyed []*replica
 	var releaseTimeout <-chan time.Time
 	for {
 		var err error
 		select {
-		case <-s.ctx.Done():
+		case <-d.store.ctx.Done():
 			return
 		case <-d.wakeup:
-			if destroyed, err = s.destroyObsolete(destroyed); len(destroyed) > 0 && releaseTimeout == nil {
+			if destroyed, err = d.destroyObsolete(destroyed); len(destroyed) > 0 && releaseTimeout == nil {
 				releaseTimeout = time.After(releaseDelay)
 			}
 		case <-d.spanAwaited:
 			releaseTimeout = time.After(0)
 		case <-releaseTimeout:
-			err = s.releaseSpans(destroyed)
+			err = d.releaseSpans(destroyed)
 			destroyed, releaseTimeout = nil, nil
 		}
 		if err != nil {
-			s.fail(err)
+			d.store.fail(err)
 			return
 		}
 	}
@@ -104,17 +104,16 @@ func (s *Store) runDestroyer() {
 // destroyObsolete deletes the replicas that the queued requests make obsolete, and
 // appends them to destroyed. Each keeps its span reserved until releaseSpans, so that
 // no new replica's rows can be deleted.
-func (s *Store) destroyObsolete(destroyed []*replica) ([]*replica, error) {
-	d := &s.destroyer
+func (d *destroyer) destroyObsolete(destroyed []*replica) ([]*replica, error) {
 	d.mu.Lock()
 	requests := d.requests
 	d.requests = map[uint64]destroyRequest{}
 	d.mu.Unlock()
-	err := s.node.RunOnApplier(func() error {
-		batch := s.db.NewBatch()
+	err := d.store.node.RunOnApplier(func() error {
+		batch := d.store.db.NewBatch()
 		defer batch.Close()
 		for _, partitionID := range slices.Sorted(maps.Keys(requests)) {
-			r, request := s.replicas.get(partitionID), requests[partitionID]
+			r, request := d.store.replicas.get(partitionID), requests[partitionID]
 			if r != nil && !r.isDestroyed && r.isObsolete(request.newer) {
 				if r.isStillNeeded(request) {
 					continue
@@ -128,9 +127,9 @@ func (s *Store) destroyObsolete(destroyed []*replica) ([]*replica, error) {
 		}
 		return batch.Commit(pebble.NoSync)
 	})
-	if err == nil && len(requests) > 0 && wait.Sleep(s.ctx, destroyRetryInterval) == nil {
+	if err == nil && len(requests) > 0 && wait.Sleep(d.store.ctx, destroyRetryInterval) == nil {
 		for _, partitionID := range slices.Sorted(maps.Keys(requests)) {
-			s.learnDescriptor(partitionID, requests[partitionID].newer, requests[partitionID].isForSnapshot)
+			d.learnDescriptor(partitionID, requests[partitionID].newer, requests[partitionID].isForSnapshot)
 		}
 	}
 	return destroyed, err
@@ -138,23 +137,23 @@ func (s *Store) destroyObsolete(destroyed []*replica) ([]*replica, error) {
 
 // releaseSpans makes the deletion of destroyed replicas durable and frees their disk
 // space. Maintenance then drops their logs.
-func (s *Store) releaseSpans(destroyed []*replica) error {
+func (d *destroyer) releaseSpans(destroyed []*replica) error {
 	if len(destroyed) == 0 {
 		return nil
 	}
-	if err := s.flush(s.ctx); err != nil {
+	if err := d.store.flush(d.store.ctx); err != nil {
 		return err
 	}
 	for _, r := range destroyed {
-		s.logger.Debug("excising the rows of a destroyed replica", "partition", r.id)
-		if err := s.db.Excise(s.ctx, getRowSpan(r.getPartition())); err != nil {
+		d.store.logger.Debug("excising the rows of a destroyed replica", "partition", r.id)
+		if err := d.store.db.Excise(d.store.ctx, getRowSpan(r.getPartition())); err != nil {
 			return err
 		}
 	}
-	defer wait.Notify(s.maintenanceWakeup)
-	return s.node.RunOnApplier(func() error {
+	defer wait.Notify(d.store.maintenanceWakeup)
+	return d.store.node.RunOnApplier(func() error {
 		for _, r := range destroyed {
-			s.replicas.remove(r)
+			d.store.replicas.remove(r)
 		}
 		return nil
 	})
@@ -182,7 +181,7 @@ func (r *replica) putDeletion(batch *pebble.Batch, newer *protocol.Descriptor) e
 	// The span of a merged partition may have been split by entries that are not in its log. But a
 	// replica that is not frozen has missed an entry before the merge, so those splits are later still.
 	if newer.PartitionId == r.id || r.state.Load().FrozenFor == 0 {
-		r.store.recordMissedParent(r)
+		r.store.installer.recordMissedParent(r)
 	}
 	r.store.replicas.addDeparted(newer)
 	err := putTombstone(batch, r.id, newer)
@@ -200,11 +199,11 @@ func putTombstone(batch *pebble.Batch, partitionID uint64, newer *protocol.Descr
 		putRecord(batch, getRecordKey(partitionID, kindTombstone), newer))
 }
 
-func (s *Store) getTombstone(partitionID uint64) *protocol.Descriptor {
+func (e *engine) getTombstone(partitionID uint64) *protocol.Descriptor {
 	tombstone := &protocol.Descriptor{}
-	exists, err := getRecord(s.db, partitionID, kindTombstone, tombstone)
+	exists, err := getRecord(e.db, partitionID, kindTombstone, tombstone)
 	if err != nil {
-		s.fail(err)
+		e.fail(err)
 	}
 	if !exists {
 		return nil

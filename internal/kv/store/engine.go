@@ -133,15 +133,6 @@ func (r *layoutRegistry) getLayout(groupID uint32) *protocol.KeyLayout {
 	return layout
 }
 
-// markIfCorrupt makes the next start discard the store if err reports corrupt tables.
-func (s *Store) markIfCorrupt(err error) {
-	if pebble.IsCorruptionError(err) {
-		if err := writeFile(s.config.FS, s.config.Directory, corruptionFileName, []byte(err.Error()+"\n")); err != nil {
-			s.logger.Error("cannot record the corruption", "error", err)
-		}
-	}
-}
-
 type pebbleLogger struct{ store *Store }
 
 func (pebbleLogger) Infof(string, ...any) {}
@@ -160,6 +151,16 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	select {}
 }
 
+// engine is the store's Pebble database. It shares flushes between callers, and paces scans.
+type engine struct {
+	*lifecycle
+	db      *pebble.DB
+	flusher flusher
+	bursts  burstSizer
+}
+
+func (e *engine) initialize(l *lifecycle) { e.lifecycle, e.flusher.wakeup = l, make(chan struct{}, 1) }
+
 // flusher lets concurrent callers share one memtable flush.
 type flusher struct {
 	wakeup chan struct{}
@@ -168,8 +169,8 @@ type flusher struct {
 }
 
 // flush waits until everything committed to Pebble before the call is on disk.
-func (s *Store) flush(ctx context.Context) error {
-	f := &s.flusher
+func (e *engine) flush(ctx context.Context) error {
+	f := &e.flusher
 	f.mu.Lock()
 	if f.next == nil {
 		f.next = make(chan struct{})
@@ -179,17 +180,17 @@ func (s *Store) flush(ctx context.Context) error {
 	wait.Notify(f.wakeup)
 	select {
 	case <-done:
-		return s.ctx.Err()
+		return e.ctx.Err()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (s *Store) runFlusher() {
-	f := &s.flusher
+func (e *engine) runFlusher() {
+	f := &e.flusher
 	for {
 		select {
-		case <-s.ctx.Done():
+		case <-e.ctx.Done():
 			return
 		case <-f.wakeup:
 		}
@@ -200,13 +201,13 @@ func (s *Store) runFlusher() {
 		if done == nil {
 			continue
 		}
-		flushed, err := s.db.AsyncFlush()
+		flushed, err := e.db.AsyncFlush()
 		if err != nil {
-			s.fail(err)
+			e.fail(err)
 			return
 		}
 		select {
-		case <-s.ctx.Done():
+		case <-e.ctx.Done():
 			return
 		case <-flushed:
 			close(done)
@@ -216,8 +217,8 @@ func (s *Store) runFlusher() {
 
 // scanSpan calls visit for each key of reader in span until it returns false. Unless
 // reader is a snapshot, later keys may be read from a later state.
-func (s *Store) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
-	burst := s.newBurst()
+func (e *engine) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
+	burst := e.newBurst()
 	for start, isComplete := span.Start, false; !isComplete; {
 		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: span.End})
 		if err != nil {
@@ -239,4 +240,16 @@ func (s *Store) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.
 		}
 	}
 	return nil
+}
+
+// findFirstKey returns the first key in span, or nil.
+func (e *engine) findFirstKey(span pebble.KeyRange) (key []byte, err error) {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return nil, err
+	}
+	if iterator.First() {
+		key = bytes.Clone(iterator.Key())
+	}
+	return key, errors.Join(iterator.Error(), iterator.Close())
 }

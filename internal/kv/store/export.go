@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -20,7 +21,10 @@ const exportIdleTimeout = time.Minute
 // exports holds the rows that the store has pinned for backups. Pins are not
 // persisted: a backup falls back on the other replicas after a restart.
 type exports struct {
-	pause writePause
+	engine   *engine
+	replicas *replicaSet
+	node     *multiraft.Node
+	pause    writePause
 
 	mu   sync.Mutex
 	pins map[uint64]*pin // By backup id. Guarded by mu.
@@ -87,11 +91,11 @@ func (e *exports) closePins(isSelected func(backupID uint64, p *pin) bool) {
 	}
 }
 
-func (s *Store) serveExport(_ context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
+func (e *exports) serveExport(_ context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
 	if request.IsFinished {
-		s.exports.closePins(func(id uint64, _ *pin) bool { return id == request.BackupId })
+		e.closePins(func(id uint64, _ *pin) bool { return id == request.BackupId })
 	}
-	if found := s.exports.acquirePin(request.BackupId); found != nil {
+	if found := e.acquirePin(request.BackupId); found != nil {
 		defer found.release()
 		if plan, isPinned := found.plans[request.PartitionId]; isPinned {
 			return plan.ReadPage(found.snapshot, request)
@@ -99,7 +103,7 @@ func (s *Store) serveExport(_ context.Context, request *protocol.ExportRequest) 
 	}
 	if request.PartitionId != 0 {
 		return nil, fmt.Errorf("store %d has no snapshot of partition %d for backup %d",
-			s.config.Identity.StoreId, request.PartitionId, request.BackupId)
+			e.engine.config.Identity.StoreId, request.PartitionId, request.BackupId)
 	}
 	return &protocol.ExportResponse{}, nil
 }

@@ -211,11 +211,11 @@ func FuzzSnapshotRequest(fuzzer *testing.F) {
 			return
 		}
 		target := startFuzzTarget(t)
-		header, err := target.openSnapshot(&protocol.SnapshotRequest{PartitionId: 1, ReplicaId: 1})
+		header, err := target.sources.openSnapshot(&protocol.SnapshotRequest{PartitionId: 1, ReplicaId: 1})
 		require.NoError(t, err)
 		request.ClusterId = fuzzClusterID
 		for _, request.SessionId = range []uint64{request.SessionId, header.SessionId, header.SessionId} {
-			_, err := target.serveSnapshot(t.Context(), request)
+			_, err := target.sources.serveSnapshot(t.Context(), request)
 			require.NoError(t, err)
 		}
 	})

@@ -135,13 +135,13 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	}
 	for _, newer := range response.NewerDescriptors {
 		newer = newer.CloneVT()
-		h.learnDescriptor(newer.PartitionId, newer, false)
+		h.destroyer.learnDescriptor(newer.PartitionId, newer, false)
 		for _, r := range h.replicas.listOverlapping(newer) {
-			h.learnDescriptor(r.id, newer, false)
+			h.destroyer.learnDescriptor(r.id, newer, false)
 		}
 	}
 	if len(response.DroppedGroupIds) > 0 {
-		h.dropGroups(response.DroppedGroupIds)
+		h.destroyer.dropGroups(response.DroppedGroupIds)
 	}
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
 	h.valueSurveys.minBytes.Store(response.LargeValueBytes)

@@ -70,11 +70,11 @@ func getRecord(reader pebble.Reader, partitionID uint64, kind byte, message inte
 }
 
 // visitRecords calls visit for each record of the store, until it fails.
-func (s *Store) visitRecords(visit func(partitionID uint64, kind byte) error) error {
+func (e *engine) visitRecords(visit func(partitionID uint64, kind byte) error) error {
 	prefix := getRecordPrefix()
 	var visitErr error
 	span := pebble.KeyRange{Start: prefix, End: hashvector.GetPrefixEnd(prefix)}
-	scanErr := s.scanSpan(s.ctx, s.db, span, func(key, _ []byte) bool {
+	scanErr := e.scanSpan(e.ctx, e.db, span, func(key, _ []byte) bool {
 		visitErr = visit(binary.BigEndian.Uint64(key[len(prefix):]), key[len(key)-1])
 		return visitErr == nil
 	})

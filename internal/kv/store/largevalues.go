@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -55,6 +54,8 @@ func (v *valueSurvey) getValues() []*protocol.LargeValue {
 
 // valueSurveys holds a store's latest surveys. It is safe for concurrent use.
 type valueSurveys struct {
+	engine   *engine
+	replicas *replicaSet
 	// minBytes is the size from which the controller asks for a value, or zero for none.
 	minBytes      atomic.Uint64
 	byPartitionID atomic.Pointer[map[uint64]*valueSurvey] // Replaced, never modified.
@@ -70,53 +71,53 @@ func (v *valueSurveys) find(partition *protocol.Descriptor) *valueSurvey {
 	return nil
 }
 
-// runValueSurveys keeps the survey of each leader that may hold a large value up to date.
-func (s *Store) runValueSurveys() {
+// run keeps the survey of each leader that may hold a large value up to date.
+func (v *valueSurveys) run() {
 	offset := 0
-	for wait.Sleep(s.ctx, surveyInterval) == nil {
-		minBytes, surveys := s.valueSurveys.minBytes.Load(), map[uint64]*valueSurvey{}
+	for wait.Sleep(v.engine.ctx, surveyInterval) == nil {
+		minBytes, surveys := v.minBytes.Load(), map[uint64]*valueSurvey{}
 		var leaders []*replica
-		for _, r := range s.replicas.list() {
+		for _, r := range v.replicas.list() {
 			partition := r.getPartition()
 			if minBytes == 0 || uint64(max(0, r.sizeBytes.Load())) < minBytes || partition.Layout.GetColumnCount() < 2 {
 				continue
 			}
-			if surveys[r.id] = s.valueSurveys.find(partition); r.group.GetStatus().Leading {
+			if surveys[r.id] = v.find(partition); r.group.GetStatus().Leading {
 				leaders = append(leaders, r)
 			}
 		}
 		for range min(len(leaders), maxSurveyCount) {
 			offset++
 			r := leaders[offset%len(leaders)]
-			if survey, err := s.surveyValues(r.getPartition(), uint64(max(1, r.sizeBytes.Load())), minBytes); err == nil {
+			if survey, err := v.surveyValues(r.getPartition(), uint64(max(1, r.sizeBytes.Load())), minBytes); err == nil {
 				surveys[r.id] = survey
-			} else if s.ctx.Err() == nil {
-				s.logger.Warn("cannot measure the large values", "partition", r.id, "error", err)
+			} else if v.engine.ctx.Err() == nil {
+				v.engine.logger.Warn("cannot measure the large values", "partition", r.id, "error", err)
 			}
 		}
-		s.valueSurveys.byPartitionID.Store(&surveys)
+		v.byPartitionID.Store(&surveys)
 	}
 }
 
 // surveyValues returns the previous survey if the partition has changed little since.
-func (s *Store) surveyValues(partition *protocol.Descriptor, sizeBytes, minBytes uint64) (*valueSurvey, error) {
-	diskBytes, err := s.db.EstimateDiskUsage(partition.Start, partition.End)
+func (v *valueSurveys) surveyValues(partition *protocol.Descriptor, sizeBytes, minBytes uint64) (*valueSurvey, error) {
+	diskBytes, err := v.engine.db.EstimateDiskUsage(partition.Start, partition.End)
 	survey := &valueSurvey{end: partition.End, minBytes: minBytes, sizeBytes: sizeBytes, diskBytes: diskBytes}
-	if previous := s.valueSurveys.find(partition); err != nil || survey.isSimilarTo(previous) {
+	if previous := v.find(partition); err != nil || survey.isSimilarTo(previous) {
 		return previous, err
 	}
 	var sizes []valueSize
 	// An estimate counts whole blocks, which is too coarse for a small partition.
 	if sizeBytes <= maxImmediateRecountBytes {
-		sizes, err = s.scanValueSizes(partition)
+		sizes, err = v.scanValueSizes(partition)
 	} else {
-		sizes, err = s.estimateValueSizes(partition, survey)
+		sizes, err = v.estimateValueSizes(partition, survey)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, size := range selectLargest(sizes, minBytes) {
-		key, err := s.findFirstKey(getHashSpan(partition, size.hash, 0))
+		key, err := v.engine.findFirstKey(getHashSpan(partition, size.hash, 0))
 		if err != nil {
 			return nil, err
 		}
@@ -138,8 +139,8 @@ func selectLargest(sizes []valueSize, minBytes uint64) []valueSize {
 	return sizes[:min(len(sizes), maxLargeValueCount)]
 }
 
-func (s *Store) scanValueSizes(partition *protocol.Descriptor) (sizes []valueSize, err error) {
-	err = s.scanSpan(s.ctx, s.db, getRowSpan(partition), func(key, value []byte) bool {
+func (v *valueSurveys) scanValueSizes(partition *protocol.Descriptor) (sizes []valueSize, err error) {
+	err = v.engine.scanSpan(v.engine.ctx, v.engine.db, getRowSpan(partition), func(key, value []byte) bool {
 		if len(key) >= valuePrefixLength {
 			hash := binary.BigEndian.Uint64(key[hashvector.GroupPrefixLength:])
 			if len(sizes) == 0 || sizes[len(sizes)-1].hash != hash {
@@ -155,9 +156,9 @@ func (s *Store) scanValueSizes(partition *protocol.Descriptor) (sizes []valueSiz
 // estimateValueSizes bisects the first hash, and follows only the halves that hold
 // survey.minBytes. It reads the indexes of table files and no row. Rows in the memtable
 // are assumed to be distributed like those in the files.
-func (s *Store) estimateValueSizes(partition *protocol.Descriptor, survey *valueSurvey) ([]valueSize, error) {
+func (v *valueSurveys) estimateValueSizes(partition *protocol.Descriptor, survey *valueSurvey) ([]valueSize, error) {
 	expansion := float64(survey.sizeBytes) / float64(max(1, survey.diskBytes))
-	ranges, burst := []valueSize{{}}, s.newBurst()
+	ranges, burst := []valueSize{{}}, v.engine.newBurst()
 	for freeBitCount := 63; freeBitCount >= 0; freeBitCount-- {
 		var halves []valueSize
 		for _, parent := range ranges {
@@ -167,7 +168,7 @@ func (s *Store) estimateValueSizes(partition *protocol.Descriptor, survey *value
 					continue
 				}
 				burst.countSeek()
-				diskBytes, err := s.db.EstimateDiskUsage(span.Start, span.End)
+				diskBytes, err := v.engine.db.EstimateDiskUsage(span.Start, span.End)
 				if err != nil {
 					return nil, err
 				}
@@ -189,16 +190,4 @@ func getHashSpan(partition *protocol.Descriptor, hash uint64, freeBitCount int) 
 		Start: slices.MaxFunc([][]byte{start, partition.Start}, bytes.Compare),
 		End:   slices.MinFunc([][]byte{end, partition.End}, bytes.Compare),
 	}
-}
-
-// findFirstKey returns the first key in span, or nil.
-func (s *Store) findFirstKey(span pebble.KeyRange) (key []byte, err error) {
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if err != nil {
-		return nil, err
-	}
-	if iterator.First() {
-		key = bytes.Clone(iterator.Key())
-	}
-	return key, errors.Join(iterator.Error(), iterator.Close())
 }

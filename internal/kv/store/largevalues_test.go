@@ -21,7 +21,7 @@ func TestSurveyFindsLargeValues(t *testing.T) {
 			db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 			require.NoError(t, err)
 			defer func() { require.NoError(t, db.Close()) }()
-			s := &Store{db: db, ctx: t.Context(), config: Config{Yield: func() {}}}
+			surveys := &valueSurveys{engine: &engine{db: db, lifecycle: newLifecycle(Config{Yield: func() {}})}}
 			start, end := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
 			source := rand.NewChaCha8([32]byte{})
 			addValue := func(hash uint64, rowCount int) (sizeBytes uint64) {
@@ -42,7 +42,7 @@ func TestSurveyFindsLargeValues(t *testing.T) {
 			require.NoError(t, db.Flush())
 
 			partition := &protocol.Descriptor{Start: start, End: end, Layout: hashvector.NewLayout(2)}
-			survey, err := s.surveyValues(partition, uint64(8000*rowBytes), uint64(500*rowBytes))
+			survey, err := surveys.surveyValues(partition, uint64(8000*rowBytes), uint64(500*rowBytes))
 			require.NoError(t, err)
 			require.Len(t, survey.values, len(expected))
 			for index, value := range survey.values {

@@ -8,36 +8,43 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 )
 
-// openMarker sets s.marker. A store without a usable file is as safe as one on another machine.
-func (s *Store) openMarker() {
-	s.marker = restartmarker.NewVolatile()
-	if s.config.MarkerLocation.FS == nil {
+// raftFiles is the Raft log, with the marker that proves it current.
+type raftFiles struct {
+	engine *engine
+	log    *raftlog.Log
+	marker *restartmarker.Marker
+}
+
+// openMarker sets f.marker. A store without a usable file is as safe as one on another machine.
+func (f *raftFiles) openMarker() {
+	f.marker = restartmarker.NewVolatile()
+	if f.engine.config.MarkerLocation.FS == nil {
 		return
 	}
-	if marker, err := restartmarker.Open(s.config.MarkerLocation, s.config.Identity); err != nil {
-		s.logger.Warn("cannot open the restart marker; replicas wait for all their peers after a restart", "error", err)
+	if marker, err := restartmarker.Open(f.engine.config.MarkerLocation, f.engine.config.Identity); err != nil {
+		f.engine.logger.Warn("cannot open the restart marker; replicas wait for all their peers after a restart", "error", err)
 	} else {
-		s.marker = marker
+		f.marker = marker
 	}
 }
 
 // beginIncarnation compares the log with the marker, and records this start in both.
-func (s *Store) beginIncarnation() error {
+func (f *raftFiles) beginIncarnation() error {
 	found := restartmarker.LogPosition{
-		Incarnation: s.log.GetIncarnation(), RecordNumber: s.log.GetRecoveredRecordNumber(),
+		Incarnation: f.log.GetIncarnation(), RecordNumber: f.log.GetRecoveredRecordNumber(),
 	}
 	started := restartmarker.LogPosition{Incarnation: rand.Uint64() | 1, RecordNumber: found.RecordNumber}
-	if err := s.log.SaveIncarnation(started.Incarnation); errors.Is(err, raftlog.ErrDiskFull) {
+	if err := f.log.SaveIncarnation(started.Incarnation); errors.Is(err, raftlog.ErrDiskFull) {
 		started.Incarnation = 0 // The store must start to free space. The next start proves nothing.
 	} else if err != nil {
 		return err
 	}
-	isCurrent := s.marker.Begin(found, started)
-	if !isCurrent && s.marker.HasLostRecords() {
-		s.logger.Warn("the Raft log lacks synced records, so a replica without another voter does not serve; to accept "+
-			"the loss, stop the process and delete the marker", "marker", s.marker.GetPath())
+	isCurrent := f.marker.Begin(found, started)
+	if !isCurrent && f.marker.HasLostRecords() {
+		f.engine.logger.Warn("the Raft log lacks synced records, so a replica without another voter does not serve; to accept "+
+			"the loss, stop the process and delete the marker", "marker", f.marker.GetPath())
 	} else if found.RecordNumber > 0 {
-		s.logger.Info("compared the disk with the restart marker", "current", isCurrent)
+		f.engine.logger.Info("compared the disk with the restart marker", "current", isCurrent)
 	}
 	return nil
 }

@@ -22,12 +22,12 @@ const (
 )
 
 // servePin runs one of the steps that package backup describes.
-func (s *Store) servePin(ctx context.Context, request *protocol.PinRequest) (*protocol.PinResponse, error) {
-	response, pause := &protocol.PinResponse{}, &s.exports.pause
+func (e *exports) servePin(ctx context.Context, request *protocol.PinRequest) (*protocol.PinResponse, error) {
+	response, pause := &protocol.PinResponse{}, &e.pause
 	maxPause := min(time.Duration(request.MaxPauseNanoseconds), protocol.MaxBackupPause)
 	ctx, cancel := context.WithTimeout(ctx, maxPause/pinStepDivisor)
 	defer cancel()
-	switch storeID := s.config.Identity.StoreId; {
+	switch storeID := e.engine.config.Identity.StoreId; {
 	case request.StoreId != storeID || request.BackupId == 0:
 		return nil, fmt.Errorf(
 			"store %d received a step of backup %d for store %d",
@@ -42,30 +42,30 @@ func (s *Store) servePin(ctx context.Context, request *protocol.PinRequest) (*pr
 		for pause.proposedCount.Load() > 0 && wait.Sleep(ctx, pinPollInterval) == nil {
 			continue
 		}
-		s.spawn(func() { s.releaseEntriesWhilePaused(request.BackupId) })
+		e.engine.spawn(func() { e.releaseEntriesWhilePaused(request.BackupId) })
 	case request.Step == protocol.PinRequest_PIN:
-		for behind := slices.Clone(s.replicas.list()); ; {
+		for behind := slices.Clone(e.replicas.list()); ; {
 			if behind = slices.DeleteFunc(
 				behind,
 				(*replica).isSettled,
 			); len(behind) == 0 ||
 				wait.Sleep(ctx, pinPollInterval) != nil {
-				return response, s.node.RunOnApplier(func() error { return s.pinReplicas(request.BackupId) })
+				return response, e.node.RunOnApplier(func() error { return e.pinReplicas(request.BackupId) })
 			}
 		}
 	case request.Step == protocol.PinRequest_RESUME:
 		pause.end(request.BackupId)
 	case request.Step == protocol.PinRequest_VERIFY, request.Step == protocol.PinRequest_DESCRIBE:
-		return s.reportPin(request)
+		return e.reportPin(request)
 	}
 	return response, nil
 }
 
 // releaseEntriesWhilePaused saves the followers the wait for the next heartbeat before they can pin.
-func (s *Store) releaseEntriesWhilePaused(backupID uint64) {
-	for s.exports.pause.backupID.Load() == backupID && s.ctx.Err() == nil {
-		s.node.ReleaseAppliedEntries()
-		_ = wait.Sleep(s.ctx, entryReleaseInterval)
+func (e *exports) releaseEntriesWhilePaused(backupID uint64) {
+	for e.pause.backupID.Load() == backupID && e.engine.ctx.Err() == nil {
+		e.node.ReleaseAppliedEntries()
+		_ = wait.Sleep(e.engine.ctx, entryReleaseInterval)
 	}
 }
 
@@ -82,8 +82,8 @@ func (r *replica) isSettled() bool {
 }
 
 // pinReplicas runs on the applier.
-func (s *Store) pinReplicas(backupID uint64) error {
-	replicas, isIncomplete := s.replicas.list(), s.node.ListIncompleteLogs()
+func (e *exports) pinReplicas(backupID uint64) error {
+	replicas, isIncomplete := e.replicas.list(), e.node.ListIncompleteLogs()
 	added := &pin{plans: make(map[uint64]statemachine.ExportPlan, len(replicas))}
 	// Any other span may be under an excise that has begun, and Pebble panics if a new snapshot covers that.
 	var spans []pebble.KeyRange
@@ -102,13 +102,13 @@ func (s *Store) pinReplicas(backupID uint64) error {
 			HasAppliedLog: r.hasAppliedLog() && !isIncomplete[r.id], Transactions: r.machine.DescribeTransactions(),
 		})
 	}
-	added.snapshot = s.db.NewEventuallyFileOnlySnapshot(spans)
-	s.exports.addPin(backupID, added)
+	added.snapshot = e.engine.db.NewEventuallyFileOnlySnapshot(spans)
+	e.addPin(backupID, added)
 	return nil
 }
 
-func (s *Store) reportPin(request *protocol.PinRequest) (*protocol.PinResponse, error) {
-	pinned := s.exports.acquirePin(request.BackupId)
+func (e *exports) reportPin(request *protocol.PinRequest) (*protocol.PinResponse, error) {
+	pinned := e.acquirePin(request.BackupId)
 	if pinned == nil {
 		return nil, fmt.Errorf("store %d has no snapshot for backup %d", request.StoreId, request.BackupId)
 	}
@@ -122,13 +122,13 @@ func (s *Store) reportPin(request *protocol.PinRequest) (*protocol.PinResponse, 
 		return !isPaused
 	}
 	for _, state := range pinned.replicas {
-		r := s.replicas.get(state.Partition.PartitionId)
+		r := e.replicas.get(state.Partition.PartitionId)
 		if r == nil || slices.ContainsFunc(r.getPartition().Replicas, isUnpaused) &&
 			(!r.hasAppliedLog() || r.appliedIndex.Load() != state.AppliedIndex) {
 			response.UnverifiedPartitionIds = append(response.UnverifiedPartitionIds, state.Partition.PartitionId)
 		}
 	}
-	if s.exports.pause.backupID.Load() != request.BackupId {
+	if e.pause.backupID.Load() != request.BackupId {
 		return nil, fmt.Errorf(
 			"store %d resumed its writes after %v",
 			request.StoreId,

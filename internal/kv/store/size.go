@@ -23,10 +23,10 @@ const (
 )
 
 // apportionSize divides totalBytes among pieces in proportion to their files.
-func (s *Store) apportionSize(totalBytes int64, pieces []*protocol.Descriptor) ([]int64, error) {
+func (e *engine) apportionSize(totalBytes int64, pieces []*protocol.Descriptor) ([]int64, error) {
 	weights, totalWeight := make([]float64, len(pieces)), 0.0
 	for index, piece := range pieces {
-		diskBytes, err := s.db.EstimateDiskUsage(piece.Start, piece.End)
+		diskBytes, err := e.db.EstimateDiskUsage(piece.Start, piece.End)
 		if err != nil {
 			return nil, err
 		}

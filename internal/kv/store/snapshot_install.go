@@ -16,35 +16,42 @@ const (
 	// spanTimeout is how long a snapshot waits for obsolete replicas to be destroyed.
 	spanTimeout    = time.Second
 	spanPollPeriod = 20 * time.Millisecond
-	// maxMissedParents bounds Store.missedParents. The children of an evicted one recover.
+	// maxMissedParents bounds snapshotInstaller.missedParents. The children of an evicted one recover.
 	maxMissedParents = 1024
 )
 
 // errSpanBusy reports a span that obsolete replicas are about to release.
 var errSpanBusy = errors.New("an obsolete replica still holds the span")
 
+// snapshotInstaller frees the span of a copied snapshot, and makes a replica of it.
+type snapshotInstaller struct {
+	store *Store
+	// missedParents is owned by the applier; see isChildOfMissedSplit.
+	missedParents []*protocol.Descriptor
+}
+
 // checkSpan returns an error unless a snapshot of partition at index may replace
 // what the store has. It runs on the applier.
 //
 // Invariant: local replicas never overlap. A child's snapshot therefore waits
 // until the local parent has applied the split, been replaced, or been destroyed.
-func (s *Store) checkSpan(partition *protocol.Descriptor, index uint64) error {
+func (i *snapshotInstaller) checkSpan(partition *protocol.Descriptor, index uint64) error {
 	// The descriptor that ended the last replica may be the one that adds the next.
-	if tombstone := s.getTombstone(partition.PartitionId); tombstone.GetGeneration() > partition.Generation {
+	if tombstone := i.store.getTombstone(partition.PartitionId); tombstone.GetGeneration() > partition.Generation {
 		return fmt.Errorf("the replica was removed at generation %d", tombstone.GetGeneration())
 	}
-	for _, reserved := range s.replicas.listReserved() {
+	for _, reserved := range i.store.replicas.listReserved() {
 		if reserved.Overlaps(partition) {
 			return errSpanBusy
 		}
 	}
-	others := s.replicas.listOverlapping(partition)
-	if r := s.replicas.get(partition.PartitionId); r != nil {
+	others := i.store.replicas.listOverlapping(partition)
+	if r := i.store.replicas.get(partition.PartitionId); r != nil {
 		applied := r.appliedIndex.Load()
 		switch {
 		case r.isDestroyed || r.isObsolete(partition):
 			others = append(others, r)
-		case applied >= index && !r.stopped.Load(), r.replicaID != partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId(), r.group.HasUnappliedEntries(applied):
+		case applied >= index && !r.stopped.Load(), r.replicaID != partition.FindReplicaOnStore(i.store.config.Identity.StoreId).GetReplicaId(), r.group.HasUnappliedEntries(applied):
 			return fmt.Errorf("the replica has applied index %d", applied)
 		}
 	}
@@ -56,18 +63,18 @@ func (s *Store) checkSpan(partition *protocol.Descriptor, index uint64) error {
 		err = errSpanBusy
 	}
 	for _, other := range others {
-		s.learnDescriptor(other.id, partition, true)
-		wait.Notify(s.destroyer.spanAwaited)
+		i.store.destroyer.learnDescriptor(other.id, partition, true)
+		wait.Notify(i.store.destroyer.spanAwaited)
 	}
 	return err
 }
 
 // waitForSpan waits until checkSpan accepts, and then runs onFree, if set, in the
 // same turn of the applier.
-func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor, index uint64, onFree func()) error {
+func (i *snapshotInstaller) waitForSpan(ctx context.Context, partition *protocol.Descriptor, index uint64, onFree func()) error {
 	for start := time.Now(); ; {
-		err := s.node.RunOnApplier(func() error {
-			err := s.checkSpan(partition, index)
+		err := i.store.node.RunOnApplier(func() error {
+			err := i.checkSpan(partition, index)
 			if err == nil && onFree != nil {
 				onFree()
 			}
@@ -81,9 +88,9 @@ func (s *Store) waitForSpan(ctx context.Context, partition *protocol.Descriptor,
 
 // recordMissedParent adds a stopped replica to missedParents, unless a split that it
 // has not applied may precede this process's start. It runs on the applier.
-func (s *Store) recordMissedParent(r *replica) {
+func (i *snapshotInstaller) recordMissedParent(r *replica) {
 	if !r.group.MustChildRecover(r.appliedIndex.Load() + 1) {
-		s.missedParents = append(s.missedParents[max(0, len(s.missedParents)+1-maxMissedParents):], r.getPartition())
+		i.missedParents = append(i.missedParents[max(0, len(i.missedParents)+1-maxMissedParents):], r.getPartition())
 	}
 }
 
@@ -93,33 +100,33 @@ func (s *Store) recordMissedParent(r *replica) {
 // Invariant: each of missedParents had applied everything committed before the
 // start. A partition keeps its start key for life, so a newer one that starts
 // inside such a parent was split off afterwards.
-func (s *Store) isChildOfMissedSplit(partition *protocol.Descriptor) bool {
-	if partition.FindReplicaOnStore(s.config.Identity.StoreId).GetRole() == protocol.ReplicaRole_ROLE_LEARNER {
+func (i *snapshotInstaller) isChildOfMissedSplit(partition *protocol.Descriptor) bool {
+	if partition.FindReplicaOnStore(i.store.config.Identity.StoreId).GetRole() == protocol.ReplicaRole_ROLE_LEARNER {
 		return false // Its recovery blocks no quorum, and the probes tell the leader that the copy has ended.
 	}
-	return slices.ContainsFunc(s.missedParents, func(parent *protocol.Descriptor) bool {
+	return slices.ContainsFunc(i.missedParents, func(parent *protocol.Descriptor) bool {
 		return partition.Generation > parent.Generation && parent.ContainsKey(partition.Start) && !bytes.Equal(parent.Start, partition.Start)
 	})
 }
 
 // installSnapshot atomically replaces the partition's replica with the spooled one.
-func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaState, applied *protocol.AppliedState, spool *spool) error {
+func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol.ReplicaState, applied *protocol.AppliedState, spool *spool) error {
 	partition := state.Partition
 	if err := spool.finish(state, applied); err != nil {
 		return err
 	}
 	// The old replica may be wider, if it missed a split. Its other rows go too.
 	replaced, isReplacement := partition.CloneVT(), false
-	err := s.waitForSpan(ctx, partition, applied.Index, func() {
-		if old := s.replicas.get(partition.PartitionId); old != nil {
+	err := i.waitForSpan(ctx, partition, applied.Index, func() {
+		if old := i.store.replicas.get(partition.PartitionId); old != nil {
 			isReplacement = true
 			old.stop()
 			if end := old.getPartition().End; bytes.Compare(end, replaced.End) > 0 {
 				replaced.End = end
-				s.recordMissedParent(old)
+				i.recordMissedParent(old)
 			}
 		}
-		s.replicas.setReserved(partition.PartitionId, replaced)
+		i.store.replicas.setReserved(partition.PartitionId, replaced)
 	})
 	if err != nil {
 		return err
@@ -128,20 +135,20 @@ func (s *Store) installSnapshot(ctx context.Context, state *protocol.ReplicaStat
 	// its span must be durable before it. A destroyed replica holds its span until
 	// they are. A replaced one needs a flush, which also keeps the ingest from
 	// overlapping the memtable and so from stalling all writes.
-	if err = s.node.SyncLog(); err == nil && isReplacement {
-		err = s.flush(s.ctx)
+	if err = i.store.node.SyncLog(); err == nil && isReplacement {
+		err = i.store.flush(i.store.ctx)
 	}
 	if err == nil {
-		_, err = s.db.IngestAndExcise(s.ctx, spool.paths, nil, nil, getRowSpan(replaced))
+		_, err = i.store.db.IngestAndExcise(i.store.ctx, spool.paths, nil, nil, getRowSpan(replaced))
 	}
 	if err == nil {
-		err = s.node.RunOnApplier(func() error {
-			defer s.replicas.setReserved(partition.PartitionId, nil)
-			return s.loadReplica(partition.PartitionId)
+		err = i.store.node.RunOnApplier(func() error {
+			defer i.store.replicas.setReserved(partition.PartitionId, nil)
+			return i.store.loadReplica(partition.PartitionId)
 		})
 	}
 	if err != nil {
-		s.fail(fmt.Errorf("install snapshot of partition %d: %w", partition.PartitionId, err))
+		i.store.fail(fmt.Errorf("install snapshot of partition %d: %w", partition.PartitionId, err))
 	}
 	return err
 }

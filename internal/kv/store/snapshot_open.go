@@ -103,7 +103,7 @@ func (p *snapshotPull) openSnapshot(ctx context.Context, source *protocol.Replic
 		return nil, errSourceCopying
 	case header.Failure != nil:
 		return nil, errors.New(header.Failure.Message)
-	case !s.isPulledBy(header.State.GetPartition(), notice) || header.Applied.GetTerm() == 0 || header.Applied.Index == 0:
+	case !s.pulls.isPulledBy(header.State.GetPartition(), notice) || header.Applied.GetTerm() == 0 || header.Applied.Index == 0:
 		return nil, fmt.Errorf("store %d sent the invalid snapshot header %v, %v", source.StoreId, header.State, header.Applied)
 	}
 	// The state outlives the response, whose buffer it would keep in memory.

@@ -42,6 +42,7 @@ const (
 // snapshotPulls holds the snapshots that this store is copying. The receiver
 // drives a copy, so it can choose a follower as source, set the pace, and resume.
 type snapshotPulls struct {
+	store        *Store
 	pool         *transport.Pool
 	routineSlots *semaphore.Weighted
 	urgentSlots  *semaphore.Weighted
@@ -58,7 +59,7 @@ type snapshotPull struct {
 	// a hot split inherit the learners of a routine move, whose pulls are already queued.
 	routineCtx context.Context
 	endRoutine context.CancelFunc
-	// notice is the member's latest request, received at noticeTime since Store.start.
+	// notice is the member's latest request, received at noticeTime since lifecycle.start.
 	notice      atomic.Pointer[protocol.RaftNotice]
 	noticeTime  atomic.Int64
 	copiedBytes atomic.Uint64
@@ -66,8 +67,9 @@ type snapshotPull struct {
 	relay       atomic.Pointer[relay] // Set once other learners can copy from this pull.
 }
 
-func (p *snapshotPulls) initialize(config Config) {
-	p.pool = transport.NewPool(config.Network)
+func (p *snapshotPulls) initialize(s *Store) {
+	config := &s.config
+	p.store, p.pool = s, transport.NewPool(config.Network)
 	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
 	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), maxChunkGrowth*config.SnapshotChunkBytes)
 	p.active = map[uint64]*snapshotPull{}
@@ -91,34 +93,33 @@ func (p *snapshotPulls) cancelIfRemoved(newer *protocol.Descriptor, storeID uint
 }
 
 // pullSnapshot implements multiraft.Host.PullSnapshot.
-func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
-	if !s.isPulledBy(notice.Partition, notice) {
+func (p *snapshotPulls) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
+	if !p.isPulledBy(notice.Partition, notice) {
 		return 0, 0
 	}
-	pulls := &s.pulls
-	pulls.mu.Lock()
-	defer pulls.mu.Unlock()
-	pull := pulls.active[notice.PartitionId]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pull := p.active[notice.PartitionId]
 	isNew := pull == nil
 	if isNew {
-		pull = &snapshotPull{store: s}
+		pull = &snapshotPull{store: p.store}
 	} else if pull.notice.Load().To != notice.To {
 		return 0, 0
 	}
 	pull.notice.Store(notice)
-	pull.noticeTime.Store(int64(time.Since(s.start)))
-	if isNew && len(pulls.active) < maxWaitingPulls && !s.diskFull.Load() {
-		ctx, cancel := context.WithCancelCause(s.ctx)
-		pull.cancel, pulls.active[notice.PartitionId] = cancel, pull
+	pull.noticeTime.Store(int64(time.Since(p.store.start)))
+	if isNew && len(p.active) < maxWaitingPulls && !p.store.diskFull.Load() {
+		ctx, cancel := context.WithCancelCause(p.store.ctx)
+		pull.cancel, p.active[notice.PartitionId] = cancel, pull
 		pull.routineCtx, pull.endRoutine = context.WithCancel(ctx)
-		s.spawn(func() {
+		p.store.spawn(func() {
 			if err := pull.run(ctx); err != nil {
-				s.logger.Debug("snapshot not installed", "partition", notice.PartitionId, "error", err)
+				p.store.logger.Debug("snapshot not installed", "partition", notice.PartitionId, "error", err)
 			}
 			cancel(nil)
-			pulls.mu.Lock()
-			defer pulls.mu.Unlock()
-			delete(pulls.active, notice.PartitionId)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			delete(p.active, notice.PartitionId)
 		})
 	}
 	if notice.Urgent && pull.endRoutine != nil {
@@ -128,14 +129,14 @@ func (s *Store) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalByt
 }
 
 // isPulledBy reports whether partition is valid and has the replica that notice addresses.
-func (s *Store) isPulledBy(partition *protocol.Descriptor, notice *protocol.RaftNotice) bool {
-	return s.validateDescriptor(partition) == nil && partition.PartitionId == notice.PartitionId && bytes.Equal(partition.Start, notice.Partition.Start) &&
-		partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId == notice.To
+func (p *snapshotPulls) isPulledBy(partition *protocol.Descriptor, notice *protocol.RaftNotice) bool {
+	return p.store.validateDescriptor(partition) == nil && partition.PartitionId == notice.PartitionId && bytes.Equal(partition.Start, notice.Partition.Start) &&
+		partition.FindReplicaOnStore(p.store.config.Identity.StoreId).ReplicaId == notice.To
 }
 
 func (p *snapshotPull) run(ctx context.Context) error {
 	s, notice := p.store, p.notice.Load()
-	if err := s.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
+	if err := s.installer.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
 		return err
 	}
 	// A copy from another learner holds no slot, or two stores could wait for each other's queued
@@ -174,7 +175,7 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	}
 	copyDuration := time.Since(start)
 	applied := &protocol.AppliedState{ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes, ChangeIndex: header.Applied.ChangeIndex}
-	if err := s.installSnapshot(ctx, header.State, applied, spool); err != nil {
+	if err := s.installer.installSnapshot(ctx, header.State, applied, spool); err != nil {
 		return err
 	}
 	s.metrics.snapshotCount.Add(1)

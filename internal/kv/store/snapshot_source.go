@@ -23,6 +23,8 @@ const (
 
 // snapshotSources holds the snapshots that other stores are copying from this one.
 type snapshotSources struct {
+	store *Store
+
 	mu       sync.Mutex
 	sessions map[uint64]*snapshotSession
 }
@@ -52,8 +54,8 @@ var snapshotReplies = sync.Pool{New: func() any { return &snapshotReply{} }}
 // Recycle implements transport.Recycler.
 func (r *snapshotReply) Recycle() { snapshotReplies.Put(r) }
 
-func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotRequest) (*snapshotReply, error) {
-	if request.ClusterId != s.config.Identity.ClusterId {
+func (s *snapshotSources) serveSnapshot(ctx context.Context, request *protocol.SnapshotRequest) (*snapshotReply, error) {
+	if request.ClusterId != s.store.config.Identity.ClusterId {
 		return nil, errors.New("the snapshot request is for another cluster")
 	}
 	reply := snapshotReplies.Get().(*snapshotReply)
@@ -66,7 +68,7 @@ func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotReq
 	}
 	if err != nil {
 		reply.SnapshotResponse = &protocol.SnapshotResponse{Failure: newUnavailableFailure(err)}
-		if request.SessionId == 0 && s.pulls.find(request.PartitionId) != nil {
+		if request.SessionId == 0 && s.store.pulls.find(request.PartitionId) != nil {
 			reply.Failure.Code = protocol.FailureCode_OVERLOADED
 		}
 	}
@@ -74,39 +76,38 @@ func (s *Store) serveSnapshot(ctx context.Context, request *protocol.SnapshotReq
 }
 
 // openReader prefers the files of a copy in progress to the store's replica.
-func (s *Store) openReader(request *protocol.SnapshotRequest) (snapshotReader, *protocol.SnapshotResponse, error) {
-	if pull := s.pulls.find(request.PartitionId); pull != nil && request.AcceptsFiles {
+func (s *snapshotSources) openReader(request *protocol.SnapshotRequest) (snapshotReader, *protocol.SnapshotResponse, error) {
+	if pull := s.store.pulls.find(request.PartitionId); pull != nil && request.AcceptsFiles {
 		if relay := pull.relay.Load(); relay != nil && relay.addReference() {
 			return relay, &protocol.SnapshotResponse{State: relay.state, Applied: relay.applied}, nil
 		}
 	}
-	r := s.replicas.get(request.PartitionId)
+	r := s.store.replicas.get(request.PartitionId)
 	if r == nil {
-		storeID := s.config.Identity.StoreId
+		storeID := s.store.config.Identity.StoreId
 		return nil, nil, fmt.Errorf("store %d has no replica of partition %d", storeID, request.PartitionId)
 	}
 	opened, err := r.openView()
-	return viewReader{s, opened}, &protocol.SnapshotResponse{State: opened.state, Applied: opened.applied}, err
+	return viewReader{s.store, opened}, &protocol.SnapshotResponse{State: opened.state, Applied: opened.applied}, err
 }
 
-func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
+func (s *snapshotSources) openSnapshot(request *protocol.SnapshotRequest) (*protocol.SnapshotResponse, error) {
 	reader, header, err := s.openReader(request)
 	if err != nil {
 		return nil, err
 	}
-	sources := &s.sources
 	header.SessionId = rand.Uint64() | 1
-	sources.mu.Lock()
+	s.mu.Lock()
 	switch {
 	case header.Applied.Index < request.MinIndex || header.State.Partition.FindReplica(request.ReplicaId) == nil:
 		err = fmt.Errorf("partition %d at index %d is too old for replica %d",
 			request.PartitionId, header.Applied.Index, request.ReplicaId)
-	case len(sources.sessions) >= maxSnapshotSessions:
-		err = fmt.Errorf("store %d already serves %d snapshots", s.config.Identity.StoreId, maxSnapshotSessions)
+	case len(s.sessions) >= maxSnapshotSessions:
+		err = fmt.Errorf("store %d already serves %d snapshots", s.store.config.Identity.StoreId, maxSnapshotSessions)
 	default:
-		sources.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, lastUse: time.Now()}
+		s.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, lastUse: time.Now()}
 	}
-	sources.mu.Unlock()
+	s.mu.Unlock()
 	if err != nil {
 		reader.close()
 		return nil, err
@@ -114,29 +115,28 @@ func (s *Store) openSnapshot(request *protocol.SnapshotRequest) (*protocol.Snaps
 	return header, nil
 }
 
-func (s *Store) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {
-	sources := &s.sources
-	sources.mu.Lock()
-	session := sources.sessions[request.SessionId]
+func (s *snapshotSources) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {
+	s.mu.Lock()
+	session := s.sessions[request.SessionId]
 	if session == nil {
-		sources.mu.Unlock()
+		s.mu.Unlock()
 		return fmt.Errorf("snapshot session %x has expired", request.SessionId)
 	}
 	if request.Close {
 		session.lastUse = time.Time{}
-		sources.mu.Unlock()
-		sources.closeIdle(snapshotIdleTimeout)
+		s.mu.Unlock()
+		s.closeIdle(snapshotIdleTimeout)
 		return nil
 	}
 	session.lastUse = time.Now()
 	session.userCount++
-	sources.mu.Unlock()
+	s.mu.Unlock()
 	defer func() {
-		sources.mu.Lock()
+		s.mu.Lock()
 		session.userCount--
-		sources.mu.Unlock()
+		s.mu.Unlock()
 	}()
-	request.ChunkBytes = uint32(s.config.clampChunkBytes(int(request.ChunkBytes)))
+	request.ChunkBytes = uint32(s.store.config.clampChunkBytes(int(request.ChunkBytes)))
 	return session.readChunk(ctx, request, reply)
 }
 

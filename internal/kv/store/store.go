@@ -18,7 +18,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -34,8 +33,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
-	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
-	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -44,12 +41,11 @@ const closeFlushTimeout = 10 * time.Second
 
 // Store is a running storage node.
 type Store struct {
-	config        Config
-	logger        *slog.Logger
-	db            *pebble.DB
+	*lifecycle
+	engine
+	raftFiles
+
 	writerOptions sstable.WriterOptions
-	log           *raftlog.Log
-	marker        *restartmarker.Marker
 	node          *multiraft.Node
 	layouts       layoutRegistry
 	seeker        *statemachine.Seeker
@@ -61,22 +57,19 @@ type Store struct {
 	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges, row locks and relayed lists.
 	listRelay     *kvclient.ListRelay
-	// missedParents is owned by the applier; see isChildOfMissedSplit.
-	missedParents []*protocol.Descriptor
 
 	replicas replicaSet
-	flusher  flusher
 	sources  snapshotSources
 	// copySlots limits the reading and writing of snapshots, together, to one goroutine for each CPU.
 	copySlots chan struct{}
 	pulls     snapshotPulls
+	installer snapshotInstaller
 	exports   exports
 	destroyer destroyer
 	witnesses *witnessQueue
 
 	catalogCopy catalogCopyFile
 	gates       gates
-	bursts      burstSizer
 	metrics     metrics
 	rowLocks    rowLocks
 
@@ -84,44 +77,35 @@ type Store struct {
 	version      savedVersion
 
 	maintenanceWakeup chan struct{}
-	start             time.Time
 	isPebbleBehind    atomic.Bool
 	diskFull          atomic.Bool
 	stopping          atomic.Bool
 	requestCount      atomic.Uint64 // Requests of any kind that named a key.
-
-	ctx      context.Context // Ends when the store fails or closes.
-	cancel   context.CancelFunc
-	failed   chan error
-	tasksMu  sync.RWMutex // Orders enter against the wait in Close.
-	isClosed bool
-	tasks    sync.WaitGroup
 }
 
 // Open starts the store in config.Directory.
 func Open(config Config) (*Store, error) {
 	config = config.withDefaults()
 	s := &Store{
-		config:            config,
-		logger:            config.Logger,
+		lifecycle:         newLifecycle(config),
 		pool:              transport.NewPool(config.Network),
 		maintenanceWakeup: make(chan struct{}, 1),
-		failed:            make(chan error, 1),
-		catalogCopy:       catalogCopyFile{lock: make(chan struct{}, 1)},
+		catalogCopy:       catalogCopyFile{config: &config, lock: make(chan struct{}, 1)},
 		witnesses:         newWitnessQueue(),
-		start:             time.Now(),
 		workers:           workerpool.NewScheduler(config.CPUCount),
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.engine.initialize(s.lifecycle)
+	s.raftFiles.engine = &s.engine
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.listRelay = kvclient.NewListRelay(s.pool, config.Now)
 	s.replicas.initialize()
 	s.rowLocks.initialize()
-	s.flusher.wakeup = make(chan struct{}, 1)
-	s.destroyer.initialize()
-	s.sources.sessions = map[uint64]*snapshotSession{}
-	s.pulls.initialize(config)
+	s.destroyer.initialize(s)
+	s.valueSurveys = valueSurveys{engine: &s.engine, replicas: &s.replicas}
+	s.sources = snapshotSources{store: s, sessions: map[uint64]*snapshotSession{}}
+	s.installer = snapshotInstaller{store: s}
+	s.pulls.initialize(s)
 	s.copySlots = make(chan struct{}, config.CPUCount)
 	if err := s.openFiles(); err != nil {
 		s.cancel()
@@ -140,6 +124,7 @@ func Open(config Config) (*Store, error) {
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
+	s.exports = exports{engine: &s.engine, replicas: &s.replicas, node: s.node}
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.Close())
@@ -152,13 +137,13 @@ func Open(config Config) (*Store, error) {
 	}
 	s.spawn(s.runSaturationControl)
 	s.spawn(s.runFlusher)
-	s.spawn(s.runDestroyer)
+	s.spawn(s.destroyer.run)
 	s.spawn(s.runMaintenance)
 	s.spawn(s.runResumer)
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHeartbeats)
 	s.spawn(s.runLockExpiry)
-	s.spawn(s.runValueSurveys)
+	s.spawn(s.valueSurveys.run)
 	s.spawn(s.runWitnessRequests)
 	return s, nil
 }
@@ -200,10 +185,10 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	})
 	handleTask(s, server, protocol.MethodInspect, s.inspect)
 	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
-	handleTask(s, server, protocol.MethodExport, s.serveExport)
-	handleTask(s, server, protocol.MethodPin, s.servePin)
+	handleTask(s, server, protocol.MethodExport, s.exports.serveExport)
+	handleTask(s, server, protocol.MethodPin, s.exports.servePin)
 	transport.HandleUnary(server, protocol.MethodRelayList, s.listRelay.ServeList)
-	handleTask(s, server, protocol.MethodSnapshot, s.serveSnapshot)
+	handleTask(s, server, protocol.MethodSnapshot, s.sources.serveSnapshot)
 	handleTask(s, server, protocol.MethodMergeStep, s.serveMergeStep)
 }
 
@@ -221,58 +206,6 @@ func handleTask[Request any, P interface {
 	})
 }
 
-// runTask runs task with a context that also ends when the store stops.
-func (s *Store) runTask(ctx context.Context, task func(context.Context) error) error {
-	if !s.enter() {
-		return multiraft.ErrStopped
-	}
-	defer s.tasks.Done()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	return task(ctx)
-}
-
-// enter registers work that uses the database. Unless it returns false, the
-// caller must call s.tasks.Done.
-func (s *Store) enter() bool {
-	s.tasksMu.RLock()
-	defer s.tasksMu.RUnlock()
-	if !s.isClosed {
-		s.tasks.Add(1)
-	}
-	return !s.isClosed
-}
-
-// spawn runs task on a goroutine that Close waits for, unless the store is closed.
-func (s *Store) spawn(task func()) bool {
-	if !s.enter() {
-		return false
-	}
-	go func() {
-		defer s.tasks.Done()
-		task()
-	}()
-	return true
-}
-
-// Failed receives the first storage error, after which the store serves nothing
-// and the process should exit.
-func (s *Store) Failed() <-chan error { return s.failed }
-
-func (s *Store) fail(err error) {
-	s.markIfCorrupt(err)
-	if s.ctx.Err() != nil {
-		return
-	}
-	s.logger.Error("store failed", "error", err)
-	s.cancel()
-	select {
-	case s.failed <- err:
-	default:
-	}
-}
-
 // Close stops the store. Requests in progress are refused.
 func (s *Store) Close() error {
 	isHealthy := s.ctx.Err() == nil
@@ -284,10 +217,7 @@ func (s *Store) Close() error {
 	for _, r := range s.replicas.list() {
 		r.stop()
 	}
-	s.tasksMu.Lock()
-	s.isClosed = true
-	s.tasksMu.Unlock()
-	s.tasks.Wait()
+	s.waitForTasks()
 	s.pointReaders.Close()
 	s.prefetcher.Close()
 	s.sources.closeIdle(0)
@@ -339,11 +269,11 @@ func (h *raftHost) GetTombstone(partitionID uint64) *protocol.Descriptor {
 }
 
 func (h *raftHost) LearnDescriptor(partitionID uint64, newer *protocol.Descriptor) {
-	(*Store)(h).learnDescriptor(partitionID, newer, false)
+	(*Store)(h).destroyer.learnDescriptor(partitionID, newer, false)
 }
 
 func (h *raftHost) PullSnapshot(notice *protocol.RaftNotice) (copiedBytes, totalBytes uint64) {
-	return (*Store)(h).pullSnapshot(notice)
+	return (*Store)(h).pulls.pullSnapshot(notice)
 }
 
 func (h *raftHost) Fail(err error) { (*Store)(h).fail(err) }

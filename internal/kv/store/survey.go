@@ -16,6 +16,7 @@ const catalogCopyFileName = "catalog"
 
 // catalogCopyFile orders the accesses to the store's catalog copy.
 type catalogCopyFile struct {
+	config  *Config
 	lock    chan struct{}                // A semaphore, since it is held across I/O.
 	version *protocol.CatalogCopyVersion // Of the last write. Guarded by lock.
 }
@@ -43,9 +44,9 @@ func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest
 		return nil, ctx.Err()
 	}
 	if request.NewCopy != nil {
-		return response, s.saveCatalogCopy(request.NewCopy)
+		return response, s.catalogCopy.saveCopy(request.NewCopy)
 	}
-	stored, err := s.loadCatalogCopy()
+	stored, err := s.catalogCopy.loadCopy()
 	if stored.GetVersion().Compare(request.KnownVersion) > 0 {
 		response.Copy = stored
 	}
@@ -53,9 +54,9 @@ func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest
 }
 
 // loadCatalogCopy returns nil if the store has never saved one.
-func (s *Store) loadCatalogCopy() (*protocol.CatalogCopy, error) {
-	path := s.config.FS.PathJoin(s.config.Directory, catalogCopyFileName)
-	data, err := readFile(s.config.FS, path)
+func (f *catalogCopyFile) loadCopy() (*protocol.CatalogCopy, error) {
+	path := f.config.FS.PathJoin(f.config.Directory, catalogCopyFileName)
+	data, err := readFile(f.config.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -69,23 +70,22 @@ func (s *Store) loadCatalogCopy() (*protocol.CatalogCopy, error) {
 	return stored, stored.UnmarshalVT(data[:end])
 }
 
-func (s *Store) saveCatalogCopy(received *protocol.CatalogCopy) error {
-	file := &s.catalogCopy
-	if file.version == nil {
-		stored, _ := s.loadCatalogCopy() // A damaged copy is replaced.
-		file.version = stored.GetVersion()
+func (f *catalogCopyFile) saveCopy(received *protocol.CatalogCopy) error {
+	if f.version == nil {
+		stored, _ := f.loadCopy() // A damaged copy is replaced.
+		f.version = stored.GetVersion()
 	}
 	// An equal version is written again: the previous process may have died before its sync.
-	if received.Version.Compare(file.version) < 0 {
+	if received.Version.Compare(f.version) < 0 {
 		return nil
 	}
 	data, err := received.MarshalVT()
 	if err != nil {
 		return err
 	}
-	file.version, data = nil, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-	if err = writeFile(s.config.FS, s.config.Directory, catalogCopyFileName, data); err == nil {
-		file.version = received.Version
+	f.version, data = nil, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	if err = writeFile(f.config.FS, f.config.Directory, catalogCopyFileName, data); err == nil {
+		f.version = received.Version
 	}
 	return err
 }

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+)
+
+// lifecycle is what all parts of a store share: its configuration, its tasks and its failure.
+// It is safe for concurrent use.
+type lifecycle struct {
+	config Config
+	logger *slog.Logger
+	start  time.Time
+
+	ctx      context.Context // Ends when the store fails or closes.
+	cancel   context.CancelFunc
+	failed   chan error
+	tasksMu  sync.RWMutex // Orders enter against waitForTasks.
+	isClosed bool
+	tasks    sync.WaitGroup
+}
+
+func newLifecycle(config Config) *lifecycle {
+	l := &lifecycle{config: config, logger: config.Logger, start: time.Now(), failed: make(chan error, 1)}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l
+}
+
+// runTask runs task with a context that also ends when the store stops.
+func (l *lifecycle) runTask(ctx context.Context, task func(context.Context) error) error {
+	if !l.enter() {
+		return multiraft.ErrStopped
+	}
+	defer l.tasks.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	return task(ctx)
+}
+
+// enter registers work that uses the database. Unless it returns false, the
+// caller must call s.tasks.Done.
+func (l *lifecycle) enter() bool {
+	l.tasksMu.RLock()
+	defer l.tasksMu.RUnlock()
+	if !l.isClosed {
+		l.tasks.Add(1)
+	}
+	return !l.isClosed
+}
+
+// spawn runs task on a goroutine that Close waits for, unless the store is closed.
+func (l *lifecycle) spawn(task func()) bool {
+	if !l.enter() {
+		return false
+	}
+	go func() {
+		defer l.tasks.Done()
+		task()
+	}()
+	return true
+}
+
+// waitForTasks refuses new tasks, and returns once the others have ended.
+func (l *lifecycle) waitForTasks() {
+	l.tasksMu.Lock()
+	l.isClosed = true
+	l.tasksMu.Unlock()
+	l.tasks.Wait()
+}
+
+// Failed receives the first storage error, after which the store serves nothing
+// and the process should exit.
+func (l *lifecycle) Failed() <-chan error { return l.failed }
+
+func (l *lifecycle) fail(err error) {
+	l.markIfCorrupt(err)
+	if l.ctx.Err() != nil {
+		return
+	}
+	l.logger.Error("store failed", "error", err)
+	l.cancel()
+	select {
+	case l.failed <- err:
+	default:
+	}
+}
+
+// markIfCorrupt makes the next start discard the store if err reports corrupt tables.
+func (l *lifecycle) markIfCorrupt(err error) {
+	if pebble.IsCorruptionError(err) {
+		if err := writeFile(l.config.FS, l.config.Directory, corruptionFileName, []byte(err.Error()+"\n")); err != nil {
+			l.logger.Error("cannot record the corruption", "error", err)
+		}
+	}
+}
