@@ -39,6 +39,10 @@ func (r *Run) reportTimeline(ctx context.Context) {
 			}
 		}
 	}
+	// An overloaded run goes on after its last scheduled second.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	printEvents(r.config.Output, r.result.Events[printedEvents:])
 }
 
 // clusterObserver follows the database's partitioning on a connection of its own.
