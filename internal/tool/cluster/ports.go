@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 // Offsets from the base port do not depend on the node counts, so that a node
@@ -112,6 +113,11 @@ func checkAddressFree(address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
+	}
+	// A child process holds a copy of the listener between its fork and its exec.
+	// A shutdown frees the port at once, where Close alone would not.
+	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
 	}
 	return listener.Close()
 }
