@@ -231,8 +231,11 @@ type Column struct {
 	RejectsNewNulls bool `protobuf:"varint,10,opt,name=rejects_new_nulls,json=rejectsNewNulls,proto3" json:"rejects_new_nulls,omitempty"`
 	// The column was nullable, and index keys still encode it so.
 	KeepsNullMarker bool `protobuf:"varint,11,opt,name=keeps_null_marker,json=keepsNullMarker,proto3" json:"keeps_null_marker,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Marks the hidden last column of a table that was declared without a primary
+	// key. Requires cluster version 2.
+	IsRowId       bool `protobuf:"varint,12,opt,name=is_row_id,json=isRowId,proto3" json:"is_row_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
@@ -338,6 +341,13 @@ func (x *Column) GetRejectsNewNulls() bool {
 func (x *Column) GetKeepsNullMarker() bool {
 	if x != nil {
 		return x.KeepsNullMarker
+	}
+	return false
+}
+
+func (x *Column) GetIsRowId() bool {
+	if x != nil {
+		return x.IsRowId
 	}
 	return false
 }
@@ -882,7 +892,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\xf5\x02\n" +
+	"enumValues\"\x91\x03\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -896,7 +906,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\acomment\x18\t \x01(\tR\acomment\x12*\n" +
 	"\x11rejects_new_nulls\x18\n" +
 	" \x01(\bR\x0frejectsNewNulls\x12*\n" +
-	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\"\xa9\x01\n" +
+	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\x12\x1a\n" +
+	"\tis_row_id\x18\f \x01(\bR\aisRowId\"\xa9\x01\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -61,6 +61,7 @@ func (m *Column) CloneVT() *Column {
 	r.Comment = m.Comment
 	r.RejectsNewNulls = m.RejectsNewNulls
 	r.KeepsNullMarker = m.KeepsNullMarker
+	r.IsRowId = m.IsRowId
 	if rhs := m.MissingValue; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -343,6 +344,9 @@ func (this *Column) EqualVT(that *Column) bool {
 		return false
 	}
 	if this.KeepsNullMarker != that.KeepsNullMarker {
+		return false
+	}
+	if this.IsRowId != that.IsRowId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -773,6 +777,16 @@ func (m *Column) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRowId {
+		i--
+		if m.IsRowId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.KeepsNullMarker {
 		i--
@@ -1480,6 +1494,9 @@ func (m *Column) SizeVT() (n int) {
 		n += 2
 	}
 	if m.KeepsNullMarker {
+		n += 2
+	}
+	if m.IsRowId {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2221,6 +2238,26 @@ func (m *Column) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsNullMarker = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRowId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRowId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4283,6 +4320,26 @@ func (m *Column) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsNullMarker = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRowId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRowId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

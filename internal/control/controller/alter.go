@@ -57,7 +57,7 @@ func (u *update) addColumn(record *protocol.JobRecord, request *protocol.AddColu
 		if request.Column == nil {
 			return sqlerror.New(sqlerror.WrongArguments, "add column: expected a column definition")
 		}
-		columnIndex := len(table.Columns)
+		columnIndex := table.CountVisibleColumns()
 		if request.First {
 			columnIndex = 0
 		} else if request.AfterColumnId != nil {

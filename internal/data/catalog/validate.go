@@ -52,7 +52,7 @@ func ValidateTable(table *protocol.Table) error {
 	if err != nil {
 		return err
 	}
-	for columnIndex := range schema.Columns {
+	for columnIndex := range schema.GetVisibleColumns() {
 		if err := validateColumn(schema, columnIndex); err != nil {
 			return err
 		}
@@ -71,14 +71,14 @@ func ValidateTable(table *protocol.Table) error {
 
 func validateCounts(table *protocol.Table) error {
 	switch {
-	case len(table.Columns) == 0:
+	case table.CountVisibleColumns() == 0:
 		return sqlerror.New(sqlerror.TableWithoutColumns, "A table must have at least 1 column")
-	case len(table.Columns) > MaxColumnCount:
-		return sqlerror.New(sqlerror.TooManyColumns, "Too many columns: %d; the maximum is %d", len(table.Columns), MaxColumnCount)
+	case table.CountVisibleColumns() > MaxColumnCount:
+		return sqlerror.New(sqlerror.TooManyColumns, "Too many columns: %d; the maximum is %d", table.CountVisibleColumns(), MaxColumnCount)
 	case len(table.Indexes) > MaxIndexCount:
 		return sqlerror.New(sqlerror.TooManyIndexes, "Too many keys specified; max %d keys allowed", MaxIndexCount)
 	case len(table.PrimaryKeyColumnIds) == 0:
-		return sqlerror.New(sqlerror.PrimaryKeyRequired, "Table '%s' requires a primary key", table.Name)
+		return sqlerror.New(sqlerror.PrimaryKeyRequired, "Table '%s' requires a primary key until every node is upgraded", table.Name)
 	case len(table.PartitionColumnIds) == 0 || len(table.PartitionColumnIds) > hashvector.MaxColumnCount:
 		return sqlerror.New(sqlerror.TooManyPartitionColumns, "Table '%s' has %d partition columns; use PARTITION BY KEY with 1 to %d",
 			table.Name, len(table.PartitionColumnIds), hashvector.MaxColumnCount)

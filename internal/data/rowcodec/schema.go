@@ -145,9 +145,14 @@ func (s *Schema) resolveColumnIDs(ids []uint32) ([]int, error) {
 	return columnIndexes, nil
 }
 
-// FindColumn returns the index of the column with name, ignoring case, or -1.
+// GetVisibleColumns returns Columns without the row id of a table that has no declared primary key.
+func (s *Schema) GetVisibleColumns() []*Column {
+	return s.Columns[:s.Table.CountVisibleColumns()]
+}
+
+// FindColumn returns the index of the visible column with name, ignoring case, or -1.
 func (s *Schema) FindColumn(name string) int {
-	return slices.IndexFunc(s.Columns, func(column *Column) bool { return strings.EqualFold(column.Name, name) })
+	return slices.IndexFunc(s.GetVisibleColumns(), func(column *Column) bool { return strings.EqualFold(column.Name, name) })
 }
 
 // FindIndex returns the primary key or secondary index with id, or nil.

@@ -54,7 +54,7 @@ func isAutoIncrement(column *rowcodec.Column) bool { return column.Definition.Au
 
 func (p *parser) parseInsertColumns() (columnIndexes []int) {
 	if string(p.text) != "(" {
-		for columnIndex := range p.plan.schema.Columns {
+		for columnIndex := range p.plan.schema.GetVisibleColumns() {
 			columnIndexes = append(columnIndexes, columnIndex)
 		}
 		return columnIndexes

@@ -115,7 +115,7 @@ func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
 			continue
 		}
 		p.require(item.column.qualifier == "" || item.column.qualifier == p.tableAlias)
-		for columnIndex := range p.plan.schema.Columns {
+		for columnIndex := range p.plan.schema.GetVisibleColumns() {
 			addColumn(columnIndex, "")
 		}
 	}

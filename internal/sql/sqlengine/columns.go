@@ -79,7 +79,7 @@ func DescribeColumn(table *protocol.Table, columnIndex int) Column {
 	if !definition.Nullable {
 		column.Flags |= flagNotNull
 	}
-	if slices.Contains(table.PrimaryKeyColumnIds, definition.Id) {
+	if slices.Contains(table.PrimaryKeyColumnIds, definition.Id) && !table.HasRowID() {
 		column.Flags |= flagPrimaryKey
 	}
 	if definition.AutoIncrement {

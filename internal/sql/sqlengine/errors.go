@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
@@ -52,6 +54,25 @@ func convertErrorAfterCommit(err error) error {
 			"the open transaction is committed, but the statement failed: %s", converted.Message)
 	}
 	return converted
+}
+
+// adviseOnLargeWrite appends to error 1197 how to run node in batches.
+func adviseOnLargeWrite(node ast.Statement, err error) error {
+	if err == nil || !sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+		return err
+	}
+	advice := ""
+	switch node := node.(type) {
+	case *ast.Insert:
+		if _, hasValues := node.Rows.(*ast.AliasedValues); !hasValues {
+			advice = "; to commit the rows in batches, SET hotsplit_insert_batch_rows = 10000"
+		}
+	case *ast.Delete:
+		if node.Limit == nil {
+			advice = "; to delete in batches, repeat the statement with LIMIT 5000"
+		}
+	}
+	return sqlerror.New(sqlerror.TransactionTooLarge, "%s%s", sqlerror.From(err).Message, advice)
 }
 
 func newStaleSchemaError(table *protocol.Table) error {

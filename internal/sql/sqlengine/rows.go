@@ -145,13 +145,15 @@ func (x *execution) runWrite(node ast.Statement) error {
 			return err
 		}
 	}
-	return x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
+	err := x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
+		statement.InsertBatchRowCount = int(x.systemVariables["hotsplit_insert_batch_rows"].Uint())
 		write, err := statement.CompileWrite(node)
 		if err != nil {
 			return query.WriteResult{}, err
 		}
 		return write()
 	})
+	return adviseOnLargeWrite(node, err)
 }
 
 // writeAtomically runs write in the session's transaction and undoes it on an

@@ -32,7 +32,7 @@ var variableDefaults = map[string]any{
 	"group_concat_max_len": MaxPacketBytes, "local_infile": true, "secure_file_priv": nil, "query_cache_size": 0,
 	"performance_schema": false, "log_bin": false, "timestamp": 0,
 	"hotsplit_plan_cache": true, "hotsplit_check_inserts": true, "hotsplit_load_batch_rows": 0,
-	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false,
+	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false, "hotsplit_insert_batch_rows": 0,
 }
 
 // fixedVariables would change results, so they accept only their defaults.

@@ -69,10 +69,12 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	table := schema.Table
 	characterSet, collation := splitCollation(table.Collation)
 	var lines []string
-	for _, column := range schema.Columns {
+	for _, column := range schema.GetVisibleColumns() {
 		lines = append(lines, formatColumn(column, collation, location))
 	}
-	lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
+	if !table.HasRowID() {
+		lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
+	}
 	for position, index := range schema.AllIndexes {
 		if index.Public {
 			lines = append(lines, formatIndex(schema, position))
@@ -86,7 +88,9 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	if table.Comment != "" {
 		text += " COMMENT=" + syntax.QuoteString(table.Comment)
 	}
-	text += "\n PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
+	if !schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
+		text += "\n PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
+	}
 	extensions := ""
 	if !group.Implicit {
 		extensions += " TABLEGROUP = " + syntax.QuoteName(group.Name) + " AUTO_CREATE"

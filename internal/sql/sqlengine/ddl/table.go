@@ -31,9 +31,10 @@ const (
 	columnKeyFulltext
 )
 
-// NewTable translates CREATE TABLE with a column list. Without allowsGlobal, indexes are local by default.
+// NewTable translates CREATE TABLE with a column list. Until the cluster isUpgraded to
+// version 2, indexes are local by default and a primary key is required.
 func NewTable(
-	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, allowsGlobal bool,
+	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, isUpgraded bool,
 ) (*protocol.CreateTable, error) {
 	specification := statement.Definition.TableSpec
 	if specification == nil || statement.Definition.OptSelect != nil {
@@ -66,12 +67,16 @@ func NewTable(
 			options[table.Indexes[len(table.Indexes)-1]] = node.Options
 		}
 	}
-	promoteUniqueIndex(table)
+	if promoteUniqueIndex(table); table.PrimaryKeyColumnIds == nil && isUpgraded {
+		if err := addRowID(table, statement.PartitionColumns); err != nil {
+			return nil, err
+		}
+	}
 	if err := setPartitioning(table, statement); err != nil {
 		return nil, err
 	}
 	for _, index := range table.Indexes {
-		if err := setIndexScope(table, index, options[index], allowsGlobal); err != nil {
+		if err := setIndexScope(table, index, options[index], isUpgraded); err != nil {
 			return nil, err
 		}
 	}
@@ -92,12 +97,12 @@ func CopyTable(original *protocol.Table, group *protocol.TableGroup, database, n
 func appendColumn(table *protocol.Table, column *protocol.Column) {
 	column.Id = table.NextColumnId
 	table.NextColumnId++
-	table.Columns = append(table.Columns, column)
+	table.Columns = slices.Insert(table.Columns, table.CountVisibleColumns(), column)
 }
 
 func findColumn(table *protocol.Table, name string) *protocol.Column {
 	for _, column := range table.Columns {
-		if strings.EqualFold(column.Name, name) {
+		if strings.EqualFold(column.Name, name) && !column.IsRowId {
 			return column
 		}
 	}
@@ -200,7 +205,9 @@ func addIndexDefinition(table *protocol.Table, node *ast.IndexDefinition) error 
 		column.Nullable = column.Nullable && !info.Primary
 	}
 	if info.Primary {
-		if table.PrimaryKeyColumnIds != nil {
+		if table.HasRowID() {
+			return syntax.NewUnsupportedError("adding a primary key; add a UNIQUE index, or copy the rows to a new table")
+		} else if table.PrimaryKeyColumnIds != nil {
 			return sqlerror.New(sqlerror.MultiplePrimaryKeys, "Multiple primary key defined")
 		}
 		table.PrimaryKeyColumnIds = index.ColumnIds

@@ -42,8 +42,8 @@ func describeTable(schema *rowcodec.Schema) []Row {
 }
 
 func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
-	rows := make([]Row, len(schema.Columns))
-	for index, column := range schema.Columns {
+	rows := make([]Row, schema.Table.CountVisibleColumns())
+	for index, column := range schema.GetVisibleColumns() {
 		row := Row{
 			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(ddl.LocalizeDefault(column.Definition, v.Location)),
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
@@ -115,7 +115,7 @@ func describeExtra(column *protocol.Column) string {
 }
 
 func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
-	if slices.Contains(schema.Primary.Columns, columnIndex) {
+	if slices.Contains(schema.Primary.Columns, columnIndex) && !schema.Table.HasRowID() {
 		return "PRI"
 	}
 	key := ""
@@ -130,7 +130,7 @@ func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
 func describeIndexColumns(schema *rowcodec.Schema) []Row {
 	var rows []Row
 	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.AllIndexes...) {
-		if !index.Public {
+		if !index.Public || index == schema.Primary && schema.Table.HasRowID() {
 			continue
 		}
 		for position, columnIndex := range index.Columns {

@@ -159,7 +159,7 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 // readAndChangeRows reads all matching rows before it changes any, so that the
 // statement never sees its own changes.
 func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
-	rows, err := c.collectMatches()
+	rows, err := c.findMatches()
 	if err != nil {
 		return counts, err
 	}

@@ -37,13 +37,21 @@ func (f *fromClause) findTable(name ast.TableName) *table {
 
 func (f *fromClause) listQualifiedFields(qualifier ast.TableName) []scalar.Field {
 	if found := f.findTable(qualifier); found != nil {
-		return found.fields
+		return found.getVisibleFields()
 	}
 	return nil
 }
 
+// getVisibleFields omits the row id of a table without a declared primary key.
+func (t *table) getVisibleFields() []scalar.Field {
+	if t.schema == nil {
+		return t.fields
+	}
+	return t.fields[:t.schema.Table.CountVisibleColumns()]
+}
+
 func newSingleTableClause(only *table) fromClause {
-	return fromClause{tables: []*table{only}, fields: only.fields, group: joinGroup{members: []*joinMember{{table: only}}}}
+	return fromClause{tables: []*table{only}, fields: only.getVisibleFields(), group: joinGroup{members: []*joinMember{{table: only}}}}
 }
 
 // compileFrom compiles a comma-separated list of tables. privilege is required

@@ -49,6 +49,9 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	}
 
 	return func() (WriteResult, error) {
+		if !hasValues && s.IsAutocommit && s.InsertBatchRowCount > 0 {
+			return (&batchedInsert{rowBuilder: builder, kind: kind, onDuplicate: onDuplicate}).run(addRows)
+		}
 		if err := addRows(); err != nil {
 			return WriteResult{}, err
 		}

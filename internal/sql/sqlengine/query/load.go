@@ -159,10 +159,8 @@ func (l *Load) writeBatch() error {
 	counts, err := l.writeRows(l.kind, nil)
 	// The file cannot be read again, so the batch continues with the new version.
 	for revoked := (*RevokedError)(nil); errors.As(err, &revoked); counts, err = l.writeRows(l.kind, nil) {
-		for _, row := range l.generatedRows {
-			row[l.autoIncrementIndex] = rowcodec.Value{}
-		}
-		l.schema, l.generatedRows, l.result.GeneratedID = revoked.Schema, nil, generatedID
+		l.discardGeneratedValues(generatedID)
+		l.schema = revoked.Schema
 	}
 	if err == nil {
 		l.counts.Add(counts)
@@ -183,13 +181,10 @@ func (l *Load) explainError(err error) error {
 	if code == sqlerror.CapacityExceeded || code == sqlerror.TransactionTooLarge {
 		message += "; to load the file in batches, SET hotsplit_load_batch_rows = 10000"
 	}
-	if l.writtenRowCount > 0 && l.IsAutocommit {
-		// 1213 would promise that nothing was applied.
-		if message += fmt.Sprintf("; the first %d records are loaded", l.writtenRowCount); code == sqlerror.Retryable {
-			code = sqlerror.OutcomeUnknown
-		}
+	if err = sqlerror.New(code, "%s", message); l.writtenRowCount > 0 && l.IsAutocommit {
+		return newPartialWriteError(err, fmt.Sprintf("the first %d records are loaded", l.writtenRowCount))
 	}
-	return sqlerror.New(code, "%s", message)
+	return err
 }
 
 func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {

@@ -68,7 +68,7 @@ func getRightOperand(node *ast.SetOp) ast.SelectStatement {
 
 // getExecutor returns what reads the table's rows.
 func (t *table) getExecutor() kvclient.Executor {
-	if t.Transaction == nil {
+	if t.Transaction == nil || t.isUnvalidated {
 		return t.Client
 	}
 	if t.QueryText != "" && !t.hasUnusedColumns {

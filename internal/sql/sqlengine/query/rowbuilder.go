@@ -29,6 +29,8 @@ type rowBuilder struct {
 	result        WriteResult
 	// isBatched says that each writeRows must commit by itself in autocommit mode.
 	isBatched bool
+	// afterRow, if set, is called after a row is buffered.
+	afterRow func() error
 }
 
 func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
@@ -60,7 +62,7 @@ func (s *scope) resolveColumnList(schema *rowcodec.Schema, names ast.Columns) []
 		columnIndexes, isListed[index] = append(columnIndexes, index), true
 	}
 	if len(names) == 0 {
-		for index := range schema.Columns {
+		for index := range schema.GetVisibleColumns() {
 			columnIndexes = append(columnIndexes, index)
 		}
 	}
@@ -104,8 +106,10 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 			return err
 		}
 	}
-	b.rows, err = retainForWrite(b.reservation, b.rows, values)
-	return err
+	if b.rows, err = retainForWrite(b.reservation, b.rows, values); err != nil || b.afterRow == nil {
+		return err
+	}
+	return b.afterRow()
 }
 
 // takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows. The

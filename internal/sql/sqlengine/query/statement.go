@@ -72,6 +72,8 @@ type Statement struct {
 	KeepsZeroID bool
 	// MaxRecursionDepth limits the iterations of a recursive common table.
 	MaxRecursionDepth int
+	// InsertBatchRowCount is @@hotsplit_insert_batch_rows.
+	InsertBatchRowCount int
 	// IsPreparing means that the parameters are placeholders and nothing will run.
 	IsPreparing bool
 

@@ -43,6 +43,7 @@ type table struct {
 
 	readOptions      kvclient.ReadOptions
 	hasUnusedColumns bool // readOptions.UnusedColumns is computed.
+	isUnvalidated    bool // The table is read outside the statement's transaction.
 
 	runCount int
 	cache    *rowCache
