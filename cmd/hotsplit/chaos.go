@@ -54,6 +54,11 @@ Faults:
 		"length of the load (default: until each fault has been injected once)")
 	f.addLoadFlags(command, bench.MaxDelay)
 	command.Flags().StringSliceVar(&f.faultNames, "faults", []string{"all"}, "`names` of the faults to inject, all or none")
+	command.Flags().BoolVar(&f.config.IsSaleOnly, "sale-only", false,
+		"run only the flash sale, and inject the faults at its peak")
+	command.Flags().Var((*positiveCount)(&f.config.PartitionCount), "partitions",
+		"initial partitions of the sale (default: the cluster's)")
+	command.Flags().DurationVar(&f.config.OutageDuration, "outage", time.Minute, "length of the long-outage fault")
 	command.Flags().BoolVar(&f.isKept, "keep", false, "keep the directory after a pass too")
 	addClusterFlags(command, &f.options)
 	command.AddCommand(newChaosLoadCommand())
@@ -106,6 +111,9 @@ func (f *chaosFlags) runLocal(command *cobra.Command) (err error) {
 	f.options.Directory, f.config.HistoryPath = directory, filepath.Join(directory, "history.json.gz")
 	f.config.Output = f.selectTextOutput(command)
 	f.config.CheckCluster = func(ctx context.Context) error { return runCheckCommand(ctx, f.config.Output, "--dir", directory) }
+	if f.config.IsSaleOnly {
+		go bench.DeferCollections(command.Context())
+	}
 	report, err := chaos.RunLocal(command.Context(), f.options, f.faultNames, f.config)
 	err = f.reportChaos(command, report, err)
 	entries, _ := os.ReadDir(directory)

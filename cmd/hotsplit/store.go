@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
+	"github.com/hotsplit/hotsplit/internal/tool/chaos"
 )
 
 const (
@@ -30,11 +31,12 @@ const (
 
 type storeFlags struct {
 	nodeFlags
-	zone        string
-	machine     string
-	memoryBytes byteSize
-	leaseReads  bool
-	copyRate    byteSize
+	zone             string
+	machine          string
+	memoryBytes      byteSize
+	allowsDiskFaults bool
+	leaseReads       bool
+	copyRate         byteSize
 }
 
 func newStoreCommand() *cobra.Command {
@@ -57,6 +59,8 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.Var(&f.memoryBytes, "memory", "memory budget of the process; one below 256MiB can be exceeded")
 	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
+	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
+	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
 	command.AddCommand(newStoreAdminCommands()...)
 	return command
 }
@@ -98,7 +102,11 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		sampleUtilization: newUtilizationSampler(), samples: rate.Sometimes{Interval: time.Second},
 	}
 
-	identity, err := store.Join(ctx, vfs.Default, f.dataDirectory, address, link)
+	fileSystem := vfs.Default
+	if f.allowsDiskFaults {
+		fileSystem = chaos.NewSlowableDisk(f.dataDirectory)
+	}
+	identity, err := store.Join(ctx, fileSystem, f.dataDirectory, address, link)
 	if err != nil {
 		return ignoreCancellation(ctx, err)
 	}
@@ -108,7 +116,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation,
+		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: osutil.NewYield(), LeaseReads: f.leaseReads,
 	})

@@ -46,6 +46,13 @@ type Config struct {
 	Duration time.Duration
 	// Rate is the flash sale's requests per second.
 	Rate int
+	// IsSaleOnly runs the benchmark's default mix without the other workloads, and injects the
+	// faults at its peak, so that its latencies can be compared with the gates.
+	IsSaleOnly bool
+	// PartitionCount is the sale's initial number of partitions in RunLocal; zero selects the cluster's default.
+	PartitionCount int
+	// OutageDuration is the length of the long-outage fault.
+	OutageDuration time.Duration
 	// MaxDelay, if not zero, limits the latency of the sale's requests, except
 	// during a fault that may stop a client's router or a partition's quorum.
 	MaxDelay time.Duration
@@ -110,16 +117,19 @@ func RunLoadDuring(ctx context.Context, driver *mysqlclient.Driver, config Confi
 func (s *session) buildSaleConfig() bench.Config {
 	workload := bench.NewSaleWorkload()
 	workload.Seed, workload.Rate = s.config.Seed, s.config.Rate
-	workload.Mix = bench.Mix{30, 20, 42, 5, 3}
 	workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 1000, 10_000, 5000
 	workload.Warmup, workload.Before, workload.Ramp = 0, 0, (s.config.Duration / 4).Truncate(time.Second)
 	workload.Hold = s.config.Duration - workload.Ramp
 	if s.config.Duration == 0 {
 		workload.Ramp, workload.Hold = openEndedRamp, maxOpenEndedDuration
 	}
-	return bench.Config{
-		Workload: workload, ScanInterval: 3 * time.Second, ConnectionCount: min(max(s.config.Rate/10, 64), 1024), ObserveRequest: s.recordRequest,
+	config := bench.Config{
+		Workload: workload, ConnectionCount: min(max(s.config.Rate/10, 64), 1024), ObserveRequest: s.recordRequest,
 	}
+	if !s.config.IsSaleOnly {
+		config.Workload.Mix, config.ScanInterval = bench.Mix{30, 20, 42, 5, 3}, 3*time.Second
+	}
+	return config
 }
 
 // run calls injectFaults during the load. That function returns once its context
@@ -152,8 +162,10 @@ func (s *session) run(ctx context.Context, injectFaults func(context.Context) er
 			stopLoad()
 		}
 	})
-	workloads.start(loadCtx, &group)
-	s.startRepartitioning(loadCtx, &group)
+	if !s.config.IsSaleOnly {
+		workloads.start(loadCtx, &group)
+		s.startRepartitioning(loadCtx, &group)
+	}
 	loadErr := sale.OfferLoad(loadCtx)
 	if errors.Is(loadErr, context.Canceled) { // By the end of the faults, or by ctx.
 		loadErr = nil

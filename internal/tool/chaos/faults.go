@@ -39,6 +39,7 @@ var allFaults = []fault{
 	{name: "restart-all-but-two", inject: (*injector).restartAllButTwo, isDelayAllowed: true},
 	{name: "reboot-all", inject: (*injector).rebootAll, isDelayAllowed: true},
 	{name: "starve-store", inject: (*injector).starveStore},
+	{name: "slow-disk", inject: (*injector).throttleDisk},
 	{name: "pause-store", inject: pauseNodes((*injector).selectStore)},
 	{name: "pause-controller", inject: pauseNodes((*injector).selectControllerLeader)},
 	{name: "pause-router", inject: pauseNodes((*injector).selectRouter), isDelayAllowed: true},

@@ -42,7 +42,9 @@ type injector struct {
 	cluster *cluster.Cluster
 	// expendable is a node with a damaged disk, which may exit with an error.
 	expendable atomic.Pointer[cluster.Node]
-	details    []string // Of the current fault.
+	// These describe the current fault.
+	details     []string
+	percentiles *Percentiles
 }
 
 // RunLocal starts a cluster, runs the load with the named faults and checks the
@@ -71,7 +73,7 @@ func RunLocal(ctx context.Context, options cluster.Options, faultNames []string,
 	i.runtimeDirectory = filepath.Join(temporaryDirectory, "markers")
 	options.ExtraArguments = map[cluster.Role][]string{
 		cluster.RoleController: {"--runtime-dir", i.runtimeDirectory, "--store-dead-timeout", storeDeadTimeout.String()},
-		cluster.RoleStore:      {"--runtime-dir", i.runtimeDirectory},
+		cluster.RoleStore:      {"--runtime-dir", i.runtimeDirectory, "--" + DiskFaultFlag},
 	}
 	// Without a proxy, a dead node refuses connections as it does in production.
 	if slices.ContainsFunc(faults, func(f fault) bool { return f.needsProxy }) {
@@ -81,7 +83,10 @@ func RunLocal(ctx context.Context, options cluster.Options, faultNames []string,
 		return &s.report, err
 	}
 	defer i.cluster.Kill()
-	s.driver = &mysqlclient.Driver{Addresses: i.cluster.ListAddresses(cluster.RoleRouter), User: "root", Database: mysqlclient.DefaultDatabase}
+	s.driver = &mysqlclient.Driver{
+		Addresses: i.cluster.ListAddresses(cluster.RoleRouter), User: "root", Database: mysqlclient.DefaultDatabase,
+		PartitionCount: config.PartitionCount,
+	}
 	return &s.report, s.run(ctx, func(loadCtx context.Context) error { return i.injectFaults(ctx, loadCtx, faults) })
 }
 
@@ -108,6 +113,9 @@ func (i *injector) handleExit(node *cluster.Node, err error) {
 // repeats that until loadCtx ends. A fault that has begun is completed.
 func (i *injector) injectFaults(ctx, loadCtx context.Context, faults []fault) error {
 	duration := i.session.config.Duration
+	if i.session.config.IsSaleOnly {
+		_ = wait.Sleep(loadCtx, i.session.buildSaleConfig().Workload.Ramp)
+	}
 	for round := 0; len(faults) > 0 && (duration > 0 || round == 0); round++ {
 		for _, index := range i.random.Perm(len(faults)) {
 			isLoadOver := wait.Sleep(loadCtx, faultGap) != nil
@@ -132,14 +140,14 @@ func (i *injector) injectFaults(ctx, loadCtx context.Context, faults []fault) er
 func (i *injector) injectFault(ctx context.Context, f fault) error {
 	s := i.session
 	record := FaultRecord{Name: f.name, Start: s.getElapsed(), isDelayAllowed: f.isDelayAllowed}
-	i.details = nil
+	i.details, i.percentiles = nil, nil
 	s.printf("fault %s", f.name)
 	i.network.heldCount.Store(0)
 	err := f.inject(i, ctx)
 	if err == nil && f.needsProxy && i.network.heldCount.Load() == 0 {
 		err = errors.New("the fault affected no traffic")
 	}
-	record.Healed, record.Details = s.getElapsed(), strings.Join(i.details, "; ")
+	record.Healed, record.Details, record.Percentiles = s.getElapsed(), strings.Join(i.details, "; "), i.percentiles
 	if err == nil {
 		err = i.waitForRecovery(ctx)
 	}

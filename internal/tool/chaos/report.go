@@ -30,6 +30,8 @@ type FaultRecord struct {
 	// These describe the sale's requests that were in progress from Start to Recovered.
 	MaxLatency  time.Duration `json:"max_latency_ns"`
 	FailedCount int64         `json:"failed"`
+	// Percentiles covers the time after a slow store's handover, or after an absent one's return.
+	Percentiles *Percentiles `json:"percentiles,omitempty"`
 
 	isDelayAllowed bool
 }
@@ -52,8 +54,9 @@ func (s *session) recordRequest(request bench.FinishedRequest) {
 // request. The sale began saleOffset after the load.
 func (s *session) checkDelays(saleOffset time.Duration, findings *history.Report) {
 	const noFault = "no fault"
-	for _, request := range s.requests {
+	for requestIndex, request := range s.requests {
 		request.Scheduled, request.Sent, request.End = request.Scheduled+saleOffset, request.Sent+saleOffset, request.End+saleOffset
+		s.requests[requestIndex] = request
 		latency, isDelayAllowed, cause := request.End-request.Scheduled, s.config.MaxDelay == 0, noFault
 		for index := range s.report.Faults {
 			fault := &s.report.Faults[index]
@@ -71,6 +74,11 @@ func (s *session) checkDelays(saleOffset time.Duration, findings *history.Report
 		if !isDelayAllowed && (latency > s.config.MaxDelay || request.IsFailed) {
 			findings.Addf(delayed, "the request of %.3fs (%s) waited %s for a connection and then took %s; failed = %t",
 				request.Scheduled.Seconds(), cause, request.Sent-request.Scheduled, request.End-request.Sent, request.IsFailed)
+		}
+	}
+	for _, fault := range s.report.Faults {
+		if fault.Percentiles != nil {
+			fault.Percentiles.compute(s.requests)
 		}
 	}
 }
@@ -98,6 +106,10 @@ func (r *Report) Print(output io.Writer) {
 		fmt.Fprintf(output, "\n%7s  %-28s %9s %11s %7s  %s\n", "start", "fault", "recovery", "max latency", "failed", "target")
 	}
 	for _, fault := range r.Faults {
+		if p := fault.Percentiles; p != nil && p.WriteP99 > 0 {
+			fault.Details += fmt.Sprintf("; then p99 %.1f ms for point reads, %.1f ms for writes",
+				1000*p.PointReadP99.Seconds(), 1000*p.WriteP99.Seconds())
+		}
 		fmt.Fprintf(output, "%6.1fs  %-28s %8.1fs %10.2fs %7d  %s\n", fault.Start.Seconds(), fault.Name,
 			(fault.Recovered - fault.Healed).Seconds(), fault.MaxLatency.Seconds(), fault.FailedCount, fault.Details)
 	}

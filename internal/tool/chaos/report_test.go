@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,26 @@ func TestInvariantsRejectDoctoredReads(t *testing.T) {
 	}
 	if checkShiftsCovered([]history.RowState{{Row: 3}, {Row: 2}}) == nil {
 		t.Error("a shift without a doctor passed")
+	}
+}
+
+func TestPercentilesAreThoseOfTheWorstWindowAndSeller(t *testing.T) {
+	var requests []bench.FinishedRequest
+	addRequests := func(count int, scheduled, latency time.Duration, sellerID int64, isWrite bool) {
+		requests = append(requests, slices.Repeat([]bench.FinishedRequest{{
+			Key: bench.OrderKey{SellerID: sellerID}, Scheduled: scheduled, End: scheduled + latency,
+			IsWrite: isWrite, IsPointRead: !isWrite,
+		}}, count)...)
+	}
+	addRequests(100, 4*time.Second, time.Second, 1, true)
+	addRequests(100, 25*time.Second, time.Second, 1, false)
+	addRequests(1000, 5*time.Second, 1, 1, true)
+	addRequests(5, 5*time.Second, 9, 1, true)
+	addRequests(5, 5*time.Second, 3, bench.FirstHotSeller, true)
+	addRequests(1000, 14*time.Second, 1, 1, false)
+	addRequests(5, 15*time.Second, 2, 1, false)
+	p := Percentiles{Start: 5 * time.Second, End: 25 * time.Second}
+	if p.compute(requests); p.WriteP99 != 3 || p.PointReadP99 != 2 {
+		t.Errorf("got %+v, expected a WriteP99 of 3ns and a PointReadP99 of 2ns", p)
 	}
 }

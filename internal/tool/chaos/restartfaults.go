@@ -18,8 +18,6 @@ const (
 	clusterRestartLimit = 5 * time.Second
 )
 
-const longOutageDuration = time.Minute
-
 // waitWithinLimit waits until check succeeds. Exceeding limit is a violation if delays are checked.
 func (i *injector) waitWithinLimit(ctx context.Context, outcome string, limit time.Duration, check func(context.Context) error) error {
 	start := time.Now()
@@ -68,10 +66,20 @@ func (i *injector) stopNode(node *cluster.Node) string {
 
 // stopStoreForLong brings a store back after its partitions have moved far ahead, or away.
 func (i *injector) stopStoreForLong(ctx context.Context) error {
-	store := i.selectStore(ctx)[0]
-	i.describef("%s %s for %s", i.stopNode(store), store.Name, longOutageDuration)
-	_ = wait.Sleep(ctx, longOutageDuration)
-	return store.Start()
+	store, duration := i.selectStore(ctx)[0], i.session.config.OutageDuration
+	i.describef("%s %s for %s", i.stopNode(store), store.Name, duration)
+	_ = wait.Sleep(ctx, duration)
+	returnTime := i.session.getElapsed()
+	if err := store.Start(); err != nil {
+		return err
+	}
+	if err := i.waitForRecovery(ctx); err != nil {
+		return err
+	}
+	i.describef("fully replicated after %.1fs", (i.session.getElapsed() - returnTime).Seconds())
+	_ = wait.Sleep(ctx, gateWindow) // The store now regains its leaderships.
+	i.measurePercentiles(ctx, returnTime)
+	return nil
 }
 
 func (i *injector) restartStoreInOutage(ctx context.Context) error {

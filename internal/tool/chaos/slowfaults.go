@@ -54,9 +54,9 @@ func (i *injector) isolateStoreFromRouters(ctx context.Context) error {
 	return i.holdUntilHandedOver(ctx, store)
 }
 
-// holdUntilHandedOver waits until store reports no leadership, and then for the duration of one fault.
+// holdUntilHandedOver waits until store reports no leadership, and then for one gateWindow.
 func (i *injector) holdUntilHandedOver(ctx context.Context, store *cluster.Node) error {
-	defer i.holdFault(ctx)
+	defer func() { i.measurePercentiles(ctx, i.session.getElapsed()) }()
 	return i.waitWithinLimit(ctx, "handed over", handOverLimit, func(ctx context.Context) error {
 		status, err := i.readStatus(ctx)
 		if slices.ContainsFunc(status.GetStores(), func(s *protocol.StoreStatus) bool {
