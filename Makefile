@@ -50,14 +50,22 @@ lint:
 	golangci-lint run
 	cd peers && go vet ./... && golangci-lint run
 
+# Messages off the data path get only one encoder and one decoder. The reflective ones of
+# package proto would refuse their strings, which may hold bytes that are not UTF-8.
+CONTROL_PROTOS := $(addsuffix .proto,accounts controller controllerstate kill monitoring namedlock survey witness)
+CONTROL_FEATURES := marshal+unmarshal+size
+DATA_FEATURES := marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/hotsplit/hotsplit/internal/base/protocol.WriteRequest
+
 # Requires protoc (Debian package protobuf-compiler).
-generate:
+generate: $(addprefix generate-,$(PROTOS))
+
+generate-%:
 	cd internal/base/protocol && protoc \
 		--plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
 		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
 		--go_out=paths=source_relative:. \
-		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/hotsplit/hotsplit/internal/base/protocol.WriteRequest:. \
-		$(PROTOS)
+		--go-vtproto_out=paths=source_relative,features=$(if $(filter $*,$(CONTROL_PROTOS)),$(CONTROL_FEATURES),$(DATA_FEATURES)):. \
+		$*
 
 # Runs SEEDS random fault simulations from seed SEED, one on each core at a time.
 SEED ?= 1

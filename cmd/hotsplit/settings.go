@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/control/controller"
@@ -100,7 +101,7 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if settings := f.applyTo(command, status.Settings.CloneVT()); !settings.EqualVT(status.Settings) {
+		if settings := f.applyTo(command, proto.CloneOf(status.Settings)); !proto.Equal(settings, status.Settings) {
 			if err := session.controller.SetSettings(ctx, settings); err != nil {
 				return err
 			}

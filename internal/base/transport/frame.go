@@ -17,9 +17,17 @@ type Message interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// Decoder is a protobuf message that may alias the bytes that it decodes.
+// Decoder is a protobuf message with a generated vtprotobuf decoding method.
 type Decoder interface {
-	UnmarshalVTUnsafe([]byte) error
+	UnmarshalVT([]byte) error
+}
+
+// Decode fills message from payload. Messages of the data path alias payload afterwards.
+func Decode(message Decoder, payload []byte) error {
+	if aliasing, ok := message.(interface{ UnmarshalVTUnsafe([]byte) error }); ok {
+		return aliasing.UnmarshalVTUnsafe(payload)
+	}
+	return message.UnmarshalVT(payload)
 }
 
 // Bytes is a Message that is already encoded.
@@ -31,8 +39,8 @@ func (b Bytes) SizeVT() int { return len(b) }
 // MarshalToSizedBufferVT implements Message.
 func (b Bytes) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, b), nil }
 
-// UnmarshalVTUnsafe implements Decoder.
-func (b *Bytes) UnmarshalVTUnsafe(payload []byte) error {
+// UnmarshalVT implements Decoder.
+func (b *Bytes) UnmarshalVT(payload []byte) error {
 	*b = payload
 	return nil
 }

@@ -63,7 +63,7 @@ func (p *Pool) Call(ctx context.Context, address string, method protocol.Method,
 	if err != nil {
 		return err
 	}
-	if err := response.UnmarshalVTUnsafe(payload); err != nil {
+	if err := Decode(response, payload); err != nil {
 		return newCallError(address, fmt.Errorf("decode response of method %d: %w", method, err), true)
 	}
 	return nil

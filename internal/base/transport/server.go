@@ -78,7 +78,7 @@ func HandleUnary[Request any, P interface {
 		s.group.Go(func() {
 			defer runningCount.Add(-1)
 			request := P(new(Request))
-			if err := request.UnmarshalVTUnsafe(call.Payload); err != nil {
+			if err := Decode(request, call.Payload); err != nil {
 				call.Fail(fmt.Errorf("decode request of method %d: %w", method, err))
 			} else if response, err := handler(call.connection.ctx, request); err != nil {
 				call.Fail(err)

@@ -139,7 +139,7 @@ func (d *Directory) askRelay(ctx context.Context, address string, request *proto
 		return nil, errors.New(reply.RetryReason)
 	}
 	response := &protocol.ListRoutesResponse{}
-	return response, response.UnmarshalVTUnsafe(reply.Payload)
+	return response, response.UnmarshalVT(reply.Payload)
 }
 
 func decodeRoutes(response *protocol.ListRoutesResponse, err error) ([]*protocol.Route, error) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -113,7 +115,7 @@ func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	next := c.buildCatalogCopy(c.last.GetVersion().GetSequence())
 	// A sole controller has no standby, and an older one would acknowledge changes without a copy.
 	isUnused := len(next.Controllers) == 1 || clusterversion.Decode(next.Catalog.ClusterVersion) < clusterversion.V2
-	if isUnused || (c.isCopied && next.EqualVT(c.last)) {
+	if isUnused || (c.isCopied && proto.Equal(next, c.last)) {
 		return nil
 	}
 	next.Version.Sequence++

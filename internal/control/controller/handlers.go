@@ -102,7 +102,7 @@ func handleOnLeader[Request any, P interface {
 			}
 		}
 		request := P(new(Request))
-		if err := request.UnmarshalVTUnsafe(*encoded); err != nil {
+		if err := transport.Decode(request, *encoded); err != nil {
 			return nil, fmt.Errorf("decode request of method %d: %w", method, err)
 		}
 		ctx, cancel := context.WithCancel(ctx)

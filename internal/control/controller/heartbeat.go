@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -103,7 +105,7 @@ func (h *storeHandler) updateStoreRecord(ctx context.Context, request *protocol.
 		if err != nil || isCurrent(state.record) {
 			return err
 		}
-		record := state.record.CloneVT()
+		record := proto.CloneOf(state.record)
 		record.Zone, record.Machine, record.Superseded = request.Zone, request.Machine, false
 		if !state.record.Superseded {
 			u.putStore(record, "")

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -148,7 +150,7 @@ func (u *update) trimJobs() {
 // updateJob commits what edit does to a copy of the job's record.
 func (s *clusterState) updateJob(current *job, edit func(*update, *protocol.JobRecord)) error {
 	return s.commitUpdate(s.ctx, func(u *update) error {
-		record := current.record.CloneVT()
+		record := proto.CloneOf(current.record)
 		edit(u, record)
 		u.putJob(record)
 		return nil

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -74,7 +76,7 @@ func (r *killRelay) waitForRequest(
 	ctx context.Context, poll *protocol.PollKillsRequest,
 ) (*protocol.PollKillsResponse, error) {
 	if results, found := r.results.LoadAndDelete(poll.Result.GetRequestId()); found {
-		results.(chan *protocol.KillResult) <- poll.Result.CloneVT()
+		results.(chan *protocol.KillResult) <- proto.CloneOf(poll.Result)
 	}
 	prefix, requests, isNew := r.claimPrefix(poll)
 	response := &protocol.PollKillsResponse{Prefix: prefix}
@@ -112,7 +114,7 @@ func (r *killRelay) deliverRequest(
 	ctx, cancel := context.WithTimeout(ctx, killDeliveryTimeout)
 	defer cancel()
 	select {
-	case claim.requests <- request.CloneVT():
+	case claim.requests <- proto.CloneOf(request):
 	case <-ctx.Done():
 		return nil, errUnknown
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -62,7 +63,8 @@ func TestHistorySurvivesFailoverWithoutFalseState(t *testing.T) {
 			c.startController(node)
 		}
 		after := c.listSamples()
-		require.True(c.t, slices.EqualFunc(before, after[:len(before)], (*protocol.LoadSample).EqualVT))
+		require.True(c.t, slices.EqualFunc(before, after[:len(before)],
+			func(a, b *protocol.LoadSample) bool { return proto.Equal(a, b) }))
 		require.False(c.t, slices.ContainsFunc(after, func(sample *protocol.LoadSample) bool {
 			return sample.StartTime < outageTime && outageTime < sample.EndTime
 		}), "a sample covers the outage")

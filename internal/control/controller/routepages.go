@@ -29,8 +29,8 @@ type routePageKey struct{ start, end string }
 // encodedMessage is a message in its encoded form.
 type encodedMessage []byte
 
-// UnmarshalVTUnsafe implements transport.Decoder.
-func (m *encodedMessage) UnmarshalVTUnsafe(payload []byte) error {
+// UnmarshalVT implements transport.Decoder.
+func (m *encodedMessage) UnmarshalVT(payload []byte) error {
 	*m = payload
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -106,7 +107,7 @@ func (j *schemaJob) createReplicas(groupID uint32) error {
 		return err
 	}
 	return j.state.commitUpdate(j.state.ctx, func(u *update) error {
-		if group := j.state.groups[groupID].CloneVT(); group != nil {
+		if group := proto.CloneOf(j.state.groups[groupID]); group != nil {
 			group.Creating = false
 			u.putGroup(group)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -77,7 +78,7 @@ func (s *service) setSettings(ctx context.Context, request *protocol.ClusterSett
 		return nil, err
 	}
 	return &protocol.ControllerAck{}, s.commitUpdate(ctx, func(u *update) error {
-		if settings.EqualVT(s.cluster.Settings) {
+		if proto.Equal(settings, s.cluster.Settings) {
 			return nil
 		}
 		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > len(s.stores.byID) {

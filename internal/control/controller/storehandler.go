@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -49,7 +51,7 @@ func (h *storeHandler) registerStore(ctx context.Context, request *protocol.Regi
 func (u *update) supersedeStoresAt(successor *protocol.StoreRecord) {
 	for _, state := range u.state.stores.listStores() {
 		if record := state.record; record.Address == successor.Address && record.StoreId != successor.StoreId && !record.Superseded {
-			record = record.CloneVT()
+			record = proto.CloneOf(record)
 			record.Superseded = true
 			u.putStore(record, fmt.Sprintf("is lost: store %d has its address", successor.StoreId))
 		}
@@ -62,7 +64,7 @@ func (h *storeHandler) changeStore(ctx context.Context, request *protocol.Change
 		if err != nil {
 			return err
 		}
-		record := state.record.CloneVT()
+		record := proto.CloneOf(state.record)
 		var outcome string
 		switch request.Action {
 		case protocol.StoreAction_STORE_ACTION_DRAIN:
@@ -76,7 +78,7 @@ func (h *storeHandler) changeStore(ctx context.Context, request *protocol.Change
 		default:
 			err = sqlerror.New(sqlerror.WrongArguments, "change store %s: unknown action %d", request.Store, request.Action)
 		}
-		if err == nil && !record.EqualVT(state.record) {
+		if err == nil && !proto.Equal(record, state.record) {
 			u.putStore(record, outcome)
 		}
 		return err

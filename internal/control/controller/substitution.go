@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -25,8 +27,8 @@ func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
 		entry := s.directory.mergeRoute(&protocol.Route{Partition: partition})
 		granted := s.substitutions[partition.PartitionId].GetSubstitution()
 		isFree := granted == nil || (granted.VoterId == requested.VoterId && granted.LearnerId == requested.LearnerId)
-		if entry != nil && isFree && !granted.EqualVT(requested) {
-			record := query.CloneVT()
+		if entry != nil && isFree && !proto.Equal(granted, requested) {
+			record := proto.CloneOf(query)
 			u.putRecord(newKey(routeTag, entry.start...), entry.route)
 			u.putRecord(newIDKey(substitutionTag, partition.PartitionId), record)
 			u.afterCommit(func() { s.substitutions[partition.PartitionId] = record })

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -106,7 +108,7 @@ func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
 // editCluster returns the update's copy of the cluster record.
 func (u *update) editCluster() *protocol.ClusterRecord {
 	if u.cluster == nil {
-		u.cluster = u.state.cluster.CloneVT()
+		u.cluster = proto.CloneOf(u.state.cluster)
 	}
 	return u.cluster
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
@@ -74,7 +75,7 @@ func (c *fakeController) changeState(change func()) {
 func (c *fakeController) recordSamples(count int) {
 	for range count {
 		c.overview.Sample.StartTime, c.overview.Sample.EndTime, c.time = c.time, c.time+1000, c.time+1000
-		c.series, _ = c.series.Append(c.overview.Sample.CloneVT())
+		c.series, _ = c.series.Append(proto.CloneOf(c.overview.Sample))
 		c.overview.Sample.Events = nil
 	}
 }
@@ -86,7 +87,7 @@ func (c *fakeController) GetOverview(context.Context) (*protocol.Overview, error
 		c.recordSamples(1)
 	}
 	c.overview.MajorEvents = c.series.ListMajorEvents(100)
-	return c.overview.CloneVT(), c.err
+	return proto.CloneOf(c.overview), c.err
 }
 
 func (c *fakeController) ListLoadSamples(

@@ -227,7 +227,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 	e.pending[index], e.pendingCalls[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount]
 	err := received.err
 	if store.SetSilent(err != nil); err == nil {
-		err = e.response.UnmarshalVTUnsafe(received.payload)
+		err = transport.Decode(e.response, received.payload)
 	}
 	if err != nil {
 		e.isAmbiguous = e.isAmbiguous || !errors.Is(err, transport.ErrNotSent)

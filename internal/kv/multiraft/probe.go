@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
@@ -52,7 +53,7 @@ func (n *Node) ReceiveWitnesses(witnesses []*protocol.MembershipWitness) {
 	defer n.unlock()
 	for _, witness := range witnesses {
 		if g := n.groups[witness.PartitionId]; g != nil && g.recovery.waiting {
-			g.executeRecovery(g.recovery.receiveWitness(g.getLocalState(), witness.CloneVT(), time.Now()))
+			g.executeRecovery(g.recovery.receiveWitness(g.getLocalState(), proto.CloneOf(witness), time.Now()))
 		} else if g != nil && witness.Substitution != nil {
 			g.receiveGrant(witness.Substitution)
 		}

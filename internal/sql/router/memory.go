@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // A router that runs no statement in idleCheckInterval is idle. It returns its
@@ -32,7 +34,7 @@ func (r *Router) ReleaseMemoryWhenIdle(ctx context.Context) {
 		}
 		runtimemetrics.Read(sample)
 		allocated, totals := sample[0].Value.Uint64(), r.metrics.readTotals()
-		if totals.EqualVT(totalsAtCheck) && (allocatedAtRelease == 0 || allocated-allocatedAtRelease > minReleaseBytes) {
+		if proto.Equal(totals, totalsAtCheck) && (allocatedAtRelease == 0 || allocated-allocatedAtRelease > minReleaseBytes) {
 			runtime.GC() // A sync.Pool keeps its contents through one collection.
 			debug.FreeOSMemory()
 			unmapExecutablePages()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -40,7 +41,7 @@ func TestReportsCountEachStatementOnce(t *testing.T) {
 		expected := loadhistory.NewStatementCounts()
 		expected.Reads[4], expected.Writes[len(loadhistory.LatencyBounds)], expected.ErrorCount = 2, 1, 1
 		require.Len(t, reports, 4, "start, statements, idle, stop")
-		require.True(t, expected.EqualVT(reports[1].Statements), reports[1])
+		require.True(t, proto.Equal(expected, reports[1].Statements), reports[1])
 		require.Nil(t, reports[2].Statements)
 		require.True(t, reports[3].IsStopping)
 	})

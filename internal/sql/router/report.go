@@ -10,6 +10,8 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
@@ -71,10 +73,10 @@ func (r *reporter) sendReport(ctx context.Context, timeout time.Duration, report
 // takeCounts returns the statements since its previous call, or nil if there were none.
 func (r *reporter) takeCounts() *protocol.StatementCounts {
 	previous := r.totals
-	if r.totals = r.metrics.readTotals(); r.totals.EqualVT(previous) {
+	if r.totals = r.metrics.readTotals(); proto.Equal(r.totals, previous) {
 		return nil
 	}
-	counts := r.totals.CloneVT()
+	counts := proto.CloneOf(r.totals)
 	for index := range counts.Reads {
 		counts.Reads[index] -= previous.Reads[index]
 		counts.Writes[index] -= previous.Writes[index]

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
@@ -44,7 +46,7 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	settings := status.Settings.CloneVT()
+	settings := proto.CloneOf(status.Settings)
 	settings.ReplicationFactor, settings.AutoSplitDisabled = uint32(c.options.ReplicationFactor), c.options.DisableAutoSplit
 	if c.options.MaxPartitionBytes > 0 {
 		settings.MaxPartitionBytes = uint64(c.options.MaxPartitionBytes)
@@ -52,7 +54,7 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 	if c.options.SpreadValueBytes != nil {
 		settings.SpreadValueBytes = c.options.SpreadValueBytes
 	}
-	if settings.EqualVT(status.Settings) {
+	if proto.Equal(settings, status.Settings) {
 		return nil
 	}
 	return c.Control.SetSettings(ctx, settings)

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -47,7 +49,7 @@ func runRandomFaults() {
 	logf("%d controllers, %d stores, %v", options.controllerCount, options.storeCount, controller.FormatSettings(options.settings))
 	startOptions := options
 	if rand.IntN(4) == 0 {
-		startOptions.settings = options.settings.CloneVT()
+		startOptions.settings = proto.CloneOf(options.settings)
 		startOptions.settings.ReplicationFactor = 1
 	}
 	c := startCluster(startOptions)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -46,7 +48,7 @@ func TestStatusListsAPartitionWithoutALeader(t *testing.T) {
 		s.writeToOrphanLog(oldTables)
 		expected := &protocol.UnavailablePartition{PartitionId: s.parentID, VoterStoreIds: []uint64{1, 2, 4}, WorkingStoreIds: []uint64{1, 2, 4}}
 		s.waitForStableStatus("list the partition", func(status *protocol.ClusterStatus) bool {
-			return status.UnavailableCount == 1 && status.UnavailablePartitions[0].EqualVT(expected)
+			return status.UnavailableCount == 1 && proto.Equal(status.UnavailablePartitions[0], expected)
 		})
 	})
 }

@@ -17,7 +17,7 @@ func decodePayload[T any, P interface {
 	transport.Decoder
 }](frame simnet.Frame) P {
 	message := P(new(T))
-	requireSuccess("decode a frame", message.UnmarshalVTUnsafe(frame.Payload))
+	requireSuccess("decode a frame", transport.Decode(message, frame.Payload))
 	return message
 }
 

@@ -3,11 +3,11 @@ package accounts
 import (
 	"errors"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -166,7 +166,8 @@ func FuzzAccountStatement(f *testing.F) {
 		initial := applyAll(t, NewRoot("", false), "CREATE USER u; CREATE ROLE r; GRANT r TO u")
 		if changed, err := tryApply(initial, text); err == nil {
 			decoded := encodeAndDecode(t, changed, clusterversion.Latest)
-			require.True(t, slices.EqualFunc(changed.sorted, decoded.sorted, (*protocol.Account).EqualVT))
+			require.True(t, proto.Equal(
+				&protocol.AccountList{Accounts: changed.sorted}, &protocol.AccountList{Accounts: decoded.sorted}))
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -34,7 +36,7 @@ func (a *Accounts) Apply(caller Caller, statement syntax.AccountStatement) (_ *A
 	if !a.exists(caller.Identity) {
 		return nil, sqlerror.New(sqlerror.PrivilegeRequired, "Access denied; the account %s was dropped", caller.Name)
 	}
-	copied := (&protocol.AccountList{Accounts: a.sorted}).CloneVT()
+	copied := proto.CloneOf(&protocol.AccountList{Accounts: a.sorted})
 	c := &change{Accounts: &Accounts{copied.Accounts}, caller: caller, callerGrants: a.GetGrants(caller.Identity)}
 	switch statement := statement.(type) {
 	case *syntax.CreateAccounts:
