@@ -11,7 +11,7 @@ which could mean either.
 |---|---|
 | iptables or network namespaces | Not used: they need root. |
 | A fault switch inside the nodes | Not used: test code in the product. |
-| A TCP proxy in front of each node | Chosen. `/proc/net/tcp` tells which node opened a connection, so cuts have a direction. |
+| A TCP proxy in front of each node | Chosen. A `sock_diag` query tells which node opened a connection, so cuts have a direction. With a scan of `/proc/net/tcp` instead, eight short cuts on a busy machine identified no connection. |
 
 ## Planted bugs
 

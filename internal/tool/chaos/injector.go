@@ -35,7 +35,6 @@ type injector struct {
 	session *session
 	random  *rand.Rand
 	network *network
-	sockets socketTable
 	// runtimeDirectory holds the restart markers of all nodes.
 	runtimeDirectory string
 	// cluster is set before the first cut.
@@ -95,7 +94,7 @@ func (i *injector) identifyNode(accepted net.Conn) string {
 	for _, node := range i.cluster.ListNodes() {
 		pids[node.Name] = node.GetPID()
 	}
-	return i.sockets.findOwner(accepted, pids)
+	return findSocketOwner(accepted, pids)
 }
 
 func (i *injector) handleExit(node *cluster.Node, err error) {

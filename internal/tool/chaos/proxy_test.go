@@ -19,9 +19,8 @@ func TestCutHoldsOneDirection(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	var sockets socketTable
 	n := newNetwork(func(accepted net.Conn) string {
-		return sockets.findOwner(accepted, map[string]int{"client": os.Getpid()})
+		return findSocketOwner(accepted, map[string]int{"client": os.Getpid()})
 	})
 	defer n.close()
 	address, err := n.addProxy("server", listener.Addr().String())
