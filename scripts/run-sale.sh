@@ -8,6 +8,7 @@
 # SERVER                       binary of the cluster (default: bin/hotsplit)
 # DATA_DIRECTORY               directory of the cluster, which is then kept (default: a temporary one)
 # SQL_PORT                     start of 200 free ports (default: 9000)
+# SETTINGS                     flags of "hotsplit settings" that apply from the start of the load
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
 # EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
@@ -35,7 +36,9 @@ wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.05;
 
 enable_splits() {
 	wait_for_load
-	"$hotsplit" settings --dir "$data" --auto-split >/dev/null
+	local flags
+	read -r -a flags <<<"--auto-split ${SETTINGS:-}"
+	"$hotsplit" settings --dir "$data" "${flags[@]}" >/dev/null
 }
 
 move_partitions() {
