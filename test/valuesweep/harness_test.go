@@ -244,6 +244,7 @@ func (w *worker) check(c testCase) {
 		case w.excludedPattern.MatchString(c.getLiteralText()),
 			expected.err != nil && slices.Contains(characterSetCodes, expected.err.Number) && !c.isOrdinary:
 			w.excludedCount.Add(1)
+			w.t.Logf("excluded: %s %#v (zone %s) gives %s, expected %s", c.text, c.parameters, w.timeZone, actual, expected)
 			return
 		default:
 			w.failedCount.Add(1)
