@@ -171,16 +171,19 @@ func (w *worker) newTableCase(table typedTable, template string, forms [][]opera
 	return c
 }
 
+// keyRemover rewrites a query for the table of the same family that has no key on v.
+var keyRemover = strings.NewReplacer("_indexed", "", "_global", "", "_keyed WHERE", " WHERE v IS NOT NULL AND")
+
 func (s *sweep) sweepFilters(t *testing.T) {
 	for _, table := range s.tables {
 		s.runCases(t, table.name, *caseCount*6, func(w *worker) {
 			source := table.name + " WHERE"
 			if table.allowsKey() {
-				source = table.name + choose(w, []string{"", "_indexed", "_keyed"}) + " WHERE"
+				source = table.name + choose(w, []string{"", "_indexed", "_global", "_keyed"}) + " WHERE"
 			}
 			c := w.newTableCase(table, "SELECT id FROM "+source+" shard = 1 AND "+choose(w, conditions), constantForms)
 			c.isUnordered = true
-			c.addEquivalents(strings.NewReplacer("_indexed", "", "_keyed WHERE", " WHERE v IS NOT NULL AND").Replace)
+			c.addEquivalents(keyRemover.Replace)
 			w.check(c)
 		})
 	}
@@ -192,6 +195,7 @@ func (s *sweep) sweepWrites(t *testing.T) {
 			template, forms := choose(w, []string{
 				"INSERT INTO $table VALUES (1, -1, @)",
 				"INSERT INTO $table VALUES (1, 1, NULL) ON DUPLICATE KEY UPDATE v = @",
+				"INSERT INTO $table VALUES (1, 1, @) ON DUPLICATE KEY UPDATE v = VALUES(v)",
 				"INSERT INTO $table SELECT 1, -1, @ FROM samples",
 				"UPDATE $table SET v = @ WHERE shard = 1 AND id = 1",
 				"UPDATE $table SET v = " + choose(
@@ -205,10 +209,17 @@ func (s *sweep) sweepWrites(t *testing.T) {
 			if strings.HasSuffix(template, "FROM samples") {
 				forms = [][]operandForm{{columnForm}}
 			}
-			c := w.newTableCase(table, strings.Replace(template, "$table", table.name, 1), forms)
-			c.verification = "SELECT CONCAT(v) FROM " + table.name + " WHERE shard = 1 AND id IN (-1, 1) ORDER BY id"
+			name, result := table.name, "CONCAT(v)"
+			if table.allowsKey() {
+				name += choose(w, []string{"", "_global"})
+			} else if table.columnType == "JSON" {
+				result = "CONCAT_WS(' ', v, JSON_TYPE(v), JSON_TYPE(v->'$.a'))"
+			}
+			c := w.newTableCase(table, strings.Replace(template, "$table", name, 1), forms)
+			c.verification = "SELECT " + result + " FROM " + name + " WHERE shard = 1 AND id IN (-1, 1) ORDER BY id"
 			if strings.HasPrefix(template, "DELETE") {
-				c.verification = "SELECT id FROM " + table.name + " WHERE shard = 1 ORDER BY id"
+				c.verification = "SELECT id FROM " + name + " WHERE shard = 1 ORDER BY id"
+				c.addEquivalents(strings.NewReplacer("DELETE", "DELETE /*+ NO_INDEX("+name+" v) */").Replace)
 			}
 			w.check(c)
 		})

@@ -51,7 +51,7 @@ func TestValuesMatchMySQL(t *testing.T) {
 	// Strict mode would refuse the table "samples" for its width.
 	address := testmysql.StartMySQL(t, "--innodb-strict-mode=OFF", "--max-allowed-packet=16M",
 		"--group-concat-max-len=1000000", "--max-connections=1000")
-	hotsplit := clustertest.Start(t, cluster.Options{})
+	hotsplit := clustertest.Start(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1})
 	s := &sweep{referenceDSN: address + "/sweep", hotsplitDSN: hotsplit.FormatDSN(0, "sweep"), samples: readSamples(t)}
 	s.generalSamples = slices.DeleteFunc(slices.Clone(s.samples), func(s sample) bool { return !s.isGeneral() })
 	s.tables = groupByType(s.generalSamples)
@@ -222,10 +222,6 @@ func (c testCase) matches(actual, expected outcome) bool {
 // refusalCodes say that a construct is unsupported, or that a value is invalid or too large.
 var refusalCodes = []uint16{1235, 1267, 1292, 1300, 1301, 1406, 1525, 1690}
 
-// characterSetCodes are MySQL's errors for operands without a common character set. It checks all
-// operands of a list at once, hotsplit only those that it evaluates, and in pairs.
-var characterSetCodes = []uint16{1267, 1270, 1271, 3854, 3988}
-
 func (w *worker) check(c testCase) {
 	w.checkedCount.Add(1)
 	c.addEquivalents(w.respellISODateTimes)
@@ -241,8 +237,7 @@ func (w *worker) check(c testCase) {
 			if connection == w.engine {
 				w.refusedCount.Add(1)
 			}
-		case w.excludedPattern.MatchString(c.getLiteralText()),
-			expected.err != nil && slices.Contains(characterSetCodes, expected.err.Number) && !c.isOrdinary:
+		case w.excludedPattern.MatchString(c.getLiteralText()):
 			w.excludedCount.Add(1)
 			w.t.Logf("excluded: %s %#v (zone %s) gives %s, expected %s", c.text, c.parameters, w.timeZone, actual, expected)
 			return

@@ -75,8 +75,8 @@ func (s sample) getParameter() (parameter any, found bool) {
 	return nil, s.literal == "NULL"
 }
 
-// typedTable is a family of tables with all samples of one type in column v:
-// NAME without a key on v, NAME_indexed with an index, and NAME_keyed partitioned by v.
+// typedTable is a family of tables with all samples of one type in column v: NAME without a key on v,
+// NAME_indexed with a local index, NAME_global with a global index, and NAME_keyed partitioned by v.
 type typedTable struct {
 	name, columnType string
 	samples          []sample
@@ -125,6 +125,8 @@ func listSetupStatements(samples []sample, tables []typedTable) []string {
 		if table.allowsKey() {
 			statements = append(statements, fmt.Sprintf(createTable, table.name+"_indexed", column+", KEY (shard, v)"),
 				fmt.Sprintf("INSERT INTO %s_indexed SELECT * FROM %[1]s", table.name),
+				fmt.Sprintf(createTable, table.name+"_global", column+", KEY (v)"),
+				fmt.Sprintf("INSERT INTO %s_global SELECT * FROM %[1]s", table.name),
 				fmt.Sprintf("CREATE TABLE %s_keyed (shard INT, id INT, %s, PRIMARY KEY (v, id))", table.name, column),
 				fmt.Sprintf("INSERT INTO %s_keyed SELECT * FROM %[1]s WHERE v IS NOT NULL", table.name))
 		}

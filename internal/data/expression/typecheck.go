@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -30,18 +31,22 @@ func getColumnType(column *rowcodec.Column) resultType {
 }
 
 // compileAssignedValue leaves to the stores only those conversions to column in
-// which Column.Convert agrees with Column.ConvertInput.
+// which Column.Convert agrees with Column.ConvertInput. Convert drops the type marks of
+// JSON, so it gets no stored document, and callers must check the inserted rows for marks.
 func (c *compiler) compileAssignedValue(column *rowcodec.Column, node *Node) {
 	if value, ok := c.getConstant(node); ok {
 		converted, err := column.ConvertInput(value, time.UTC, 1)
 		if c.require(err == nil); converted.Kind() == rowcodec.KindEnum {
 			converted = rowcodec.NewUint(converted.Uint())
 		}
+		c.require(column.Kind != protocol.TypeKind_TYPE_JSON || !jsondoc.HasTypeMarks(converted.Text()))
 		c.compileConstant(converted)
 		return
 	}
 	switch result, target := c.compile(node), getColumnType(column); {
 	case result.kind == rowcodec.KindNull:
+	case target.kind == kindJSON:
+		c.require(result.kind == kindJSON && node.operator == opInserted)
 	case target.kind == rowcodec.KindBytes && result.collation != nil:
 		c.require(result.collation.CharacterSet != "latin1")
 	case target.kind.IsString():

@@ -39,8 +39,9 @@ func Compare(left, right Node) int {
 	switch {
 	case left.Kind != right.Kind:
 		return cmp.Compare(left.Kind, right.Kind)
-	case left.Kind == Number:
-		left, right := parseDecimal(left.Text), parseDecimal(right.Text)
+	case left.Kind == Number || left.Kind == Time:
+		left := parseDecimal(strings.ReplaceAll(left.Text, ":", ""))
+		right := parseDecimal(strings.ReplaceAll(right.Text, ":", ""))
 		magnitudeOrder := cmp.Or(cmp.Compare(left.exponent, right.exponent), strings.Compare(left.digits, right.digits))
 		return cmp.Or(cmp.Compare(left.sign, right.sign), left.sign*magnitudeOrder)
 	case left.IsScalar():

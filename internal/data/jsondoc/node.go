@@ -27,12 +27,16 @@ const (
 	Object
 	Array
 	Boolean
+	Date
+	Time
+	DateTime
 )
 
 // Node is a JSON value. The zero Node is null.
 type Node struct {
-	Kind Kind
-	// Text is the content of a String, or the spelling of a Number or Boolean.
+	Kind    Kind
+	SQLType SQLType
+	// Text is the spelling of a scalar other than null, without quotes or escapes.
 	Text string
 	// Name is the key of a member of an Object.
 	Name string
@@ -72,21 +76,24 @@ func (n *Node) GetDepth() int {
 }
 
 // String returns the document as MySQL prints it.
-func (n *Node) String() string { return string(n.appendText(nil, "")) }
+func (n *Node) String() string { return RemoveTypeMarks(n.Encode()) }
+
+// Encode returns the document as it is stored, for Decode.
+func (n *Node) Encode() string { return string(n.appendText(nil, "")) }
 
 // FormatIndented returns JSON_PRETTY.
-func (n *Node) FormatIndented() string { return string(n.appendText(nil, "\n")) }
+func (n *Node) FormatIndented() string { return RemoveTypeMarks(string(n.appendText(nil, "\n"))) }
 
 // appendText writes one line if lineStart, a line break and the indentation, is empty.
 func (n *Node) appendText(text []byte, lineStart string) []byte {
-	brackets := "[]"
+	brackets, mark := "[]", strings.Repeat(typeMark, int(n.SQLType))
 	switch n.Kind {
 	case Null:
 		return append(text, "null"...)
 	case Number, Boolean:
-		return append(text, n.Text...)
-	case String:
-		return AppendQuoted(text, n.Text)
+		return append(append(text, n.Text...), mark...)
+	case String, Date, Time, DateTime:
+		return append(AppendQuoted(text, n.Text), mark...)
 	case Object:
 		brackets = "{}"
 	}

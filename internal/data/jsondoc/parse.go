@@ -23,8 +23,11 @@ type parser struct {
 	err             error
 }
 
-// Parse parses a document. normalizeNumber, unless nil, returns the spelling
-// to keep for a number, or false to reject it.
+// Decode parses the result of Node.Encode.
+func Decode(encoded string) (Node, error) { return Parse(encoded, nil) }
+
+// Parse parses a document. normalizeNumber returns the spelling to keep for a number,
+// or false to reject it. It is nil only for an encoded document, in which tabs mark types.
 func Parse(text string, normalizeNumber func(spelling string) (string, bool)) (Node, error) {
 	if !utf8.ValidString(text) || !json.Valid([]byte(text)) {
 		return Node{}, newSyntaxError(text)
@@ -53,7 +56,7 @@ func (p *parser) parseNode(depth int) Node {
 	first := p.peek()
 	switch first {
 	case '"':
-		return Node{Kind: String, Text: p.parseString()}
+		return p.finishScalar(String, p.parseString())
 	case '[':
 		return Node{Kind: Array, Children: p.parseChildren(']', depth+1)}
 	case '{':
@@ -69,13 +72,20 @@ func (p *parser) parseNode(depth int) Node {
 	case first == 't' || first == 'f':
 		return Node{Kind: Boolean, Text: spelling}
 	case p.normalizeNumber == nil:
-		return Node{Kind: Number, Text: spelling}
+		return p.finishScalar(Number, spelling)
 	}
 	normalized, ok := p.normalizeNumber(spelling)
 	if !ok {
 		p.err = newSyntaxError(spelling)
 	}
 	return Node{Kind: Number, Text: normalized}
+}
+
+func (p *parser) finishScalar(kind Kind, text string) Node {
+	if p.normalizeNumber != nil {
+		return Node{Kind: kind, Text: text}
+	}
+	return applyTypeMark(Node{Kind: kind, Text: text}, p.rest)
 }
 
 func (p *parser) parseChildren(closingBracket byte, depth int) (children []Node) {

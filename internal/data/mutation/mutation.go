@@ -132,7 +132,7 @@ func (e *Evaluator) replaceRow(storage Storage, m *Mutation, current []byte) (Re
 	count := uint64(1)
 	// MySQL overwrites a duplicate in place if it is in the last unique key,
 	// and does not count it if that changes nothing.
-	if current != nil && (!bytes.Equal(current, m.Row) || HasAnyUniqueIndex(m.Schema)) {
+	if current != nil && (HasAnyUniqueIndex(m.Schema) || !m.Schema.AreRowsIdentical(current, m.Row)) {
 		count++
 	}
 	for {

@@ -13,7 +13,7 @@ import (
 // repeatedHourMark is the text of a datetime in the second pass through an hour that the clock repeats.
 const repeatedHourMark = "r"
 
-// NewJSON returns a KindString value that has the SQL type JSON. text must be a valid document.
+// NewJSON returns a KindString value that has the SQL type JSON. text must be from jsondoc.Node.Encode.
 func NewJSON(text string) Value { return Value{kind: KindString, number: 1, text: text} }
 
 // IsJSON reports whether v is from NewJSON.

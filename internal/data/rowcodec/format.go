@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 )
 
 // AppendText appends v as the MySQL text protocol shows it, and nothing for NULL.
@@ -42,6 +44,9 @@ func (v Value) AppendText(buffer []byte) []byte {
 		}
 		return appendClock(buffer, v.Int(), v.Scale())
 	default:
+		if v.IsJSON() {
+			return append(buffer, jsondoc.RemoveTypeMarks(v.text)...)
+		}
 		return append(buffer, v.text...)
 	}
 }
@@ -118,10 +123,11 @@ func (v Value) FormatWithin(width int) string {
 		return text
 	}
 	number, _ := strconv.ParseFloat(text, 64)
+	keepsExponent := strings.Contains(text, "e")
 	for precision := doubleDigits + 1; precision >= 0; precision-- {
 		scientific := strconv.FormatFloat(number, 'e', precision, 64)
 		if rounded, err := strconv.ParseFloat(scientific, 64); err == nil {
-			if plain := strconv.FormatFloat(rounded, 'f', -1, 64); len(plain) <= width {
+			if plain := strconv.FormatFloat(rounded, 'f', -1, 64); len(plain) <= width && !keepsExponent {
 				return plain
 			}
 			scientific = strconv.FormatFloat(rounded, 'e', -1, 64)

@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,6 +36,10 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 		if input = value.GetJSONScalar(); input.IsNull() {
 			code = sqlerror.InvalidJSONCast
 		}
+	case value.IsJSON():
+		input = NewString(value.String())
+	case value.kind.IsString() && c.ValueKind == KindDecimal && hasExcessDigits(value.text):
+		code = sqlerror.IncorrectValue
 	case value.kind.IsNumber() && !value.kind.IsExact() && (c.ValueKind == KindString || c.ValueKind == KindBytes):
 		input = NewString(c.formatFloatingInput(value))
 	case c.ValueKind == KindEnum && (value.kind.HasDate() || value.kind == KindTime):
@@ -48,6 +53,15 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 		return Value{}, c.newConversionError(code, value, rowNumber)
 	}
 	return c.Convert(input, rowNumber)
+}
+
+// hasExcessDigits reports whether the number in text is too long for MySQL to round it to a DECIMAL.
+func hasExcessDigits(text string) bool {
+	const groupLength = 9
+	number, _ := scanNumericString(text)
+	integerDigits := (len(number.integer) + groupLength - 1) / groupLength * groupLength
+	return integerDigits+len(number.fraction) > maxDecimalDigits ||
+		len(number.fraction)-number.exponent > maxDecimalDigits
 }
 
 // formatFloatingInput rounds a FLOAT or DOUBLE to the length of a string column. A column
@@ -84,6 +98,8 @@ func normalizeJSONInput(value Value) (Value, sqlerror.Code) {
 		return Value{}, sqlerror.DataTooLong
 	case value.IsJSON():
 		return NewString(value.text), noError
+	case value.kind == KindBytes || value.kind == KindHex:
+		return Value{}, sqlerror.BinaryJSONArgument
 	}
 	document, err := value.ParseJSON()
 	if err != nil || !value.kind.IsString() {
@@ -92,11 +108,21 @@ func normalizeJSONInput(value Value) (Value, sqlerror.Code) {
 	return NewString(document.String()), noError
 }
 
+// HasTypedJSON reports whether a document in row has the type marks of package jsondoc.
+func (s *Schema) HasTypedJSON(row []Value) bool {
+	for index, column := range s.Columns {
+		if column.Kind == protocol.TypeKind_TYPE_JSON && jsondoc.HasTypeMarks(row[index].text) {
+			return true
+		}
+	}
+	return false
+}
+
 // ParseJSON parses a string as a document. As in MySQL, a number that is not a 64-bit
 // integer becomes a double, unless v.IsJSON: such a document may hold decimals.
 func (v Value) ParseJSON() (jsondoc.Node, error) {
 	if v.IsJSON() {
-		return jsondoc.Parse(v.text, nil)
+		return jsondoc.Decode(v.text)
 	}
 	return jsondoc.Parse(v.text, func(spelling string) (string, bool) {
 		if number, ok := ParseNumber(spelling); ok && number.kind.IsInteger() {
@@ -121,6 +147,10 @@ func FormatJSONDouble(number float64) string {
 func (v Value) GetJSONScalar() Value {
 	switch document, _ := v.ParseJSON(); document.Kind {
 	case jsondoc.Number:
+		if document.SQLType == jsondoc.TypeDecimal {
+			number, _ := ParseDecimal(document.Text)
+			return number
+		}
 		if number, ok := ParseNumber(document.Text); ok && number.kind.IsExact() &&
 			document.Text != FormatJSONDouble(number.ToDouble()) {
 			return number
@@ -143,7 +173,7 @@ func (v Value) ReadDateTime(location *time.Location) (Value, temporal.Status) {
 	case v.kind.HasDate():
 		return v, temporal.Valid
 	case v.kind.IsString():
-		parsed, status = temporal.ParseDateTime(v.getUnquotedText(), location)
+		parsed, status = temporal.ParseDateTime(v.getUnquotedText(jsondoc.Date, jsondoc.DateTime), location)
 	case v.kind.IsNumber():
 		parsed, status = temporal.ParseDateTimeNumber(v.formatPlainNumber())
 	}
@@ -167,7 +197,7 @@ func (v Value) ReadTime(location *time.Location) (Value, temporal.Status) {
 	case v.kind.HasDate():
 		parsed.Duration = temporal.GetTimeOfDay(v.Time())
 	case v.kind.IsString():
-		parsed, status = temporal.ParseTime(v.getUnquotedText(), location)
+		parsed, status = temporal.ParseTime(v.getUnquotedText(jsondoc.Time), location)
 	default:
 		parsed, status = temporal.ParseTimeNumber(v.formatPlainNumber())
 	}
@@ -180,12 +210,14 @@ func (v Value) ReadTime(location *time.Location) (Value, temporal.Status) {
 	return NewTime(parsed.Duration, parsed.Scale), status
 }
 
-// getUnquotedText returns a string, the content of a JSON string, or "" for other JSON.
-func (v Value) getUnquotedText() string {
-	if v.IsJSON() {
-		if v = v.GetJSONScalar(); v.kind != KindString {
-			return ""
-		}
+// getUnquotedText returns a string, the content of a JSON string or of a scalar of
+// temporalKinds, or "" for other JSON.
+func (v Value) getUnquotedText(temporalKinds ...jsondoc.Kind) string {
+	if !v.IsJSON() {
+		return v.text
 	}
-	return v.text
+	if document, _ := v.ParseJSON(); document.Kind == jsondoc.String || slices.Contains(temporalKinds, document.Kind) {
+		return document.Text
+	}
+	return ""
 }

@@ -176,6 +176,20 @@ func (s *Schema) DecodeRow(row []Value, encoded []byte) ([]Value, error) {
 	return row, nil
 }
 
+// AreRowsIdentical reports whether two encoded rows hold the same values. Their
+// bytes can differ if a column was added or dropped between them.
+func (s *Schema) AreRowsIdentical(left, right []byte) bool {
+	leftReader, rightReader := rowReader{rest: left, nextID: 1}, rowReader{rest: right, nextID: 1}
+	for _, columnIndex := range s.storageOrder {
+		var leftValue, rightValue Value
+		if column := s.Columns[columnIndex]; !leftReader.readColumn(&leftValue, column) ||
+			!rightReader.readColumn(&rightValue, column) || leftValue != rightValue {
+			return false
+		}
+	}
+	return true
+}
+
 // DecodeColumn decodes one column, reading no further than its value.
 func (s *Schema) DecodeColumn(encoded []byte, columnIndex int) (value Value, err error) {
 	if reader := (rowReader{rest: encoded, nextID: 1}); !reader.readColumn(&value, s.Columns[columnIndex]) {

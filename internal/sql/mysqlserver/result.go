@@ -3,6 +3,7 @@ package mysqlserver
 import (
 	"fmt"
 
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -54,6 +55,9 @@ func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
 		output = append(append(output, markerOK), make([]byte, (len(values)+reservedNullBitCount+7)/8)...)
 	}
 	for index, value := range values {
+		if columns[index].Type == TypeJSON && jsondoc.HasTypeMarks(value.Text()) {
+			value = rowcodec.NewString(jsondoc.RemoveTypeMarks(value.Text()))
+		}
 		if c.encoding != 0 {
 			value = c.encoding.encodeValue(value)
 		}

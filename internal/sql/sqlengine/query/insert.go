@@ -152,7 +152,7 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) (kvclient.Result, error) {
 	var assignments []byte
 	if onDuplicate != nil {
-		if assignments = onDuplicate.compileForStores(); assignments == nil || b.hasKeyWithoutID() ||
+		if assignments = onDuplicate.compileForStores(b.rows); assignments == nil || b.hasKeyWithoutID() ||
 			onDuplicate.assigns(b.autoIncrementIndex) {
 			return onDuplicate.applyRows(b, assignments)
 		}

@@ -54,9 +54,9 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema, values 
 	return compiled
 }
 
-// compileForStores returns nil if the stores cannot evaluate the assignments.
-func (u *upsert) compileForStores() []byte {
-	if len(u.storedTables) > 0 || u.selected != nil {
+// compileForStores returns nil if the stores cannot evaluate the assignments for rows.
+func (u *upsert) compileForStores(rows [][]rowcodec.Value) []byte {
+	if len(u.storedTables) > 0 || u.selected != nil || slices.ContainsFunc(rows, u.schema.HasTypedJSON) {
 		return nil
 	}
 	return u.compileStoreAssignments(u.inserted.source)

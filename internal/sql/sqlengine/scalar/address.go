@@ -16,8 +16,8 @@ var addressFunctions = map[string]builtin{
 	"inet_ntoa":  {"u", newNumberToAddress},
 	"inet6_aton": {"s", newDecoder(parseAddress)},
 	"inet6_ntoa": {"s", newBytesToAddress},
-	"is_ipv4":    {"s", newAddressTest(4)},
-	"is_ipv6":    {"s", newAddressTest(16)},
+	"is_ipv4":    {"a", newAddressTest(4)},
+	"is_ipv6":    {"a", newAddressTest(16)},
 }
 
 // parseShortIPv4 accepts one to four numbers, of which the last is the lowest byte.
@@ -53,10 +53,16 @@ func parseAddress(text string) ([]byte, error) {
 }
 
 func newAddressTest(byteCount int) callBuilder {
-	return newFormatTest(func(text string) bool {
+	test := newFormatTest(func(text string) bool {
 		address, _ := parseAddress(text)
 		return len(address) == byteCount
 	})
+	return func(c Compiler, arguments []*Expression) *Expression {
+		if arguments[0].Kind.IsNumber() {
+			arguments[0] = NewConstant(rowcodec.NewInt(0)) // Even NULL of such a type is no address.
+		}
+		return test(c, []*Expression{c.toText(arguments[0])})
+	}
 }
 
 func newAddressToNumber(c Compiler, arguments []*Expression) *Expression {

@@ -25,13 +25,13 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 	case "unsigned":
 		return c.newUnsignedCast(operand)
 	case "double", "real":
-		return c.toDouble(operand)
+		return c.newFloatingCast(operand, doubleType)
 	case "float":
 		const singlePrecisionBits = 24
 		if length > singlePrecisionBits {
-			return c.toDouble(operand)
+			return c.newFloatingCast(operand, doubleType)
 		}
-		return newUnaryFunction(Type{Kind: rowcodec.KindFloat}, c.toDouble(operand), castToFloat)
+		return c.newFloatingCast(operand, Type{Kind: rowcodec.KindFloat})
 	case "decimal":
 		return c.newDecimalCast(operand, length, scale)
 	case "char", "nchar":
@@ -79,11 +79,13 @@ func (c Compiler) newUnsignedCast(operand *Expression) *Expression {
 	return c.toBits(operand)
 }
 
-func castToFloat(value Value) (Value, error) {
-	if math.Abs(value.Float()) > math.MaxFloat32 {
-		return Value{}, errDoubleOverflow
-	}
-	return rowcodec.NewFloat(float32(value.Float())), nil
+func (c Compiler) newFloatingCast(operand *Expression, resultType Type) *Expression {
+	return c.truncateForIntegers(newUnaryFunction(resultType, c.toDouble(operand), func(value Value) (Value, error) {
+		if resultType.Kind == rowcodec.KindFloat && math.Abs(value.Float()) > math.MaxFloat32 {
+			return Value{}, errDoubleOverflow
+		}
+		return resultType.Cast(value)
+	}))
 }
 
 func parseLength(literal *ast.SQLVal, defaultLength int) int {

@@ -100,10 +100,15 @@ func convertCharacterSet(operand *Expression, target Type) *Expression {
 		return newUnaryFunction(target, operand, func(value Value) (Value, error) {
 			return target.newText(value.FormatWithin(rowcodec.DoubleWidth + 2))
 		})
+	} else if operand.Kind == rowcodec.KindFloat && operand.unrounded != nil {
+		return newUnaryFunction(target, operand.getBranchValue(), target.Cast)
 	} else if operand.Collation == nil {
 		return operand
 	}
 	from, to := operand.Collation.CharacterSet, target.Collation.CharacterSet
+	if operand.IsJSON && from != to {
+		operand = newUnaryFunction(jsonTextType, operand, jsonTextType.Cast)
+	}
 	if from == to || to == "binary" && from != "latin1" || to == "utf8mb4" && from != "binary" {
 		return operand
 	}

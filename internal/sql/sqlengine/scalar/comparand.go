@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -21,13 +22,19 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 	if getComparandRank(*dominant) < getComparandRank(*other) {
 		dominant, other = other, dominant
 	}
+	if !(*dominant).Kind.IsNumber() && !(*other).Kind.IsNumber() {
+		c.checkCollations([]*Expression{*other})
+	}
 	switch kind, otherKind := (*dominant).Kind, (*other).Kind; {
 	case otherKind == rowcodec.KindNull || kind == rowcodec.KindTime && otherKind == kind:
+	case (*dominant).IsJSON && (*other).isTemporal():
+		c.Fail(errTemporalJSONComparison)
+	case (*dominant).IsJSON && (*dominant).IsConstant() && (*other).hasColumnKind(protocol.TypeKind_TYPE_BIGINT):
+		*dominant = newUnaryFunction(Type{Kind: rowcodec.KindDecimal}, *dominant, c.convertJSONForBigint)
 	case (*dominant).IsJSON && (*dominant).IsConstant() && (*other).isColumn() && otherKind.IsExact():
 		*dominant = newUnaryFunction(Type{Kind: rowcodec.KindDecimal}, *dominant, convertJSONToRank)
 	case (*dominant).IsJSON:
 		*other = c.toJSONValue(*other)
-		c.refuseOpaqueComparison(operands...)
 	case otherKind == rowcodec.KindTime && (*other).isColumn() && (*dominant).isKnown():
 		*other, *dominant = c.convertTemporalConstant(*other, *dominant)
 	case kind == rowcodec.KindDate && otherKind.IsString() && !(*dominant).IsConstant() && !(*other).IsConstant():
@@ -104,6 +111,23 @@ func convertJSONToRank(value Value) (Value, error) {
 	return newLargestDecimal(number, rowcodec.MaxDecimalPrecision+1, 0), nil
 }
 
+// convertJSONForBigint is convertJSONToRank for a BIGINT column, for which MySQL reads
+// a constant that is not a number as an integer.
+func (e *Environment) convertJSONForBigint(value Value) (Value, error) {
+	if getJSONNode(value).Kind == jsondoc.Number {
+		return convertJSONToRank(value)
+	}
+	content, err := e.unwrapJSON(value)
+	if err == nil {
+		_, err = e.readNumber(content)
+	}
+	number, _ := content.ToDecimal()
+	return number.Rescale(0), err
+}
+
+var errTemporalJSONComparison = syntax.NewUnsupportedError(
+	"comparing a date or time with JSON; compare the result of ->> instead")
+
 // invalidDate is what MySQL compares in place of a row's string that is no date. It is below all dates.
 var invalidDate = rowcodec.NewDateTime(time.UnixMicro(math.MinInt64/2), 0)
 
@@ -155,8 +179,10 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 		return column, NewNull()
 	}
 	converted, status := read(value, c.Location)
-	_, isPlain := column.Schema.Columns[column.SchemaColumnIndex].ConvertComparand(value)
+	_, isPlain := column.getColumn().ConvertComparand(value)
+	_, rangeErr := column.getColumn().ConvertInput(converted, c.Location, 1)
 	switch {
+	case status == temporal.Valid && rangeErr != nil:
 	case value.Kind().HasDate() || column.Kind == rowcodec.KindDate && status == temporal.Valid:
 		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
 	case status == temporal.Valid && (isPlain || column.Kind == rowcodec.KindDateTime || value.Kind().IsInteger()):
@@ -165,60 +191,4 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 		return c.toDouble(column), constant
 	}
 	return column, c.Fail(sqlerror.New(sqlerror.InvalidLiteral, "Incorrect date or time value: '%.60s'", value))
-}
-
-// convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
-func (c Compiler) convertListOperands(operands []*Expression) {
-	var hasDate, hasNumber, hasJSON bool
-	for _, operand := range operands {
-		hasDate, hasNumber = hasDate || operand.Kind.HasDate(), hasNumber || operand.Kind.IsNumber()
-		hasJSON = hasJSON || operand.IsJSON
-	}
-	for index, operand := range operands {
-		switch {
-		case len(operands) == 2 && hasJSON:
-		case hasJSON && !operands[0].IsJSON && operands[0].Kind != rowcodec.KindNull:
-			c.Fail(syntax.NewUnsupportedError("JSON in an IN list for a value that is not JSON; use ->>"))
-		case hasJSON:
-			operands[index] = c.toJSONValue(operand)
-		case hasDate && !hasNumber:
-			operands[index] = c.toDateComparand(operand)
-		}
-	}
-}
-
-// convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
-func (c Compiler) convertRangeOperands(operands []*Expression) {
-	var hasNumber, hasInexact, hasString, hasDate bool
-	for index, operand := range operands {
-		hasNumber, hasDate = hasNumber || operand.Kind.IsNumber(), hasDate || operand.Kind.HasDate()
-		hasInexact = hasInexact || !operand.Kind.IsExact() && operand.Kind != rowcodec.KindNull
-		hasString = hasString || operand.Kind.IsString()
-		operands[index] = operand.GetUnrounded()
-	}
-	subject := operands[0]
-	// Each bound is converted for the column, which stays usable as a key.
-	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() &&
-		operands[2].IsConstant()
-	hasJSONBound := operands[1].IsJSON || operands[2].IsJSON
-	if hasJSONBound && keepsColumn || (hasJSONBound || subject.IsJSON) && hasDate {
-		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
-	}
-	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind)
-	for index, operand := range operands {
-		switch {
-		case hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):
-			operands[index] = c.toDouble(operand)
-		case hasDate && !hasNumber:
-			operands[index] = c.toDateComparand(operand)
-		case operand.IsJSON || operand.Kind == rowcodec.KindTime && hasString && !keepsColumn:
-			operands[index] = c.toText(operand)
-		}
-	}
-	if operands[0].Kind.IsString() {
-		if collation := c.resolveCollation(operands); collation != operands[0].Collation {
-			stringType := newStringType(collation, coercibilityExplicit)
-			operands[0] = newUnaryFunction(stringType, operands[0], stringType.Cast)
-		}
-	}
 }

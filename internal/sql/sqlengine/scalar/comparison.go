@@ -138,6 +138,14 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 		return c.failColumnCount(len(left))
 	case len(left) == 1:
 		return c.NewComparison(operator, left[0], right[0])
+	}
+	left, right = slices.Clone(left), slices.Clone(right)
+	for index := range left {
+		pair := []*Expression{left[index], right[index]}
+		c.convertListOperands(pair)
+		left[index], right[index] = pair[0], pair[1]
+	}
+	switch {
 	case operator == expression.NotEqual:
 		return newNot(c.newRowComparison(expression.Equal, left, right))
 	case operator == expression.Equal || operator == expression.NullSafeEqual:
@@ -188,6 +196,7 @@ func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
 	}
 	if len(left) == 1 {
 		operands := slices.Concat(left, slices.Concat(candidates...))
+		c.checkListTypes(operands)
 		c.convertListOperands(operands)
 		left, candidates = operands[:1:1], slices.Collect(slices.Chunk(operands[1:], 1))
 	}

@@ -44,7 +44,9 @@ func (c Compiler) newChoice(
 			uncast[index] = branch.uncast
 		}
 		if unrounded[index] = branch.GetUnrounded(); resultType.Kind.IsString() {
-			converted[index] = convertCharacterSet(branch, resultType)
+			if converted[index] = convertCharacterSet(branch, resultType); len(branch.Operands) == 0 {
+				c.getConstantValue(converted[index]) // A literal must convert, even if no row selects it.
+			}
 		} else if resultType.Kind.HasDate() {
 			converted[index] = c.toDateTime(branch)
 		}
@@ -57,10 +59,16 @@ func (c Compiler) newChoice(
 		}
 		return resultType.Cast(value)
 	})
-	if isDecimal := resultType.Kind == rowcodec.KindDecimal; isDecimal && !slices.Equal(unrounded, branches) {
+	switch isDecimal := resultType.Kind == rowcodec.KindDecimal; {
+	case isDecimal && !slices.Equal(unrounded, branches):
 		result.unrounded = newOperation(resultType, operands, func() (Value, error) { return choose(unrounded) })
-	} else if isDecimal || resultType.Kind.IsString() && !resultType.IsJSON {
+	case isDecimal || resultType.Kind.IsString() && !resultType.IsJSON ||
+		resultType.Kind == rowcodec.KindDateTime || resultType.Kind == rowcodec.KindFloat:
 		result.uncast = newOperation(resultType, operands, func() (Value, error) { return choose(uncast) })
+	}
+	if resultType.Kind == rowcodec.KindFloat {
+		// MySQL rounds to single precision only what it returns or stores.
+		result.unrounded = c.toDouble(result)
 	}
 	return result
 }
@@ -75,6 +83,13 @@ func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func(
 		return operands[index].Evaluate()
 	}
 	result := c.newChoice(conditions, branches, choose)
+	if slices.ContainsFunc(branches, func(branch *Expression) bool { return branch.integer != nil }) {
+		integers := make([]*Expression, len(branches))
+		for index, branch := range branches {
+			integers[index] = branch.getIntegerSource()
+		}
+		result.integer = newOperation(result.Type, result.Operands, func() (Value, error) { return choose(integers) })
+	}
 	if result.Kind == rowcodec.KindDecimal {
 		// MySQL shows the scale of the branch.
 		result.Evaluate = func() (Value, error) {
@@ -119,6 +134,9 @@ func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
 		}
 		conditions = append(conditions, c.toNumeric(operand).GetUnrounded())
 	}
+	if node.Expr != nil {
+		c.checkListTypes(operands)
+	}
 	elseIndex := -1
 	if node.Else != nil {
 		elseIndex, branches = len(branches), append(branches, c.Compile(node.Else))
@@ -136,14 +154,13 @@ func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
 	})
 }
 
-// newCaseEquality differs from "=" in that it compares JSON as a number or as text.
+// newCaseEquality differs from "=" in that it compares JSON as a number or as text, and never a number as a date.
 func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
-	if subject.IsJSON || candidate.IsJSON {
-		convert := c.toText
-		if subject.Kind.IsNumber() || candidate.Kind.IsNumber() {
-			convert = c.toDouble
-		}
-		subject, candidate = convert(subject), convert(candidate)
+	hasJSON, hasNumber := subject.IsJSON || candidate.IsJSON, subject.Kind.IsNumber() || candidate.Kind.IsNumber()
+	if hasNumber && (hasJSON || subject.isTemporal() || candidate.isTemporal()) {
+		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
+	} else if hasJSON {
+		subject, candidate = c.toText(subject), c.toText(candidate)
 	}
 	operands := []*Expression{subject, candidate}
 	c.convertListOperands(operands)
@@ -159,7 +176,10 @@ func newCoalesce(c Compiler, arguments []*Expression) *Expression {
 		}
 		return value, err
 	})
-	if result.Kind.IsString() {
+	switch {
+	case result.Kind == rowcodec.KindDateTime:
+		result.uncast.Type = doubleType // Only arithmetic sees the operand's own type.
+	case result.Kind != rowcodec.KindDecimal:
 		result.uncast = nil
 	}
 	return result.withOperator(expression.Coalesce)
@@ -196,7 +216,9 @@ func newExtreme(direction int) callBuilder {
 		case slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.IsJSON }):
 			return c.Fail(syntax.NewUnsupportedError("JSON in LEAST or GREATEST; CAST it to a number or a string"))
 		case resultType.Kind.IsString() && len(dates) > 0:
-			return c.newTextBranch(newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...))))
+			text := c.newTextBranch(newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...))))
+			text.integer = newRefusal(text, "LEAST or GREATEST of a date and a string as an integer")
+			return text
 		case resultType.Kind.IsString():
 			for index, argument := range arguments {
 				hasTime, arguments[index] = hasTime || argument.Kind == rowcodec.KindTime, c.toText(argument)
@@ -216,8 +238,9 @@ func newExtreme(direction int) callBuilder {
 			return extreme, nil
 		})
 		if hasTime {
-			refusal := NewFailure(syntax.NewUnsupportedError("converting LEAST or GREATEST of a time and a string"))
-			result.uncast.Evaluate = refusal.Evaluate
+			result.uncast = newRefusal(result, "converting LEAST or GREATEST of a time and a string")
+		} else if result.Kind == rowcodec.KindDateTime || result.Kind == rowcodec.KindFloat {
+			result.uncast = nil
 		}
 		return result
 	}

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 	"strconv"
@@ -26,13 +27,13 @@ func (c Compiler) toNumeric(operand *Expression) *Expression {
 	case resultType.Kind == rowcodec.KindDouble:
 		return c.toDouble(operand)
 	case resultType.Kind == rowcodec.KindDecimal:
-		// MySQL holds fractional seconds in one digit group, which extends a quotient.
+		// MySQL holds fractional seconds with six digits, which extends a quotient.
 		return newRoundedIf(true, newConversion(resultType, operand, func(value Value) (Value, error) {
 			number, err := c.readNumber(value)
 			if value.Int()%time.Second.Microseconds() == 0 {
 				return number.Rescale(0), err
 			}
-			return number.Rescale(digitGroupLength), err
+			return number.Rescale(temporal.MaxScale), err
 		}))
 	default:
 		return newConversion(resultType, operand, c.readNumber)
@@ -87,7 +88,7 @@ func newLargestDecimal(value Value, precision, scale int) Value {
 
 // toBits converts operand to 64 bits, in two's complement if it is negative.
 func (c Compiler) toBits(operand *Expression) *Expression {
-	return newUnaryFunction(unsignedType, operand.getBranchValue(), func(value Value) (Value, error) {
+	return newUnaryFunction(unsignedType, operand.getIntegerSource(), func(value Value) (Value, error) {
 		integer, err := c.readInteger(value)
 		return rowcodec.NewUint(integer.Uint()), err
 	})
@@ -98,9 +99,13 @@ func (c Compiler) toInteger(operand *Expression) *Expression {
 	if operand.Kind == rowcodec.KindInt {
 		return operand
 	}
-	return newUnaryFunction(integerType, operand.getBranchValue(), func(value Value) (Value, error) {
+	return newUnaryFunction(integerType, operand.getIntegerSource(), func(value Value) (Value, error) {
 		integer, err := c.readInteger(value)
 		if integer.Kind() == rowcodec.KindUint {
+			if integer.Uint() > math.MaxInt64 && value.Kind() == rowcodec.KindString {
+				// MySQL would take it for negative.
+				return Value{}, newIntegerRangeError(value)
+			}
 			integer = rowcodec.NewInt(int64(min(integer.Uint(), math.MaxInt64)))
 		}
 		return integer, err
@@ -129,6 +134,19 @@ func (e *Expression) getBranchValue() *Expression {
 		return e.uncast
 	}
 	return e.GetUnrounded()
+}
+
+// getIntegerSource returns the expression from which MySQL reads e as an integer.
+func (e *Expression) getIntegerSource() *Expression { return cmp.Or(e.integer, e.getBranchValue()) }
+
+// truncateForIntegers makes a number lose its fraction, instead of being rounded, where it is read as an integer.
+func (c Compiler) truncateForIntegers(number *Expression) *Expression {
+	number.integer = roundToZero.newCall(c, []*Expression{number})
+	return number
+}
+
+func newIntegerRangeError(value Value) error {
+	return sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in '%.70s'", value)
 }
 
 func (e *Environment) warnTruncated(typeName string, value Value) error {
@@ -204,7 +222,7 @@ func (e *Environment) readInteger(value Value) (Value, error) {
 		return rowcodec.NewInt(int64(rounded)), nil
 	default:
 		// MySQL saturates, wraps or fails, depending on what computed the double.
-		err = sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in '%s'", value)
+		err = newIntegerRangeError(value)
 	}
 	if rounded < 0 {
 		return rowcodec.NewInt(math.MinInt64), err

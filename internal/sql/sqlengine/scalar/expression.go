@@ -11,8 +11,10 @@ package scalar
 import (
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // Value is an SQL value.
@@ -67,9 +69,11 @@ type Expression struct {
 	isConverted bool
 	// unrounded keeps the extra digits of a division, as MySQL does internally.
 	unrounded *Expression
-	// uncast is set for a string, such as the result of IF, that MySQL does not parse
-	// for a number. It takes that from the hexadecimal literal or date behind the string.
-	uncast      *Expression
+	// uncast is set if MySQL takes a number from the value before its conversion to Type,
+	// such as the hexadecimal literal or date that IF has selected.
+	uncast *Expression
+	// integer is set if MySQL reads an integer otherwise than by rounding that number.
+	integer     *Expression
 	isParameter bool
 	// hasSubquery keeps even a constant from being evaluated during compilation.
 	hasSubquery bool
@@ -198,10 +202,23 @@ func (e *Expression) Materialize() *Expression {
 
 // PrepareForColumn returns e as MySQL reads it for an assignment to column.
 func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
-	if column.ValueKind == rowcodec.KindBytes && e.Kind.IsString() {
+	switch {
+	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
+	case e.Kind == rowcodec.KindDouble && column.IsLargeObject() && column.Kind != protocol.TypeKind_TYPE_JSON:
+		return convertCharacterSet(e, textType)
+	case e.Kind == rowcodec.KindDate && e.isColumn() && column.ValueKind.IsInteger():
+		// MySQL appends the digits of midnight in some plans.
+		return newRefusal(e, "assigning a DATE column to an integer column; add + 0")
 	}
 	return e.GetUnrounded()
+}
+
+// newRefusal returns an expression that reports feature as unsupported unless operand is NULL.
+func newRefusal(operand *Expression, feature string) *Expression {
+	return newUnaryFunction(operand.Type, operand, func(Value) (Value, error) {
+		return Value{}, syntax.NewUnsupportedError("%s", feature)
+	})
 }
 
 // IsConstant reports whether e has one value during the whole statement.

@@ -204,7 +204,7 @@ func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 		if hasDate && argument.Kind.IsNumber() {
 			return c.Fail(syntax.NewUnsupportedError("TIMEDIFF of a date and a number"))
 		} else if hasDate && argument.Kind != rowcodec.KindTime {
-			read = c.readDateTime
+			argument, read = c.refuseIncompleteDate(argument), c.readDateTime
 		}
 		arguments[index] = newUnaryFunction(resultType, argument, read)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 var jsonFunctions = map[string]builtin{
@@ -17,7 +16,7 @@ var jsonFunctions = map[string]builtin{
 	"json_length":         {"j?s", newJSONLength},
 	"json_depth":          {"j", newJSONProperty(integerType, getJSONDepth)},
 	"json_pretty":         {"j", newJSONProperty(jsonTextType, formatJSON)},
-	"json_type":           {"j", newJSONType},
+	"json_type":           {"j", newJSONProperty(jsonTextType, getJSONTypeName)},
 	"json_valid":          {"a", newJSONValid},
 	"json_quote":          {"a", newJSONQuote},
 	"json_unquote":        {"a", newJSONUnquote},
@@ -99,14 +98,14 @@ func (p pathCache) listPaths(values []Value) (paths []jsondoc.Path, ok bool, err
 }
 
 func newJSONExtract(_ Compiler, arguments []*Expression) *Expression {
-	cache, resultType := pathCache{}, getJSONType(arguments[0])
-	return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	cache := pathCache{}
+	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		paths, _, err := cache.listPaths(values)
 		var texts []string
 		byteCount := 0
 		for _, path := range paths {
 			for _, node := range document.Find(path) {
-				texts = append(texts, node.String())
+				texts = append(texts, node.Encode())
 				if byteCount += len(texts[len(texts)-1]) + len(", "); byteCount > MaxStringBytes {
 					return Value{}, errStringTooLong
 				}
@@ -199,27 +198,8 @@ func newJSONLength(c Compiler, arguments []*Expression) *Expression {
 	})(c, arguments)
 }
 
-func newJSONType(c Compiler, arguments []*Expression) *Expression {
-	opaque := arguments[0].opaqueTypes
-	return newJSONProperty(jsonTextType, func(node *jsondoc.Node) (Value, error) {
-		name := [...]string{"NULL", "DECIMAL", "STRING", "OBJECT", "ARRAY", "BOOLEAN"}[node.Kind]
-		switch number, _ := rowcodec.ParseNumber(node.Text); {
-		case node.Kind == jsondoc.Number && opaque&opaqueNumber != 0,
-			node.Kind == jsondoc.Number && opaque&opaqueSigned != 0 && number.ToDouble() >= 1<<32,
-			node.Kind == jsondoc.String && opaque&opaqueTemporal != 0:
-			return Value{}, syntax.NewUnsupportedError(
-				"JSON_TYPE of a value made from a decimal, a large integer or a date",
-			)
-		case node.Kind != jsondoc.Number:
-		case number.Kind() == rowcodec.KindInt && number.Int() < 1<<32:
-			name = "INTEGER"
-		case number.Kind().IsInteger():
-			name = "UNSIGNED INTEGER"
-		case node.Text == rowcodec.FormatJSONDouble(number.ToDouble()):
-			name = "DOUBLE"
-		}
-		return rowcodec.NewString(name), nil
-	})(c, arguments)
+func getJSONTypeName(node *jsondoc.Node) (Value, error) {
+	return rowcodec.NewString(node.GetTypeName()), nil
 }
 
 func newJSONValid(_ Compiler, arguments []*Expression) *Expression {
@@ -245,7 +225,7 @@ func newJSONUnquote(c Compiler, arguments []*Expression) *Expression {
 		arguments[0] = c.toJSONDocument(arguments[0])
 	}
 	return newUnaryFunction(jsonTextType, arguments[0], func(value Value) (Value, error) {
-		text := value.Text()
+		text := getText(value)
 		if len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
 			return rowcodec.NewString(text), nil
 		}

@@ -5,38 +5,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
-
-// opaqueTypes is a set of SQL types that MySQL remembers inside a document. A
-// document here is text, in which they look like other numbers and strings.
-type opaqueTypes uint8
-
-const (
-	opaqueNumber opaqueTypes = 1 << iota
-	opaqueTemporal
-	// opaqueSigned matters from 2^32, where MySQL takes a parsed integer for unsigned.
-	opaqueSigned
-)
-
-// getJSONType returns the type of a document made from operands.
-func getJSONType(operands ...*Expression) Type {
-	resultType := jsonType
-	for _, operand := range operands {
-		resultType.opaqueTypes |= operand.opaqueTypes
-	}
-	return resultType
-}
-
-func (c Compiler) refuseOpaqueComparison(operands ...*Expression) {
-	if getJSONType(operands...).opaqueTypes&opaqueTemporal != 0 {
-		c.Fail(syntax.NewUnsupportedError("comparing a date or time as JSON; compare the result of ->> instead"))
-	}
-}
 
 var errBinaryJSON = sqlerror.New(sqlerror.BinaryJSONArgument,
 	"Cannot create a JSON value from a string with CHARACTER SET 'binary'")
@@ -55,31 +30,22 @@ func (c Compiler) toJSONDocument(operand *Expression) *Expression {
 
 // toJSONValue converts an SQL value to a JSON scalar. Unlike CAST, it takes text for a string.
 func (c Compiler) toJSONValue(operand *Expression) *Expression {
-	resultType := jsonType
-	switch {
-	case operand.IsJSON:
+	if operand.IsJSON {
 		return operand
-	case operand.isTemporal():
-		resultType.opaqueTypes = opaqueTemporal
-	case operand.Kind == rowcodec.KindDecimal || operand.Kind == rowcodec.KindUint:
-		resultType.opaqueTypes = opaqueNumber
-	case operand.Kind == rowcodec.KindInt:
-		resultType.opaqueTypes = opaqueSigned
 	}
 	source := operand.GetUnrounded()
 	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {
 		source = source.uncast
 	}
-	return newUnaryFunction(resultType, source, func(value Value) (Value, error) {
+	return newUnaryFunction(jsonType, source, func(value Value) (Value, error) {
 		switch kind := value.Kind(); {
 		case kind == rowcodec.KindDecimal && !value.IsTrue() &&
 			(operand.Operator == expression.Multiply || operand.Operator == expression.Subtract ||
 				value.Scale() > operand.Scale):
-			return rowcodec.NewJSON("0"), nil
+			value = value.Rescale(0)
 		case operand.isBoolean:
 			return rowcodec.NewJSON(strconv.FormatBool(value.IsTrue())), nil
-		case kind.IsExact():
-			return rowcodec.NewJSON(value.String()), nil
+		case kind.IsExact() || kind == rowcodec.KindDate:
 		case kind.IsNumber():
 			return rowcodec.NewJSON(rowcodec.FormatJSONDouble(value.Float())), nil
 		case kind == rowcodec.KindDateTime:
@@ -88,9 +54,25 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 			value = fullTimeType.truncateTemporal(value)
 		case operand.Collation == rowcodec.BinaryCollation || !jsonType.Collation.CanRepresent(value.Text()):
 			return Value{}, syntax.NewUnsupportedError("a binary string inside JSON; use HEX or TO_BASE64")
+		default:
+			return jsonType.newText(string(jsondoc.AppendQuoted(nil, value.Text())))
 		}
-		return jsonType.newText(string(jsondoc.AppendQuoted(nil, getText(value))))
+		node := jsondoc.NewTypedScalar(operand.getJSONScalarType(), value.String())
+		return rowcodec.NewJSON(node.Encode()), nil
 	})
+}
+
+var jsonScalarTypes = map[rowcodec.Kind]jsondoc.SQLType{
+	rowcodec.KindInt: jsondoc.TypeSigned, rowcodec.KindUint: jsondoc.TypeUnsigned,
+	rowcodec.KindDecimal: jsondoc.TypeDecimal, rowcodec.KindDate: jsondoc.TypeDate,
+	rowcodec.KindTime: jsondoc.TypeTime, rowcodec.KindDateTime: jsondoc.TypeDateTime,
+}
+
+func (t Type) getJSONScalarType() jsondoc.SQLType {
+	if t.hasColumnKind(protocol.TypeKind_TYPE_TIMESTAMP) {
+		return jsondoc.TypeTimestamp
+	}
+	return jsonScalarTypes[t.Kind]
 }
 
 func (c Compiler) newJSONCast(operand *Expression) *Expression {
@@ -106,7 +88,7 @@ func newJSONResult(document *jsondoc.Node) (Value, error) {
 	if document.GetDepth() > jsondoc.MaxDepth {
 		return Value{}, jsondoc.ErrTooDeep
 	}
-	return jsonType.newText(document.String())
+	return jsonType.newText(document.Encode())
 }
 
 // getJSONNode parses a value of the JSON type, which is always valid. NULL becomes null.
@@ -114,12 +96,13 @@ func getJSONNode(value Value) jsondoc.Node {
 	text := cmp.Or(value.Text(), "null")
 	// A sort comes here for each comparison, mostly with plain scalars.
 	switch first := text[0]; {
+	case jsondoc.HasTypeMarks(text):
 	case first == '-' || first-'0' <= 9:
 		return jsondoc.Node{Kind: jsondoc.Number, Text: text}
 	case first == '"' && !strings.Contains(text, `\`):
 		return jsondoc.Node{Kind: jsondoc.String, Text: strings.Trim(text, `"`)}
 	}
-	node, _ := jsondoc.Parse(text, nil)
+	node, _ := jsondoc.Decode(text)
 	return node
 }
 

@@ -4,10 +4,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 func newJSONArray(_ Compiler, arguments []*Expression) *Expression {
-	return newFunction(getJSONType(arguments...), arguments, func(values []Value) (Value, error) {
+	return newFunction(jsonType, arguments, func(values []Value) (Value, error) {
 		elements := make([]jsondoc.Node, len(values))
 		for index, value := range values {
 			elements[index] = getJSONNode(value)
@@ -27,8 +28,13 @@ func (c Compiler) convertJSONPairs(pairs []*Expression) {
 }
 
 func newJSONObject(c Compiler, arguments []*Expression) *Expression {
+	for index := 0; index < len(arguments); index += 2 {
+		if name := arguments[index]; name.Kind == rowcodec.KindDouble && !name.isColumn() {
+			return c.Fail(syntax.NewUnsupportedError("a double as the name of a JSON member; CAST it to a string"))
+		}
+	}
 	c.convertJSONPairs(arguments)
-	return newFunction(getJSONType(arguments...), arguments, func(values []Value) (Value, error) {
+	return newFunction(jsonType, arguments, func(values []Value) (Value, error) {
 		members := make([]jsondoc.Node, len(values)/2)
 		for index := range members {
 			switch name := values[2*index]; {
@@ -56,8 +62,8 @@ func newJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node)) callBuild
 func newFallibleJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node) error) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
 		c.convertJSONPairs(arguments[1:])
-		cache, resultType := pathCache{}, getJSONType(arguments...)
-		return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		cache := pathCache{}
+		return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 			for index := 0; index < len(values); index += 2 {
 				path, ok, err := cache.getPath(values, index, false)
 				if ok {
@@ -73,8 +79,8 @@ func newFallibleJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node) er
 }
 
 func newJSONRemove(_ Compiler, arguments []*Expression) *Expression {
-	cache, resultType := pathCache{}, getJSONType(arguments[0])
-	return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	cache := pathCache{}
+	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		for index := range values {
 			path, ok, err := cache.getPath(values, index, false)
 			if ok {
@@ -89,8 +95,7 @@ func newJSONRemove(_ Compiler, arguments []*Expression) *Expression {
 }
 
 func newJSONMerge(_ Compiler, arguments []*Expression) *Expression {
-	resultType := getJSONType(arguments...)
-	return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		for _, value := range values {
 			if value.IsNull() {
 				return Value{}, nil

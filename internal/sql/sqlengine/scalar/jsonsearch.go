@@ -11,7 +11,6 @@ import (
 )
 
 func newJSONContains(c Compiler, arguments []*Expression) *Expression {
-	c.refuseOpaqueComparison(arguments...)
 	cache := pathCache{}
 	return newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		if values[0].IsNull() {

@@ -214,7 +214,7 @@ func newRadixConversion(c Compiler, arguments []*Expression) *Expression {
 		case from < 0 && !isNegative:
 			bits = min(bits, math.MaxInt64)
 		case from > 0 && isNegative && bits == 1<<63:
-			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "BIGINT value is out of range in '%.70s'", text)
+			return Value{}, newIntegerRangeError(values[0])
 		}
 		if to < 0 {
 			return rowcodec.NewString(strings.ToUpper(strconv.FormatInt(int64(bits), int(-to)))), nil

@@ -119,7 +119,7 @@ func newStringOrder(c Compiler, arguments []*Expression) *Expression {
 		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date, or of a column that is not a string"))
 	}
 	collation := c.resolveCollation(arguments)
-	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
+	return newStrictFunction(booleanType, arguments, func(values []Value) (Value, error) {
 		return rowcodec.NewInt(int64(min(max(collation.Compare(getText(values[0]), getText(values[1])), -1), 1))), nil
 	})
 }
@@ -127,7 +127,8 @@ func newStringOrder(c Compiler, arguments []*Expression) *Expression {
 func newFindInSet(c Compiler, arguments []*Expression) *Expression {
 	collation := c.resolveCollation(arguments)
 	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
-		if getText(values[1]) == "" {
+		// MySQL does not search a list that has fewer bytes than the item.
+		if len(collation.EncodeText(getText(values[1]))) < max(len(collation.EncodeText(getText(values[0]))), 1) {
 			return rowcodec.NewInt(0), nil
 		}
 		return rowcodec.NewInt(

@@ -41,7 +41,7 @@ func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
 	if scale := c.getConstantValue(digitCount); !scale.IsNull() && resultType.Kind == rowcodec.KindDecimal {
 		resultType.Scale = int(min(max(scale.Int(), 0), int64(resultType.Scale)))
 	}
-	return newStrictFunction(
+	rounded := newStrictFunction(
 		resultType,
 		[]*Expression{operand.GetUnrounded(), digitCount},
 		func(values []Value) (Value, error) {
@@ -50,9 +50,10 @@ func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
 			if !values[0].Kind().IsExact() {
 				return newFiniteDouble(r.applyToDouble(values[0].Float(), scale))
 			}
-			return r.applyToExact(values[0], scale, resultType)
+			return r.applyToExact(values[0], scale, Type{Kind: resultType.Kind, Scale: min(max(scale, 0), resultType.Scale)})
 		},
 	)
+	return newRoundedIf(resultType.Kind == rowcodec.KindDecimal && !digitCount.isKnown(), rounded)
 }
 
 func (r rounding) applyToDouble(number float64, scale int) float64 {

@@ -68,17 +68,21 @@ func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 		return NewConstant(rowcodec.NewInt(c.Now.Unix()))
 	}
 	resultType := c.toDateTime(arguments[0]).getNumericType()
-	return newUnaryFunction(resultType, arguments[0], func(value Value) (Value, error) {
+	seconds := newUnaryFunction(resultType, arguments[0], func(value Value) (Value, error) {
 		local, err := c.readDateTime(value)
 		instant, _ := local.ToInstant(c.Location)
 		if local.IsNull() || instant.Unix() < 1 || instant.Unix() > maxUnixSeconds {
 			instant = time.Unix(0, 0)
 		}
-		if resultType.Kind == rowcodec.KindInt {
+		switch {
+		case resultType.Kind == rowcodec.KindInt:
 			return rowcodec.NewInt(instant.Unix()), err
+		case instant.Nanosecond() == 0:
+			return rowcodec.NewDecimal(instant.Unix(), 0), err
 		}
-		return rowcodec.NewDecimal(instant.UnixMicro(), temporal.MaxScale).Rescale(resultType.Scale), err
+		return rowcodec.NewDecimal(instant.UnixMicro(), temporal.MaxScale), err
 	})
+	return c.truncateForIntegers(newRoundedIf(resultType.Kind == rowcodec.KindDecimal, seconds))
 }
 
 func newFromUnixTime(c Compiler, arguments []*Expression) *Expression {
@@ -171,7 +175,8 @@ func newDateParser(c Compiler, arguments []*Expression) *Expression {
 			return Value{}, syntax.NewUnsupportedError("STR_TO_DATE with the format %.60q", values[1].Text())
 		}
 		wallClock, status := layout.Parse(values[0].Text())
-		if !status.HasValue() || layout.HasDate != resultType.Kind.HasDate() {
+		if !status.HasValue() || layout.HasDate != resultType.Kind.HasDate() ||
+			layout.HasDate && wallClock.Year() == 0 {
 			return Value{}, c.addWarning(newInvalidArgumentError(values[0]))
 		} else if status == temporal.Truncated {
 			err = c.warnTruncated("datetime", values[0])

@@ -277,11 +277,16 @@ func newReverse(c Compiler, arguments []*Expression) *Expression {
 
 // newElement builds ELT.
 func newElement(c Compiler, arguments []*Expression) *Expression {
-	resultType := c.unifyStrings(arguments[1:])
-	return newFunction(resultType, arguments, func(values []Value) (Value, error) {
+	selectElement := func(values []Value) (Value, error) {
 		if index := values[0].Int(); index >= 1 && index < int64(len(values)) {
-			return resultType.Cast(values[index])
+			return values[index], nil
 		}
 		return Value{}, nil
-	})
+	}
+	elements := slices.Clone(arguments)
+	resultType := c.unifyStrings(arguments[1:])
+	result := newUnaryFunction(resultType, newFunction(resultType, arguments, selectElement), resultType.Cast)
+	result.uncast = newFunction(doubleType, elements, selectElement)
+	result.integer = result.uncast
+	return result
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -22,7 +23,6 @@ type Type struct {
 	Collation    *rowcodec.Collation
 	coercibility int
 	IsJSON       bool
-	opaqueTypes  opaqueTypes
 	// location is set for a TIMESTAMP that is read in a time zone other than UTC.
 	location *time.Location
 	// isBoolean marks an integer that is a truth value.
@@ -114,12 +114,11 @@ func MergeTypes(types ...Type) Type {
 			result.location = other.location
 		}
 		result.Kind, result.Scale = mergeKinds(result.Kind, other.Kind), max(result.Scale, other.Scale)
-		result.opaqueTypes |= other.opaqueTypes
 	}
 	switch {
 	case result.Kind == rowcodec.KindString:
 		stringType, _ := getStringType(types...)
-		stringType.IsJSON, stringType.opaqueTypes = isJSON, result.opaqueTypes
+		stringType.IsJSON = isJSON
 		return stringType
 	case isFloating && isFloat:
 		return Type{Kind: rowcodec.KindFloat}
@@ -131,6 +130,9 @@ func MergeTypes(types ...Type) Type {
 
 // MergeColumnTypes is MergeTypes for a column of a set operation, whose values only Type.Cast converts.
 func (e *Environment) MergeColumnTypes(left, right Type) Type {
+	if left.padsOnMerge(right) || right.padsOnMerge(left) {
+		e.Fail(syntax.NewUnsupportedError("BINARY with another type of fixed length in one result column"))
+	}
 	result := MergeTypes(left, right)
 	for _, side := range []Type{left, right} {
 		switch {
@@ -163,8 +165,25 @@ func mergeKinds(merged, other rowcodec.Kind) rowcodec.Kind {
 
 // mergesToFloat reports whether MySQL merges t and FLOAT to FLOAT. It does so for every integer but an INT column.
 func (t Type) mergesToFloat() bool {
-	isIntColumn := t.Schema != nil && t.Schema.Columns[t.SchemaColumnIndex].Kind == protocol.TypeKind_TYPE_INT
-	return t.Kind == rowcodec.KindFloat || t.Kind.IsInteger() && !isIntColumn
+	return t.Kind == rowcodec.KindFloat || t.Kind.IsInteger() && !t.hasColumnKind(protocol.TypeKind_TYPE_INT)
+}
+
+// hasColumnKind reports whether t is that of a stored column of one of kinds.
+func (t Type) hasColumnKind(kinds ...protocol.TypeKind) bool {
+	return t.Schema != nil && slices.Contains(kinds, t.getColumn().Kind)
+}
+
+func (t Type) getColumn() *rowcodec.Column { return t.Schema.Columns[t.SchemaColumnIndex] }
+
+// padsOnMerge reports whether t is BINARY and MySQL would pad its values, or those of other, in one result column.
+func (t Type) padsOnMerge(other Type) bool {
+	switch {
+	case !t.hasColumnKind(protocol.TypeKind_TYPE_BINARY) || other.Kind == rowcodec.KindNull:
+		return false
+	case other.hasColumnKind(protocol.TypeKind_TYPE_BINARY):
+		return t.getColumn().Length != other.getColumn().Length
+	}
+	return other.Collation == nil || other.hasColumnKind(protocol.TypeKind_TYPE_CHAR, protocol.TypeKind_TYPE_ENUM)
 }
 
 // Cast widens a value of one of the types that MergeTypes merged into t.
@@ -198,7 +217,7 @@ func (t Type) Cast(value Value) (Value, error) {
 // getText returns a non-NULL value in string context.
 func getText(value Value) string {
 	switch kind := value.Kind(); {
-	case kind.IsString():
+	case kind.IsString() && !value.IsJSON():
 		return value.Text()
 	case kind == rowcodec.KindFloat:
 		return value.FormatWithin(rowcodec.FloatWidth)

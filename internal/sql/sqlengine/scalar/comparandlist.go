@@ -1,0 +1,113 @@
+package scalar
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// typeSet records which classes of types occur among the operands of IN, CASE or BETWEEN.
+type typeSet struct {
+	hasNumber, hasString, hasDate, hasTime, hasJSON bool
+}
+
+func newTypeSet(operands []*Expression) (set typeSet) {
+	for _, operand := range operands {
+		set.hasNumber = set.hasNumber || operand.Kind.IsNumber()
+		set.hasString = set.hasString || operand.Kind.IsString()
+		set.hasDate = set.hasDate || operand.Kind.HasDate()
+		set.hasTime = set.hasTime || operand.Kind == rowcodec.KindTime
+		set.hasJSON = set.hasJSON || operand.IsJSON
+	}
+	return set
+}
+
+func (s typeSet) hasTemporal() bool { return s.hasDate || s.hasTime }
+
+// errMixedList refuses the lists in which the type that MySQL compares in depends on the values and on the plan.
+var errMixedList = syntax.NewUnsupportedError(
+	"this mix of numbers with dates or times in IN, CASE or BETWEEN; CAST the operands to one type")
+
+// checkListTypes fails unless operands[0] can be compared with all other operands of IN or CASE.
+func (c Compiler) checkListTypes(operands []*Expression) {
+	subject, candidates := operands[0], newTypeSet(operands[1:])
+	if candidates.hasNumber && (candidates.hasTemporal() || candidates.hasString && subject.isTemporal()) {
+		c.Fail(errMixedList)
+	}
+	if !subject.Kind.IsNumber() {
+		c.checkCollations(operands)
+	}
+}
+
+// checkCollations fails if the strings among operands have no common collation.
+func (c Compiler) checkCollations(operands []*Expression) {
+	if stringType, ok := getStringType(ListTypes(operands)...); !ok {
+		c.Fail(newCollationMixError(stringType.Collation))
+	}
+}
+
+// unifyListCollation gives the string operands[0], in place, the collation that all operands compare in.
+func (c Compiler) unifyListCollation(operands []*Expression) {
+	if collation := c.resolveCollation(operands); collation != operands[0].Collation {
+		stringType := newStringType(collation, coercibilityExplicit)
+		operands[0] = newUnaryFunction(stringType, operands[0], stringType.Cast)
+	}
+}
+
+// convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
+func (c Compiler) convertListOperands(operands []*Expression) {
+	types := newTypeSet(operands)
+	for index, operand := range operands {
+		switch {
+		case len(operands) == 2 && types.hasJSON:
+		case types.hasJSON && !operands[0].IsJSON && operands[0].Kind != rowcodec.KindNull:
+			c.Fail(syntax.NewUnsupportedError("JSON in an IN list for a value that is not JSON; use ->>"))
+		case types.hasJSON && operand.isTemporal():
+			c.Fail(errTemporalJSONComparison)
+		case types.hasJSON:
+			operands[index] = c.toJSONValue(operand)
+		case types.hasDate && !types.hasNumber:
+			operands[index] = c.toDateComparand(operand)
+		}
+	}
+	if types == (typeSet{hasString: true}) && len(operands) > 2 && operands[0].Kind.IsString() {
+		c.unifyListCollation(operands)
+	}
+}
+
+// convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
+func (c Compiler) convertRangeOperands(operands []*Expression) {
+	for index, operand := range operands {
+		operands[index] = operand.GetUnrounded()
+	}
+	subject, types := operands[0], newTypeSet(operands)
+	hasInexact := slices.ContainsFunc(operands, func(operand *Expression) bool {
+		return !operand.Kind.IsExact() && operand.Kind != rowcodec.KindNull
+	})
+	// Each bound is converted for the column, which stays usable as a key.
+	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() &&
+		operands[2].IsConstant()
+	switch {
+	case types.hasJSON && (keepsColumn || types.hasDate):
+		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
+	case types.hasNumber && (types.hasTemporal() && types.hasString || types.hasDate && types.hasTime):
+		c.Fail(errMixedList)
+	case !types.hasNumber:
+		c.checkCollations(operands)
+	}
+	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind)
+	for index, operand := range operands {
+		switch {
+		case types.hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):
+			operands[index] = c.toDouble(operand)
+		case types.hasDate && !types.hasNumber:
+			operands[index] = c.toDateComparand(operand)
+		case operand.IsJSON || operand.Kind == rowcodec.KindTime && types.hasString && !keepsColumn:
+			operands[index] = c.toText(operand)
+		}
+	}
+	if operands[0].Kind.IsString() {
+		c.unifyListCollation(operands)
+	}
+}
