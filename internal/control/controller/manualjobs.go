@@ -150,7 +150,21 @@ func newMove(partition *protocol.Descriptor, voters []uint64, leaderStoreID uint
 	if hasExactVoters(partition, voters) {
 		kind = placement.TransferLeader
 	}
-	return &protocol.OperatorRecord{Kind: uint32(kind), Partition: partition, Voters: voters, LeaderStoreId: leaderStoreID}
+	return &protocol.OperatorRecord{
+		Kind: uint32(kind), Partition: partition, LeaderStoreId: leaderStoreID,
+		Voters: voters, Learners: listSubstitutes(partition, voters),
+	}
+}
+
+// listSubstitutes returns the learners that a move to voters must keep: with only two voters,
+// a demoted store that returns can substitute for one that fails.
+func listSubstitutes(partition *protocol.Descriptor, voters []uint64) (storeIDs []uint64) {
+	for _, replica := range partition.Replicas {
+		if len(voters) == 2 && !replica.IsNewVoter() && !slices.Contains(voters, replica.StoreId) {
+			storeIDs = append(storeIDs, replica.StoreId)
+		}
+	}
+	return storeIDs
 }
 
 // hasExactVoters reports whether partition has these voters and no other member.
@@ -177,6 +191,9 @@ func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.Operator
 	if rightVoters := right.ListVoterStoreIDs(); len(rightVoters) > len(voters) {
 		voters = rightVoters
 	}
+	// A merge admits no learner, so it promotes a substitute, and is refused while that is down.
+	voters = append(voters, listSubstitutes(left, voters)...)
+	voters = append(voters, listSubstitutes(right, voters)...)
 	for _, partition := range []*protocol.Descriptor{left, right} {
 		if !hasExactVoters(partition, voters) {
 			return newMove(partition, voters, 0), false

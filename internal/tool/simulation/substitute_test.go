@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 )
@@ -23,6 +24,30 @@ func TestDemotedStoreReturnsAsAnotherFails(t *testing.T) {
 			restore = restoreNext
 		}
 		restore()
+	})
+}
+
+func TestManualChangesKeepTheDemotedStore(t *testing.T) {
+	runWithControllers(t, 2, shortenDeadTimeout, func(s *scenario) {
+		requireSuccess("split", s.changePartitions(newSplitRequest(s.parentID), stepTimeout))
+		restore := s.getStore(3).cutPower()
+		s.waitForVoters(2)
+		time.Sleep(time.Second) // The other partitions demote it too.
+		var partitionIDs []uint64
+		for _, status := range s.listPartitions() {
+			partitionID := status.Route.Partition.PartitionId
+			for _, target := range s.stores[:2] {
+				requireSuccess("move", s.changePartitions(newMoveRequest(partitionID, target), stepTimeout))
+			}
+			partitionIDs = append(partitionIDs, partitionID)
+		}
+		err := s.changePartitions(newMergeRequest(partitionIDs[0], partitionIDs[1]), stepTimeout)
+		if err == nil || !strings.Contains(err.Error(), "store 3 is dead") {
+			failf("merge: %v, expected a refusal that names store 3", err)
+		}
+		defer s.getStore(2).cutPower()()
+		restore()
+		requireWithin("a write after the return", restartTimeout, s.writeWatchedRow)
 	})
 }
 
