@@ -25,6 +25,7 @@ import (
 //	start members= [campaign]
 //	receive TYPE from= term= [log=]
 //	delay-syncs DURATION
+//	avoid store= [is-silent]
 //	grant-lease term=
 //	read
 //	transfer to=
@@ -38,6 +39,7 @@ type nodeScript struct {
 	pool         *transport.Pool
 	syncDelay    atomic.Int64
 	confirmCount atomic.Int64
+	silentID     atomic.Uint64 // This store confirms no read.
 	readOutcome  chan string
 }
 
@@ -78,7 +80,9 @@ func startNodeScript(t *testing.T) *nodeScript {
 		server.Handle(protocol.MethodRaft, func(transport.Call) {})
 		server.Handle(protocol.MethodConfirm, func(call transport.Call) {
 			s.confirmCount.Add(1)
-			call.Reply(&protocol.ConfirmResponse{Confirmed: []bool{true}})
+			if s.silentID.Load() != storeID {
+				call.Reply(&protocol.ConfirmResponse{Confirmed: []bool{true}})
+			}
 		})
 		go func() {
 			for ; t.Context().Err() == nil; time.Sleep(heartbeatInterval) {
@@ -123,13 +127,22 @@ func (s *nodeScript) execute(c command) string {
 		})
 	case "delay-syncs":
 		s.syncDelay.Store(int64(c.getDuration()))
+	case "avoid":
+		s.node.reads.avoidPeer(s.group.findMember(c.getUint("store")).peer, time.Now().Add(time.Hour))
+		if c.HasArg("is-silent") {
+			s.silentID.Store(c.getUint("store"))
+		}
 	case "grant-lease":
 		return fmt.Sprint("granted=", s.group.grantLease(c.getUint("term")))
 	case "read":
 		if !s.group.ConfirmLeadership(&Read{Owner: s}) {
 			return "not leading"
 		}
+		start := time.Now()
 		outcome := <-s.readOutcome
+		if synctest.Wait(); time.Since(start) > hedgeDelay {
+			outcome += " late"
+		}
 		return fmt.Sprintf("%s requests=%d", outcome, s.confirmCount.Swap(0))
 	case "transfer":
 		s.group.TransferLeadership(c.getUint("to"))

@@ -87,7 +87,10 @@ func (g *Group) ConfirmLeadership(read *Read) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for !read.hasAskedQuorum() {
-		c.ask(read, read.chooseMember(now), now)
+		index := read.chooseMember(now)
+		if c.ask(read, index, now); now.Before(status.members[index].peer.confirms.avoidUntil) {
+			c.askAll(read, now) // All other voters are avoided too, and one of them may have recovered.
+		}
 	}
 	c.hedgeSlowPeers(now)
 	return true
@@ -105,8 +108,11 @@ func (r *Read) chooseMember(now time.Time) int {
 		if len(m.peer.confirms.next) == 0 {
 			cost += 1 << 32
 		}
-		if now.Before(m.peer.confirms.avoidUntil) || m.peer.confirms.isHedged {
+		if m.peer.confirms.isHedged {
 			cost += 1 << 33
+		}
+		if now.Before(m.peer.confirms.avoidUntil) {
+			cost += 1 << 34
 		}
 		if best < 0 || cost < bestCost {
 			best, bestCost = index, cost

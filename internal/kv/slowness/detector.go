@@ -20,6 +20,9 @@ const (
 	// A symptom counts once it has appeared in minBadPeriods of the last 8 periods, so that
 	// a flush, a garbage collection or an election moves nothing.
 	minBadPeriods = 6
+	// A statement of several round trips that are outliers by severeDelay soon takes 2 s.
+	severeDelay      = 100 * time.Millisecond
+	minSeverePeriods = 4
 	// Redirects have no such noise, and the requests behind them fail after 1.9 s.
 	minUnreachablePeriods = 4
 	// saturatedUtilization is the CPU utilization from which requests queue for the CPU.
@@ -62,7 +65,7 @@ type Observation struct {
 // Detector follows one store. Its zero value is a store that is not slow.
 type Detector struct {
 	// One bit for each of the last periods is set if it had the symptom.
-	roundTripHistory, logWriteHistory, redirectHistory uint8
+	roundTripHistory, severeHistory, logWriteHistory, redirectHistory uint8
 
 	current, previous Report
 	reason            string
@@ -97,7 +100,8 @@ func (d *Detector) Observe(o Observation) {
 	// would saturate the next leader too; only the planner's splits and moves help.
 	isHot := o.CPUUtilization >= saturatedUtilization && d.GetReport().CPUCores > peerCores
 
-	if recordSymptom(&d.roundTripHistory, minBadPeriods, !isHot && isOutlier(roundTrip, peerRoundTrip)) {
+	isSevere := recordSymptom(&d.severeHistory, minSeverePeriods, !isHot && isOutlier(roundTrip-severeDelay, peerRoundTrip))
+	if recordSymptom(&d.roundTripHistory, minBadPeriods, !isHot && isOutlier(roundTrip, peerRoundTrip)) || isSevere {
 		d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
 	}
 	// A write that spans a wait for the CPU says nothing about the disk.

@@ -83,6 +83,17 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestSevereDelayIsDetectedSooner(t *testing.T) {
+	for delay, periodCount := range map[time.Duration]time.Duration{longDelay: 4, longDelay / 2: 6} {
+		var f fixture
+		delayTimers := func(o *Observation) { o.TimerDelay = delay }
+		f.observeFor((periodCount-1)*period, delayTimers)
+		require.Empty(t, f.GetReason(), delay)
+		f.observeFor(period, delayTimers)
+		require.NotEmpty(t, f.GetReason(), delay)
+	}
+}
+
 func TestHoldTimeDoublesAfterRelapse(t *testing.T) {
 	var f fixture
 	for range 2 {
