@@ -232,7 +232,12 @@ type Mutation struct {
 	Filter      []byte `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
 	Assignments []byte `protobuf:"bytes,7,opt,name=assignments,proto3" json:"assignments,omitempty"`
 	// The request fails with CONFLICT unless this mutation changes its row.
-	MustChange    bool `protobuf:"varint,8,opt,name=must_change,json=mustChange,proto3" json:"must_change,omitempty"`
+	MustChange bool `protobuf:"varint,8,opt,name=must_change,json=mustChange,proto3" json:"must_change,omitempty"`
+	// Set if the update, which must change its row, commutes with others of this kind: it adds exactly these
+	// amounts, to columns without an index, and its filter is convex. Requires cluster version 2.
+	Increments []*ColumnIncrement `protobuf:"bytes,9,rep,name=increments,proto3" json:"increments,omitempty"`
+	// With increments: the rowcodec.ColumnSet of the request's checks of this row.
+	ReadColumns   uint64 `protobuf:"fixed64,10,opt,name=read_columns,json=readColumns,proto3" json:"read_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +326,20 @@ func (x *Mutation) GetMustChange() bool {
 		return x.MustChange
 	}
 	return false
+}
+
+func (x *Mutation) GetIncrements() []*ColumnIncrement {
+	if x != nil {
+		return x.Increments
+	}
+	return nil
+}
+
+func (x *Mutation) GetReadColumns() uint64 {
+	if x != nil {
+		return x.ReadColumns
+	}
+	return 0
 }
 
 // KeySpan is the half-open span of storage keys [start, end).
@@ -1637,6 +1656,8 @@ type ReadRequest struct {
 	List *ListStep `protobuf:"bytes,15,opt,name=list,proto3" json:"list,omitempty"`
 	// Set by the store, for the read of one key for a LockRequest: asks for is_prefix_empty.
 	ProbedPrefix []byte `protobuf:"bytes,20,opt,name=probed_prefix,json=probedPrefix,proto3" json:"probed_prefix,omitempty"`
+	// Set by the store, for a LOCK_INCREMENT: prepared increments do not block the read.
+	IgnoresIncrements bool `protobuf:"varint,26,opt,name=ignores_increments,json=ignoresIncrements,proto3" json:"ignores_increments,omitempty"`
 	// The sender asks this store for a TermReport itself.
 	FollowerStoreId uint64 `protobuf:"varint,14,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1741,6 +1762,13 @@ func (x *ReadRequest) GetProbedPrefix() []byte {
 		return x.ProbedPrefix
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetIgnoresIncrements() bool {
+	if x != nil {
+		return x.IgnoresIncrements
+	}
+	return false
 }
 
 func (x *ReadRequest) GetFollowerStoreId() uint64 {
@@ -2040,7 +2068,9 @@ type PreparedWrite struct {
 	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Deleted bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The change in stored bytes.
-	SizeDelta     int64 `protobuf:"zigzag64,4,opt,name=size_delta,json=sizeDelta,proto3" json:"size_delta,omitempty"`
+	SizeDelta int64 `protobuf:"zigzag64,4,opt,name=size_delta,json=sizeDelta,proto3" json:"size_delta,omitempty"`
+	// If set, value is the stored row, and other transactions may prepare increments of it too.
+	Increment     *PreparedIncrement `protobuf:"bytes,5,opt,name=increment,proto3" json:"increment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2103,6 +2133,77 @@ func (x *PreparedWrite) GetSizeDelta() int64 {
 	return 0
 }
 
+func (x *PreparedWrite) GetIncrement() *PreparedIncrement {
+	if x != nil {
+		return x.Increment
+	}
+	return nil
+}
+
+// PreparedIncrement is a member of the batch of increments of one row.
+type PreparedIncrement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has increments, and no key.
+	Update *Mutation `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
+	// PreparedFragment.prepared_at of the member that started the batch.
+	BatchStartedAt int64 `protobuf:"fixed64,2,opt,name=batch_started_at,json=batchStartedAt,proto3" json:"batch_started_at,omitempty"`
+	// Set in at most one member: the row after the increments that have committed and left the batch.
+	CommittedRow  []byte `protobuf:"bytes,3,opt,name=committed_row,json=committedRow,proto3" json:"committed_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedIncrement) Reset() {
+	*x = PreparedIncrement{}
+	mi := &file_command_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedIncrement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedIncrement) ProtoMessage() {}
+
+func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
+func (*PreparedIncrement) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PreparedIncrement) GetUpdate() *Mutation {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *PreparedIncrement) GetBatchStartedAt() int64 {
+	if x != nil {
+		return x.BatchStartedAt
+	}
+	return 0
+}
+
+func (x *PreparedIncrement) GetCommittedRow() []byte {
+	if x != nil {
+		return x.CommittedRow
+	}
+	return nil
+}
+
 // PreparedFragment is what a partition holds for a prepared transaction.
 type PreparedFragment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2118,7 +2219,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2231,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2244,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -2186,7 +2287,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\n" +
-	"list.proto\x1a\x0fpartition.proto\"\xf5\x01\n" +
+	"list.proto\x1a\x0fpartition.proto\x1a\rrowlock.proto\"\xd3\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2196,7 +2297,12 @@ const file_command_proto_rawDesc = "" +
 	"\x06filter\x18\x06 \x01(\fR\x06filter\x12 \n" +
 	"\vassignments\x18\a \x01(\fR\vassignments\x12\x1f\n" +
 	"\vmust_change\x18\b \x01(\bR\n" +
-	"mustChange\"1\n" +
+	"mustChange\x129\n" +
+	"\n" +
+	"increments\x18\t \x03(\v2\x19.hotsplit.ColumnIncrementR\n" +
+	"increments\x12!\n" +
+	"\fread_columns\x18\n" +
+	" \x01(\x06R\vreadColumns\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xdc\x01\n" +
@@ -2317,7 +2423,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
-	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\xb2\x03\n" +
+	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\xe1\x03\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2328,7 +2434,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x128\n" +
 	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\x12&\n" +
 	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\x12#\n" +
-	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12*\n" +
+	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12-\n" +
+	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12*\n" +
 	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\"A\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
@@ -2357,13 +2464,18 @@ const file_command_proto_rawDesc = "" +
 	"\x0frequired_report\x18\x0e \x01(\v2\x14.hotsplit.TermReportR\x0erequiredReport\x12'\n" +
 	"\x0fvalidation_cost\x18\x14 \x01(\x04R\x0evalidationCost\x12(\n" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
-	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\"p\n" +
+	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\"\xab\x01\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1d\n" +
 	"\n" +
-	"size_delta\x18\x04 \x01(\x12R\tsizeDelta\"\xf3\x01\n" +
+	"size_delta\x18\x04 \x01(\x12R\tsizeDelta\x129\n" +
+	"\tincrement\x18\x05 \x01(\v2\x1b.hotsplit.PreparedIncrementR\tincrement\"\x8e\x01\n" +
+	"\x11PreparedIncrement\x12*\n" +
+	"\x06update\x18\x01 \x01(\v2\x12.hotsplit.MutationR\x06update\x12(\n" +
+	"\x10batch_started_at\x18\x02 \x01(\x10R\x0ebatchStartedAt\x12#\n" +
+	"\rcommitted_row\x18\x03 \x01(\fR\fcommittedRow\"\xf3\x01\n" +
 	"\x10PreparedFragment\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
@@ -2400,7 +2512,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -2426,64 +2538,69 @@ var file_command_proto_goTypes = []any{
 	(*ChangeCheck)(nil),         // 21: hotsplit.ChangeCheck
 	(*ReadResponse)(nil),        // 22: hotsplit.ReadResponse
 	(*PreparedWrite)(nil),       // 23: hotsplit.PreparedWrite
-	(*PreparedFragment)(nil),    // 24: hotsplit.PreparedFragment
-	(*Table)(nil),               // 25: hotsplit.Table
-	(*BarrierStep)(nil),         // 26: hotsplit.BarrierStep
-	(*Failure)(nil),             // 27: hotsplit.Failure
-	(*BarrierResult)(nil),       // 28: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 29: hotsplit.ListStep
-	(*TermReport)(nil),          // 30: hotsplit.TermReport
-	(*ListResult)(nil),          // 31: hotsplit.ListResult
+	(*PreparedIncrement)(nil),   // 24: hotsplit.PreparedIncrement
+	(*PreparedFragment)(nil),    // 25: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 26: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 27: hotsplit.Table
+	(*BarrierStep)(nil),         // 28: hotsplit.BarrierStep
+	(*Failure)(nil),             // 29: hotsplit.Failure
+	(*BarrierResult)(nil),       // 30: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 31: hotsplit.ListStep
+	(*TermReport)(nil),          // 32: hotsplit.TermReport
+	(*ListResult)(nil),          // 33: hotsplit.ListResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	6,  // 1: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
-	5,  // 2: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
-	6,  // 3: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
-	2,  // 4: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
-	9,  // 5: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
-	4,  // 6: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
-	3,  // 7: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
-	7,  // 8: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
-	8,  // 9: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
-	10, // 10: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	25, // 11: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
-	11, // 12: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
-	11, // 13: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	26, // 14: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	9,  // 15: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	13, // 16: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	14, // 17: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	9,  // 18: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	4,  // 19: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	27, // 20: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	15, // 21: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 22: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	16, // 23: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	13, // 24: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	28, // 25: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	5,  // 26: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 27: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	18, // 28: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	14, // 29: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	21, // 30: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	29, // 31: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	20, // 32: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	5,  // 33: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	27, // 34: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	15, // 35: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 36: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	20, // 37: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	30, // 38: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	31, // 39: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	9,  // 40: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	23, // 41: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 42: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	6,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
+	5,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
+	6,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
+	2,  // 5: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
+	9,  // 6: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
+	4,  // 7: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
+	3,  // 8: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
+	7,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
+	8,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
+	10, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
+	27, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	11, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
+	11, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
+	28, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	9,  // 16: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	13, // 17: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	14, // 18: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	9,  // 19: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	4,  // 20: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	29, // 21: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	15, // 22: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 23: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	16, // 24: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	13, // 25: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	30, // 26: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	5,  // 27: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 28: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	18, // 29: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	14, // 30: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	21, // 31: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	31, // 32: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	20, // 33: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	5,  // 34: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	29, // 35: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	15, // 36: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 37: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	20, // 38: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	32, // 39: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	33, // 40: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 41: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	3,  // 42: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	9,  // 43: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	23, // 44: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 45: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2495,6 +2612,7 @@ func file_command_proto_init() {
 	file_catalog_proto_init()
 	file_list_proto_init()
 	file_partition_proto_init()
+	file_rowlock_proto_init()
 	file_command_proto_msgTypes[9].OneofWrappers = []any{
 		(*WriteRequest_Step)(nil),
 		(*WriteRequest_SetSchema)(nil),
@@ -2509,7 +2627,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,8 @@ const (
 	LockMode_LOCK_INCREMENT LockMode = 2
 	// For a write that the store evaluates, and that is sent as soon as it has its locks.
 	LockMode_LOCK_BLIND LockMode = 3
+	// For the prepare of commuting increments. Once a holder has prepared, others wait until all have finished.
+	LockMode_LOCK_BATCH LockMode = 4
 )
 
 // Enum value maps for LockMode.
@@ -40,12 +42,14 @@ var (
 		1: "LOCK_SHARED",
 		2: "LOCK_INCREMENT",
 		3: "LOCK_BLIND",
+		4: "LOCK_BATCH",
 	}
 	LockMode_value = map[string]int32{
 		"LOCK_EXCLUSIVE": 0,
 		"LOCK_SHARED":    1,
 		"LOCK_INCREMENT": 2,
 		"LOCK_BLIND":     3,
+		"LOCK_BATCH":     4,
 	}
 )
 
@@ -932,13 +936,15 @@ const file_rowlock_proto_rawDesc = "" +
 	"\aHOLDING\x10\x01\x12\r\n" +
 	"\tPASSED_ON\x10\x02\"@\n" +
 	"\x11TakeLocksResponse\x12+\n" +
-	"\x06claims\x18\x01 \x03(\v2\x13.hotsplit.LockClaimR\x06claims*S\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.hotsplit.LockClaimR\x06claims*c\n" +
 	"\bLockMode\x12\x12\n" +
 	"\x0eLOCK_EXCLUSIVE\x10\x00\x12\x0f\n" +
 	"\vLOCK_SHARED\x10\x01\x12\x12\n" +
 	"\x0eLOCK_INCREMENT\x10\x02\x12\x0e\n" +
 	"\n" +
-	"LOCK_BLIND\x10\x03B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"LOCK_BLIND\x10\x03\x12\x0e\n" +
+	"\n" +
+	"LOCK_BATCH\x10\x04B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_rowlock_proto_rawDescOnce sync.Once

@@ -39,6 +39,9 @@ func (m *WriteRequest) isKnownRowCommand() bool {
 	isKnown := len(m.unknownFields) == 0 && (m.Command == nil || m.GetStep() != nil && m.GetStep().isKnown())
 	for _, mutation := range m.Mutations {
 		isKnown = isKnown && len(mutation.unknownFields) == 0 && uint(mutation.Kind) < uint(len(MutationKind_name))
+		for _, increment := range mutation.Increments {
+			isKnown = isKnown && len(increment.unknownFields) == 0
+		}
 	}
 	for _, check := range m.RowChecks {
 		isKnown = isKnown && len(check.unknownFields) == 0 && check.Digest.isKnown()

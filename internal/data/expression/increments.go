@@ -1,70 +1,148 @@
 package expression
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // maxIncrement keeps the sum of the increments of millions of transactions within 64 bits.
 const maxIncrement = 1 << 40
 
-// Increment is an assignment "column = column ± constant".
-type Increment struct {
-	ColumnIndex int
-	// Amount is in units of the column's last digit, rounded away from zero.
-	Amount int64
+// UpdateAnalysis describes the assignments of an update.
+type UpdateAnalysis struct {
+	Assigned rowcodec.ColumnSet
+	// Increments holds the assignments "column = column ± constant", in units of the column's last digit,
+	// rounded away from zero. It is nil unless every other one sets a constant, and no column is set twice.
+	Increments []*protocol.ColumnIncrement
+	// IsExact says that ApplyIncrements has the same effect as the assignments.
+	IsExact bool
 }
 
-// AnalyzeAssignments returns the columns that assignments set. It returns their increments
-// if every other assignment sets a constant, and no column is set twice.
-func (e *Evaluator) AnalyzeAssignments(
-	schema *rowcodec.Schema, assignments []byte,
-) (assigned rowcodec.ColumnSet, increments []Increment) {
+// AnalyzeAssignments describes assignments without evaluating them.
+func (e *Evaluator) AnalyzeAssignments(schema *rowcodec.Schema, assignments []byte) UpdateAnalysis {
 	e.schema, e.err = schema, nil
-	hasOtherForm := false
+	analysis, hasOtherForm := UpdateAnalysis{IsExact: true}, false
 	for len(assignments) > 0 {
 		columnIndex := e.readUvarint(&assignments) >> 1
 		if !e.requireWellFormed(columnIndex < uint64(len(schema.Columns)) && len(assignments) > 0) {
-			return rowcodec.AllColumns, nil
+			return UpdateAnalysis{Assigned: rowcodec.AllColumns}
 		}
-		hasOtherForm = hasOtherForm || assigned.With(int(columnIndex)) == assigned
-		assigned = assigned.With(int(columnIndex))
+		hasOtherForm = hasOtherForm || analysis.Assigned.With(int(columnIndex)) == analysis.Assigned
+		analysis.Assigned = analysis.Assigned.With(int(columnIndex))
 		switch operator := Operator(assignments[0]); operator {
 		case opConstant:
 			e.evaluate(&assignments, 0)
+			analysis.IsExact = false
 		case opColumn, opInserted:
 			assignments, hasOtherForm = assignments[1:], true
 			e.readUvarint(&assignments)
 		default:
 			_, operands := e.readCall(&assignments)
-			amount, isIncrement := e.parseIncrement(operator, operands, columnIndex)
-			increments, hasOtherForm = append(
-				increments,
-				Increment{int(columnIndex), amount},
-			), hasOtherForm ||
-				!isIncrement
+			increment, isExact := e.parseIncrement(operator, operands, columnIndex)
+			analysis.Increments, analysis.IsExact = append(analysis.Increments, increment), analysis.IsExact && isExact
+			hasOtherForm = hasOtherForm || increment == nil
 		}
 	}
 	if hasOtherForm {
-		return assigned, nil
+		return UpdateAnalysis{Assigned: analysis.Assigned}
 	}
-	return assigned, increments
+	return analysis
 }
 
-func (e *Evaluator) parseIncrement(operator Operator, operands []byte, columnIndex uint64) (amount int64, ok bool) {
+// parseIncrement returns nil unless the call adds a constant to the column.
+func (e *Evaluator) parseIncrement(
+	operator Operator, operands []byte, columnIndex uint64,
+) (increment *protocol.ColumnIncrement, isExact bool) {
 	if operator != Add && operator != Subtract || !e.hasOperand(operands) || Operator(operands[0]) != opColumn {
-		return 0, false
+		return nil, false
 	}
 	operands = operands[1:]
 	if e.readUvarint(&operands) != columnIndex || !e.hasOperand(operands) || Operator(operands[0]) != opConstant {
-		return 0, false
+		return nil, false
 	}
-	scale := math.Pow10(e.schema.Columns[columnIndex].Scale)
-	if operator == Subtract {
-		scale = -scale
-	}
-	scaled, err := rowcodec.Multiply(rowcodec.NewDouble(scale), e.evaluate(&operands, 0))
+	column, constant := e.schema.Columns[columnIndex], e.evaluate(&operands, 0)
+	scaled, err := rowcodec.Multiply(rowcodec.NewDouble(math.Pow10(column.Scale)), constant)
 	magnitude := math.Ceil(math.Abs(scaled.Float()))
-	return int64(math.Copysign(magnitude, scaled.Float())), err == nil && magnitude > 0 && magnitude < maxIncrement
+	if err != nil || magnitude == 0 || magnitude >= maxIncrement {
+		return nil, false
+	}
+	amount := int64(math.Round(scaled.Float()))
+	isExact = column.ValueKind.IsExact() && constant.Kind().IsExact() &&
+		compare(Equal, rowcodec.NewDecimal(amount, column.Scale), constant, nil).IsTrue()
+	if !isExact {
+		amount = int64(math.Copysign(magnitude, scaled.Float()))
+	}
+	if operator == Subtract {
+		amount = -amount
+	}
+	return &protocol.ColumnIncrement{
+		ColumnId: column.Definition.Id, NegativeSum: min(amount, 0), PositiveSum: max(amount, 0),
+	}, isExact
+}
+
+// UpdateRow returns the updated row, or nil if the update fails or changes nothing.
+func (e *Evaluator) UpdateRow(schema *rowcodec.Schema, filter, assignments, row []byte) []byte {
+	if row == nil {
+		return nil
+	}
+	if matches, err := e.Match(schema, filter, row); err != nil || !matches {
+		return nil
+	}
+	if updated, isChanged, err := e.Assign(nil, schema, assignments, row, nil); err == nil && isChanged {
+		return updated
+	}
+	return nil
+}
+
+// ApplyIncrements returns row after increments, or nil if it is malformed or a value is out of range.
+func (e *Evaluator) ApplyIncrements(schema *rowcodec.Schema, row []byte, increments []*protocol.ColumnIncrement) []byte {
+	getSum := func(sum *protocol.ColumnIncrement) int64 { return sum.NegativeSum + sum.PositiveSum }
+	return e.addSums(schema, row, increments, getSum)
+}
+
+// RowBounds is a row after all negative, and after all positive, amounts of some increments. Any subset
+// of those, in any order, stays between the two. A bound that is out of a column's range is nil.
+type RowBounds struct{ lower, upper []byte }
+
+// ComputeBounds returns the bounds of row under the increments whose sums are given.
+func (e *Evaluator) ComputeBounds(schema *rowcodec.Schema, row []byte, sums []*protocol.ColumnIncrement) RowBounds {
+	return RowBounds{
+		lower: e.addSums(schema, row, sums, (*protocol.ColumnIncrement).GetNegativeSum),
+		upper: e.addSums(schema, row, sums, (*protocol.ColumnIncrement).GetPositiveSum),
+	}
+}
+
+// ChangesBothBounds reports whether the update succeeds on both bounds. If it has exact
+// increments and IsConvexFilter holds, it then succeeds on every row between them.
+func (e *Evaluator) ChangesBothBounds(schema *rowcodec.Schema, filter, assignments []byte, bounds RowBounds) bool {
+	return e.UpdateRow(schema, filter, assignments, bounds.lower) != nil &&
+		(bytes.Equal(bounds.lower, bounds.upper) || e.UpdateRow(schema, filter, assignments, bounds.upper) != nil)
+}
+
+func (e *Evaluator) addSums(
+	schema *rowcodec.Schema, row []byte, sums []*protocol.ColumnIncrement, getSum func(*protocol.ColumnIncrement) int64,
+) []byte {
+	if row == nil || !slices.ContainsFunc(sums, func(sum *protocol.ColumnIncrement) bool { return getSum(sum) != 0 }) {
+		return row
+	}
+	values, err := schema.DecodeRow(e.originalRow[:0], row)
+	for index, column := range schema.Columns {
+		for _, sum := range sums {
+			if err != nil || sum.ColumnId != column.Definition.Id || getSum(sum) == 0 || values[index].IsNull() {
+				continue
+			}
+			if values[index], err = rowcodec.Add(values[index], rowcodec.NewDecimal(getSum(sum), column.Scale)); err == nil {
+				values[index], err = column.Convert(values[index], 1)
+			}
+		}
+	}
+	if err != nil {
+		return nil
+	}
+	row, _ = schema.AppendRow(make([]byte, 0, len(row)), values)
+	return row
 }

@@ -114,7 +114,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 	}
 	if !work.isInside(entry) {
 		if a.transaction == nil {
-			if err := a.locks.acquirePrepareLocks(op, entry); err != nil {
+			if err := a.locks.acquirePrepareLocks(op, work, entry); err != nil {
 				return nil, err
 			}
 			a.locks.passPrimaryOn(op, work, entry)

@@ -106,21 +106,23 @@ func (c *Client) waitForRow(op *operation, buffers *commitBuffers, key []byte) e
 }
 
 // acquirePrepareLocks orders the transactions that share an increment lock outside their primary.
-// A prepared write excludes the others until it is resolved, and they would poll for that in no order.
-func (s *lockSet) acquirePrepareLocks(op *operation, primary *partitionmap.Entry) error {
-	var keys [][]byte
-	for index := range s.countLocks() {
-		if held := &s.locks.Writes[index]; held.Annotation.contention > 0 && held.Annotation.prepareKey != nil &&
-			!primary.ContainsKey(held.Key) {
-			keys = append(keys, held.Annotation.prepareKey)
+// Those that commute prepare in batches. Any other prepared write excludes the rest until it is
+// resolved, and they would poll for that in no order.
+func (s *lockSet) acquirePrepareLocks(op *operation, work *workload, primary *partitionmap.Entry) error {
+	var requested []heldLock
+	for _, m := range work.mutations {
+		if key := s.findLock(m.Key).prepareKey; key != nil && !primary.ContainsKey(m.Key) && !s.findLock(key).isHeld {
+			lock := heldLock{mode: rowlock.Exclusive, prepareKey: key}
+			if m.Increments != nil {
+				lock.mode = rowlock.Batch
+			}
+			requested = append(requested, lock)
 		}
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	for _, key := range keys {
-		if !s.findLock(key).isHeld {
-			if err := s.acquireDuringCommit(op, key, heldLock{mode: rowlock.Exclusive}); err != nil {
-				return err
-			}
+	slices.SortFunc(requested, func(left, right heldLock) int { return bytes.Compare(left.prepareKey, right.prepareKey) })
+	for _, lock := range requested {
+		if err := s.acquireDuringCommit(op, lock.prepareKey, lock); err != nil {
+			return err
 		}
 	}
 	return nil

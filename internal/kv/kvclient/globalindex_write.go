@@ -40,7 +40,7 @@ func addEntryMutations(mutations []Mutation) ([]Mutation, error) {
 		switch extended = append(extended, m); {
 		case len(m.Schema.GlobalIndexes) == 0 || m.Kind == protocol.MutationKind_MUTATION_ASSERT_ABSENT:
 		case m.Kind == Update:
-			assigned, _ := expressions.AnalyzeAssignments(m.Schema, m.Assignments)
+			assigned := expressions.AnalyzeAssignments(m.Schema, m.Assignments).Assigned
 			if changesGlobalIndex(m.Schema, assigned) {
 				return nil, errNeedsOldRows
 			}

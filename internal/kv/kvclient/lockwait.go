@@ -120,7 +120,8 @@ func toPollTimeout(timeout time.Duration) uint32 { return uint32(max(timeout.Mil
 // initializePoll keeps the first poll shorter than attemptTimeout, because most requests do
 // not wait, and a dead leader should delay them no longer than a read.
 func (s *lockSet) initializePoll(request *protocol.LockRequest, timeout time.Duration) {
-	if request.HasOtherLocks = s.countLocks() > 0; request.HasOtherLocks {
+	// Batch locks are taken last and in key order, so they deadlock only after a lost lock.
+	if request.HasOtherLocks = s.countLocks() > 0; request.HasOtherLocks && request.Mode != rowlock.Batch {
 		timeout = min(timeout, deadlockCheckDelay)
 	}
 	request.Owner, request.PollTimeoutMs = s.owner, toPollTimeout(min(timeout, attemptTimeout/2))

@@ -19,6 +19,9 @@ type replay struct {
 	filter, assignments []byte
 	assigned            rowcodec.ColumnSet
 	check               *protocol.RowCheck // Needed once the transaction learns more about the row.
+	// increments is nil unless the update commutes; see protocol.Mutation.
+	increments  []*protocol.ColumnIncrement
+	readColumns rowcodec.ColumnSet // Those that the transaction has read, none of them assigned.
 }
 
 // readBackHints predicts, by a hash of the table and the assigned columns, whether a transaction
@@ -40,27 +43,35 @@ func (h *readBackHints) recordOutcome(write *mutation.Write[writeAnnotation], is
 // changesIndexEntries reports whether later statements or a global index could depend on the values of assigned.
 func changesIndexEntries(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) bool {
 	return changesGlobalIndex(schema, assigned) || slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool {
-		return index.Unique &&
-			slices.ContainsFunc(index.Columns, func(column int) bool { return assigned.With(column) == assigned })
+		return index.Unique && hasAnyColumn(index, assigned)
 	})
 }
 
+func hasAnyColumn(index *rowcodec.Index, columns rowcodec.ColumnSet) bool {
+	return slices.ContainsFunc(index.Columns, func(column int) bool { return columns.With(column) == columns })
+}
+
 // markForReplay applies to a mutation that has made the last write and the last read.
-func (t *Transaction) markForReplay(m *Mutation) {
+func (t *Transaction) markForReplay(m *Mutation, readColumns rowcodec.ColumnSet) {
 	if m.Kind != Update {
 		return
 	}
-	assigned, _ := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
-	if changesIndexEntries(m.Schema, assigned) {
+	analysis := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
+	if changesIndexEntries(m.Schema, analysis.Assigned) {
 		return
 	}
 	last := len(t.rowChecks) - 1
 	t.size.byteCount += len(m.Filter) + len(m.Assignments)
-	t.writes.Writes[len(t.writes.Writes)-1].Annotation.replay = &replay{
+	replayed := &replay{
 		filter: bytes.Clone(m.Filter), assignments: bytes.Clone(m.Assignments),
-		assigned: assigned, check: t.rowChecks[last],
+		assigned: analysis.Assigned, check: t.rowChecks[last], readColumns: readColumns,
 	}
-	t.rowChecks = t.rowChecks[:last]
+	isChanged := func(index *rowcodec.Index) bool { return hasAnyColumn(index, analysis.Assigned) }
+	if analysis.IsExact && t.locks.findLock(m.Key).mode == rowlock.Increment &&
+		!slices.ContainsFunc(m.Schema.Indexes, isChanged) && t.expressions.IsConvexFilter(m.Schema, m.Filter) {
+		replayed.increments = analysis.Increments
+	}
+	t.writes.Writes[len(t.writes.Writes)-1].Annotation.replay, t.rowChecks = replayed, t.rowChecks[:last]
 }
 
 // observeWrite returns the written value.
@@ -81,7 +92,7 @@ func (t *Transaction) observeColumns(write *mutation.Write[writeAnnotation], col
 		check := newRowCheck(write.Annotation.schema, write.Key)
 		setCheckedColumns(check, write.Annotation.schema, write.Value, columns)
 		t.size.addKey(len(write.Key))
-		t.rowChecks = append(t.rowChecks, check)
+		t.rowChecks, replayed.readColumns = append(t.rowChecks, check), replayed.readColumns|columns
 		return write.Value
 	} else if replayed != nil {
 		t.client.readBackHints.recordOutcome(write, true)
@@ -89,86 +100,48 @@ func (t *Transaction) observeColumns(write *mutation.Write[writeAnnotation], col
 	return t.observeWrite(write)
 }
 
-// lockIncrement takes a lock that other increments share, if m is an increment of a row that the
-// transaction has not touched, and changes that row whichever of the others commit.
+// getReadColumns returns the columns of the row at key that the commit will check.
+func (t *Transaction) getReadColumns(key []byte) rowcodec.ColumnSet {
+	if earlier, wasRead := t.reads[string(key)]; wasRead {
+		return getCheckedColumns(earlier.check)
+	}
+	return 0
+}
+
+// lockIncrement takes a lock that other increments share, if m increments columns that the
+// transaction has not touched, and changes the row whichever of the others commit.
 func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked bool, err error) {
-	if _, wasRead := t.reads[string(m.Key)]; wasRead || t.writes.Find(m.Key) >= 0 || t.locks.findLock(m.Key).isHeld {
+	if m.Kind != Update || t.writes.Find(m.Key) >= 0 || t.locks.findLock(m.Key).isHeld {
 		return false, nil
 	}
-	assigned, increments := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
-	if increments == nil || changesIndexEntries(m.Schema, assigned) ||
-		t.client.readBackHints.findHint(m.Schema, assigned).Load() {
+	analysis, readColumns := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments), t.getReadColumns(m.Key)
+	if analysis.Increments == nil || readColumns&analysis.Assigned != 0 ||
+		changesIndexEntries(m.Schema, analysis.Assigned) ||
+		t.client.readBackHints.findHint(m.Schema, analysis.Assigned).Load() {
 		return false, nil
 	}
 	request := newLockRequest(m.Schema, rowlock.Increment, forRead)
-	request.ConfirmsLeadership = false // The client does not see the row.
-	for _, increment := range increments {
-		request.Increments = append(request.Increments, &protocol.ColumnIncrement{
-			ColumnId:    m.Schema.Columns[increment.ColumnIndex].Definition.Id,
-			NegativeSum: min(increment.Amount, 0), PositiveSum: max(increment.Amount, 0),
-		})
-	}
+	request.Increments, request.ConfirmsLeadership = analysis.Increments, false // The client does not see the row.
 	rows, err := t.acquireRows(ctx, m.Schema, request, Wait, m.Key)
-	if err != nil || len(rows) == 0 ||
-		!t.changesRowInAnyOrder(m, rows[0].Value, t.locks.findLock(m.Key).otherIncrements) {
+	if err != nil || len(rows) == 0 {
 		return false, err
 	}
-	if lock := t.locks.findLock(m.Key); lock.contention > 0 {
+	lock := t.locks.findLock(m.Key)
+	bounds := t.expressions.ComputeBounds(m.Schema, rows[0].Value, lock.otherIncrements)
+	if !t.expressions.ChangesBothBounds(m.Schema, m.Filter, m.Assignments, bounds) {
+		return false, nil
+	}
+	if lock.contention > 0 {
 		lock.prepareKey = replaceIndexID(m.Schema.Table, m.Key, ^m.Schema.Table.Id)
 		t.locks.setLock(m.Key, lock)
 	}
+	if _, wasRead := t.reads[string(m.Key)]; wasRead {
+		if t.recordRead(m.Schema, rows[0], readColumns, false) != nil {
+			return false, nil //nolint:nilerr // The isolation level decides under the exclusive lock.
+		}
+		delete(t.reads, string(m.Key)) // Its check stays, and must not be widened.
+	}
 	return true, t.recordRead(m.Schema, rows[0], rowcodec.AllColumns, true)
-}
-
-// changesRowInAnyOrder evaluates m on row after all negative, and after all positive, increments
-// of others. Each order of commits lies between these two.
-func (t *Transaction) changesRowInAnyOrder(m *Mutation, row []byte, others []*protocol.ColumnIncrement) bool {
-	if row == nil || len(others) == 0 {
-		return t.evaluateUpdate(m.Schema, m.Filter, m.Assignments, row) != nil
-	}
-	for _, getSum := range []func(*protocol.ColumnIncrement) int64{
-		(*protocol.ColumnIncrement).GetNegativeSum, (*protocol.ColumnIncrement).GetPositiveSum,
-	} {
-		extreme, err := addSums(m.Schema, row, others, getSum)
-		if err != nil || t.evaluateUpdate(m.Schema, m.Filter, m.Assignments, extreme) == nil {
-			return false
-		}
-	}
-	return true
-}
-
-func addSums(
-	schema *rowcodec.Schema, row []byte, sums []*protocol.ColumnIncrement, getSum func(*protocol.ColumnIncrement) int64,
-) ([]byte, error) {
-	values, err := schema.DecodeRow(nil, row)
-	for index, column := range schema.Columns {
-		for _, sum := range sums {
-			if err != nil || sum.ColumnId != column.Definition.Id || getSum(sum) == 0 {
-				continue
-			}
-			if values[index], err = rowcodec.Add(values[index], rowcodec.NewDecimal(getSum(sum), column.Scale)); err == nil {
-				values[index], err = column.Convert(values[index], 1)
-			}
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return schema.AppendRow(nil, values)
-}
-
-// evaluateUpdate returns the updated row, or nil if the update fails or changes nothing.
-func (t *Transaction) evaluateUpdate(schema *rowcodec.Schema, filter, assignments, row []byte) []byte {
-	if row == nil {
-		return nil
-	}
-	if matches, err := t.expressions.Match(schema, filter, row); err != nil || !matches {
-		return nil
-	}
-	if updated, isChanged, err := t.expressions.Assign(nil, schema, assignments, row, nil); err == nil && isChanged {
-		return updated
-	}
-	return nil
 }
 
 // upgradeIncrement precedes a read of columns at key. If the transaction has incremented one of
@@ -193,7 +166,7 @@ func (t *Transaction) upgradeIncrement(ctx context.Context, key []byte, columns 
 		return err
 	}
 	current := rows[0].Value
-	updated := t.evaluateUpdate(schema, replayed.filter, replayed.assignments, current)
+	updated := t.expressions.UpdateRow(schema, replayed.filter, replayed.assignments, current)
 	if updated == nil {
 		return errConflict
 	}

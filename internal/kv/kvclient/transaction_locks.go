@@ -214,11 +214,6 @@ func deleteElements[Element comparable](elements, deleted []Element) []Element {
 
 // lockMutations locks and reads the rows of mutations, and the unique index entries of inserts.
 func (t *Transaction) lockMutations(ctx context.Context, mutations []Mutation) error {
-	if len(mutations) == 1 && mutations[0].Kind == Update {
-		if isLocked, err := t.lockIncrement(ctx, &mutations[0]); isLocked || err != nil {
-			return err
-		}
-	}
 	for isLocked, index := make([]bool, len(mutations)), 0; index >= 0; index = slices.Index(isLocked, false) {
 		var keys [][]byte
 		schema, isInsert := mutations[index].Schema, mutations[index].Kind == Insert

@@ -31,7 +31,14 @@ func canInsertUnchecked(m *Mutation) bool {
 // Without ChecksInserts, an insert of a key that is already stored may fail only in Commit.
 func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total Result, err error) {
 	savepoint, readCount := t.GetSavepoint(), len(t.reads)
-	if t.options.LocksRows && len(mutations) > 0 {
+	isIncrement, readColumns := false, rowcodec.ColumnSet(0)
+	if t.options.LocksRows && len(mutations) == 1 {
+		readColumns = t.getReadColumns(mutations[0].Key)
+		if isIncrement, err = t.lockIncrement(ctx, &mutations[0]); err != nil {
+			return Result{}, err
+		}
+	}
+	if t.options.LocksRows && len(mutations) > 0 && !isIncrement {
 		if err := t.lockMutations(ctx, mutations); err != nil {
 			return Result{}, err
 		}
@@ -57,8 +64,8 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total 
 		}
 		total.Add(result)
 	}
-	if len(mutations) == 1 && len(t.reads) == readCount+1 && total.AffectedRows == 1 {
-		t.markForReplay(&mutations[0])
+	if len(mutations) == 1 && (isIncrement || len(t.reads) == readCount+1) && total.AffectedRows == 1 {
+		t.markForReplay(&mutations[0], readColumns)
 	}
 	if t.options.ChecksInserts {
 		if err := t.checkInsertsSince(ctx, savepoint); err != nil {
@@ -213,7 +220,11 @@ func (t *Transaction) buildWorkload() workload {
 			m.Kind, m.Row = Delete, nil
 		}
 		work.addMutation(&m)
-		work.mutations[len(work.mutations)-1].MustChange = m.Kind == Update
+		if encoded, replayed := work.mutations[len(work.mutations)-1], last.Annotation.replay; replayed != nil {
+			if encoded.MustChange, encoded.Increments = true, replayed.increments; replayed.increments != nil {
+				encoded.ReadColumns = uint64(replayed.readColumns)
+			}
+		}
 	}
 	t.locks.choosePrimary(&work)
 	for index := range inserts {

@@ -15,6 +15,9 @@ const (
 	ended    = protocol.LockClaim_State(-1)
 )
 
+// maxBatchSize bounds the work of a prepare, which checks the other members of its batch.
+const maxBatchSize = 256
+
 // claim is one owner's lock on an entry, or its position in the queue.
 type claim struct {
 	entry      *entry
@@ -63,6 +66,9 @@ type entry struct {
 	// hasFailedCommit stops passing the lock on until it is free. Otherwise each new holder
 	// would read a row that descends from the failed commit, and fail in turn.
 	hasFailedCommit bool
+	// isBatchClosed is set once a holder has prepared or left. Reads of the row wait for the end of
+	// a batch, so it must not be extended indefinitely.
+	isBatchClosed bool
 
 	firstHolder [1]*claim // Saves an allocation for holders.
 }
@@ -106,7 +112,8 @@ func (e *entry) isReadableBy(c *claim) bool {
 // isGrantable reports whether c is compatible with the locks of other owners.
 func (e *entry) isGrantable(c *claim) bool {
 	isFree := len(e.holders) == 0 || len(e.holders) == 1 && c.owner != nil && e.holders[0].owner == c.owner
-	return !c.isUnderPrefix && e.isReadableBy(c) && (isFree || c.mode == e.holders[0].mode && c.mode != Exclusive)
+	isShareable := c.mode != Exclusive && (c.mode != Batch || !e.isBatchClosed && len(e.holders) < maxBatchSize)
+	return !c.isUnderPrefix && e.isReadableBy(c) && (isFree || c.mode == e.holders[0].mode && isShareable)
 }
 
 // addHolder replaces any lock that the owner of c already holds.
@@ -121,7 +128,7 @@ func (e *entry) addHolder(c *claim) {
 	if c.owner != nil {
 		c.owner.addClaim(c)
 	}
-	e.incrementSums = addIncrements(e.incrementSums, c.increments, 1)
+	e.incrementSums = protocol.AddIncrements(e.incrementSums, c.increments, 1)
 }
 
 func (e *entry) removeClaim(c *claim) {
@@ -132,7 +139,8 @@ func (e *entry) removeClaim(c *claim) {
 		}
 		e.waiters, c.owner.waiting = deleteClaim(e.waiters, c), nil
 	case holding:
-		e.holders, e.incrementSums = deleteClaim(e.holders, c), addIncrements(e.incrementSums, c.increments, -1)
+		e.holders = deleteClaim(e.holders, c)
+		e.incrementSums, e.isBatchClosed = protocol.AddIncrements(e.incrementSums, c.increments, -1), len(e.holders) > 0
 	case passedOn:
 		e.passedOn = deleteClaim(e.passedOn, c)
 	}
@@ -154,22 +162,6 @@ func deleteClaim(claims []*claim, c *claim) []*claim {
 	return slices.Delete(claims, index, index+1)
 }
 
-// addIncrements adds sign times increments to sums, whose elements it modifies.
-func addIncrements(sums, increments []*protocol.ColumnIncrement, sign int64) []*protocol.ColumnIncrement {
-	for _, added := range increments {
-		index := slices.IndexFunc(
-			sums,
-			func(sum *protocol.ColumnIncrement) bool { return sum.ColumnId == added.ColumnId },
-		)
-		if index < 0 {
-			index, sums = len(sums), append(sums, &protocol.ColumnIncrement{ColumnId: added.ColumnId})
-		}
-		sums[index].NegativeSum += sign * added.NegativeSum
-		sums[index].PositiveSum += sign * added.PositiveSum
-	}
-	return sums
-}
-
 func (e *entry) describeGrant(held *claim) *protocol.LockOutcome {
 	outcome := &protocol.LockOutcome{
 		IsGranted: true, IsProposed: len(e.passedOn) > 0,
@@ -182,7 +174,8 @@ func (e *entry) describeGrant(held *claim) *protocol.LockOutcome {
 		}
 	}
 	if held.mode == Increment && len(e.holders) > 1 {
-		outcome.OtherIncrements = addIncrements(addIncrements(nil, e.incrementSums, 1), held.increments, -1)
+		sums := protocol.AddIncrements(nil, e.incrementSums, 1)
+		outcome.OtherIncrements = protocol.AddIncrements(sums, held.increments, -1)
 	}
 	return outcome
 }

@@ -18,7 +18,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 
 var (
 	wholeSpan = &protocol.Descriptor{Start: []byte("a"), End: []byte("z")}
-	modeNames = []string{"exclusive", "shared", "increment", "blind"}
+	modeNames = []string{"exclusive", "shared", "increment", "blind", "batch"}
 )
 
 // script drives a Table with lines of the form "COMMAND OWNER ARGUMENT... => OUTPUT".

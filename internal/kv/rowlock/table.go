@@ -32,6 +32,7 @@ const (
 	Shared    = protocol.LockMode_LOCK_SHARED
 	Increment = protocol.LockMode_LOCK_INCREMENT
 	Blind     = protocol.LockMode_LOCK_BLIND
+	Batch     = protocol.LockMode_LOCK_BATCH
 )
 
 // Table holds the locks of all partitions of a store, by key, so a split moves none.

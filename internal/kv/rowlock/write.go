@@ -151,7 +151,7 @@ func (t *Table) FinishWrite(w *Write, isApplied bool) (isOutOfOrder bool) {
 		case c.owner == nil || isApplied && !w.isPrepare:
 			t.endClaim(c, true)
 		case isApplied:
-			c.isPrepared = true
+			c.isPrepared, c.entry.isBatchClosed = true, true
 		default:
 			isOutOfOrder = isOutOfOrder || len(c.listPredecessors()) > 0
 			c.entry.hasFailedCommit = c.entry.hasFailedCommit || c.state == passedOn

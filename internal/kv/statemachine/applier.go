@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -33,10 +34,12 @@ type Applier struct {
 	runBytes          int
 	uncommittedWrites []uncommittedWrite
 
-	metadata  metadataWriter
-	writeSet  writeSet
-	evaluator mutation.Evaluator
-	current   evaluation
+	metadata    metadataWriter
+	writeSet    writeSet
+	evaluator   mutation.Evaluator
+	expressions expression.Evaluator
+	batch       incrementBatch // A buffer of findBatch.
+	current     evaluation
 }
 
 // evaluation is the context of the request that is being applied. It
@@ -51,8 +54,9 @@ type evaluation struct {
 
 	transactionID []byte // Its own locks do not block the request.
 	isPreparing   bool
-	inserter      *Applier // Set while an insert is evaluated.
-	readKeys      [][]byte // Collected only if isPreparing.
+	inserter      *Applier                  // Set while an insert is evaluated.
+	readKeys      [][]byte                  // Collected only if isPreparing.
+	increments    []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
 }
 
 // NewApplier returns an Applier for the database of seeker.
@@ -207,6 +211,11 @@ func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *pr
 		response.AffectedRows += result.AffectedRows
 		response.FoundRows += result.FoundRows
 	}
+	if !a.current.isPreparing {
+		for _, write := range a.current.increments {
+			a.finishIncrement(write, true)
+		}
+	}
 	return nil
 }
 
@@ -246,6 +255,11 @@ func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, er
 	needsRow := encoded.Kind != protocol.MutationKind_MUTATION_UPDATE && encoded.Kind != protocol.MutationKind_MUTATION_DELETE
 	if id != encoded.TableId || needsRow != (len(encoded.Row) > 0) {
 		return mutation.Result{}, newInvalidRequest("%v of key %x in table %d has a row of %d bytes", encoded.Kind, encoded.Key, encoded.TableId, len(encoded.Row))
+	}
+	if len(encoded.Increments) > 0 {
+		if batch := a.findBatch(encoded.Key); len(batch) > 0 || a.current.isPreparing {
+			return a.evaluateIncrement(schema, encoded, batch)
+		}
 	}
 	if encoded.Kind == protocol.MutationKind_MUTATION_INSERT {
 		a.current.inserter = a

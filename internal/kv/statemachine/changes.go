@@ -31,6 +31,8 @@ type change struct {
 	key       []byte
 	value     []byte // Nil if the key is deleted, or if the value is unknown.
 	isDeleted bool
+	// isIncremented says that columns without an index may yet differ from value.
+	isIncremented bool
 }
 
 // changeLog holds the keys that a replica has written lately, so that a query can
@@ -77,7 +79,9 @@ func (s *State) restartChangeLog() {
 func (s *State) visitPreparedWrites(visit func(change)) {
 	for _, fragment := range s.prepared {
 		for _, prepared := range fragment.Writes {
-			visit(change{key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted})
+			visit(change{
+				key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted, isIncremented: prepared.Increment != nil,
+			})
 		}
 	}
 }

@@ -3,11 +3,13 @@ package statemachine
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -37,11 +39,12 @@ func (s *State) DescribeTransactions() *protocol.PartitionTransactions {
 type ExportPlan struct {
 	partition *protocol.Descriptor
 	prepared  []*protocol.PreparedFragment
+	tables    map[uint32]table
 }
 
 // PlanExport returns the plan that goes with a snapshot of the current rows.
 func (s *State) PlanExport(partition *protocol.Descriptor) ExportPlan {
-	return ExportPlan{partition: partition, prepared: slices.Clone(s.prepared)}
+	return ExportPlan{partition: partition, prepared: slices.Clone(s.prepared), tables: maps.Clone(s.tables)}
 }
 
 // ReadPage returns the next rows of the requested tables, as they are once the
@@ -83,15 +86,37 @@ func (p ExportPlan) ReadPage(snapshot pebble.Reader, request *protocol.ExportReq
 	return response, errors.Join(err, iterator.Close())
 }
 
-// listCommittedWrites returns the writes inside the request's span, sorted by key.
+// listCommittedWrites returns one write for each changed key inside the request's span, sorted by key.
 func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes []*protocol.PreparedWrite) {
+	var increments []*protocol.PreparedWrite
+	incrementedRows := map[string][]byte{}
 	for _, fragment := range p.prepared {
-		if slices.ContainsFunc(request.CommittedIds, func(id []byte) bool { return bytes.Equal(id, fragment.Transaction.Id) }) {
-			first, _ := slices.BinarySearchFunc(fragment.Writes, request.Start, compareWriteKey)
-			last, _ := slices.BinarySearchFunc(fragment.Writes, request.End, compareWriteKey)
-			writes = append(writes, fragment.Writes[first:last]...)
+		isOwnID := func(id []byte) bool { return bytes.Equal(id, fragment.Transaction.Id) }
+		isCommitted := slices.ContainsFunc(request.CommittedIds, isOwnID)
+		first, _ := slices.BinarySearchFunc(fragment.Writes, request.Start, compareWriteKey)
+		last, _ := slices.BinarySearchFunc(fragment.Writes, request.End, compareWriteKey)
+		for _, write := range fragment.Writes[first:last] {
+			if row := write.Increment.GetCommittedRow(); len(row) > 0 {
+				incrementedRows[string(write.Key)] = row
+			}
+			if isCommitted && write.Increment != nil {
+				increments = append(increments, write)
+			} else if isCommitted {
+				writes = append(writes, write)
+			}
 		}
 	}
-	slices.SortFunc(writes, func(left, right *protocol.PreparedWrite) int { return bytes.Compare(left.Key, right.Key) })
+	var evaluator expression.Evaluator
+	for _, write := range increments {
+		row, found := incrementedRows[string(write.Key)]
+		if !found {
+			row = write.Value
+		}
+		incrementedRows[string(write.Key)] = applyIncrement(&evaluator, p.tables, row, write.Increment.Update)
+	}
+	for key, row := range incrementedRows {
+		writes = append(writes, &protocol.PreparedWrite{Key: []byte(key), Value: row})
+	}
+	slices.SortFunc(writes, compareWrites)
 	return writes
 }

@@ -110,7 +110,7 @@ func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []cha
 			continue
 		}
 		// The router meets an error of the filter or of the row when it has read the row.
-		if changed.value != nil {
+		if changed.value != nil && !changed.isIncremented {
 			if isMatch, err := evaluator.Match(p.schema, selection.Filter, changed.value); err == nil && !isMatch {
 				continue
 			}

@@ -11,7 +11,7 @@ import (
 )
 
 // Locks are the keys and selections of the prepared fragments: exclusive for
-// writes, shared for reads. Nothing waits for a lock in a store; the request is
+// writes, shared for reads and for increments. Nothing waits for a lock in a store; the request is
 // refused and the router retries it.
 
 // lockFilter rules out most conflicts with one map lookup, instead of a search
@@ -43,23 +43,46 @@ func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta in
 	}
 }
 
-func (f *lockFilter) mayLock(key []byte) bool {
-	return f.rangeCount > 0 || f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > 0
+func (f *lockFilter) mayLock(key []byte) bool { return f.rangeCount > 0 || f.mayLockKey(key) }
+
+// mayLockKey ignores the locks on ranges.
+func (f *lockFilter) mayLockKey(key []byte) bool {
+	return f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > 0
+}
+
+func compareWrites(left, right *protocol.PreparedWrite) int {
+	return bytes.Compare(left.Key, right.Key)
 }
 
 func compareWriteKey(prepared *protocol.PreparedWrite, key []byte) int {
 	return bytes.Compare(prepared.Key, key)
 }
 
-// writesKey reports whether fragment has an exclusive lock on key.
+// findWrite returns the write of key in fragment, or nil.
+func findWrite(fragment *protocol.PreparedFragment, key []byte) *protocol.PreparedWrite {
+	if index, found := slices.BinarySearchFunc(fragment.Writes, key, compareWriteKey); found {
+		return fragment.Writes[index]
+	}
+	return nil
+}
+
 func writesKey(fragment *protocol.PreparedFragment, key []byte) bool {
-	_, found := slices.BinarySearchFunc(fragment.Writes, key, compareWriteKey)
-	return found
+	return findWrite(fragment, key) != nil
 }
 
 // locksKey reports whether fragment has any lock on key.
 func locksKey(fragment *protocol.PreparedFragment, key []byte) bool {
-	if _, found := slices.BinarySearchFunc(fragment.ReadKeys, key, bytes.Compare); found || writesKey(fragment, key) {
+	return writesKey(fragment, key) || readsKey(fragment, key)
+}
+
+// excludesIncrement reports whether fragment has a lock on key other than an increment.
+func excludesIncrement(fragment *protocol.PreparedFragment, key []byte) bool {
+	write := findWrite(fragment, key)
+	return write != nil && write.Increment == nil || readsKey(fragment, key)
+}
+
+func readsKey(fragment *protocol.PreparedFragment, key []byte) bool {
+	if _, found := slices.BinarySearchFunc(fragment.ReadKeys, key, bytes.Compare); found {
 		return true
 	}
 	return slices.ContainsFunc(fragment.ReadRanges, func(selection *protocol.Selection) bool { return affectsSelection(key, selection) })
@@ -107,12 +130,18 @@ func (e *evaluation) checkLocks(key []byte, conflicts func(*protocol.PreparedFra
 	if !e.state.locks.mayLock(key) {
 		return nil
 	}
+	// A dead router can leave many locks on one key, which the sender then resolves in parallel.
+	var holders []*protocol.LockHolder
 	for _, fragment := range e.state.prepared {
-		if conflicts(fragment, key) && !bytes.Equal(fragment.Transaction.Id, e.transactionID) {
-			return newLocked(newLockHolder(fragment, key))
+		if len(holders) < maxReportedTransactions && conflicts(fragment, key) &&
+			!bytes.Equal(fragment.Transaction.Id, e.transactionID) {
+			holders = append(holders, newLockHolder(fragment, key))
 		}
 	}
-	return nil
+	if holders == nil {
+		return nil
+	}
+	return newLocked(holders...)
 }
 
 func (e *evaluation) checkSelectionLocks(selection *protocol.Selection) error {
@@ -139,7 +168,7 @@ func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol
 	}
 	var holders []*protocol.LockHolder
 	for _, fragment := range s.prepared {
-		if fragment.PreparedAt > horizon.PreparedAt || len(holders) == maxReportedTransactions {
+		if len(holders) == maxReportedTransactions || isAfterHorizon(fragment, horizon) {
 			continue
 		}
 		if key := findWriteInRead(fragment, request); key != nil {
@@ -152,6 +181,14 @@ func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol
 	refused := newLocked(holders...)
 	refused.detail.Horizon = horizon
 	return refused
+}
+
+// isAfterHorizon is false for a late member of an earlier batch, which delays that batch's committed increments.
+func isAfterHorizon(fragment *protocol.PreparedFragment, horizon *protocol.LockHorizon) bool {
+	return fragment.PreparedAt > horizon.PreparedAt &&
+		!slices.ContainsFunc(fragment.Writes, func(write *protocol.PreparedWrite) bool {
+			return write.Increment != nil && write.Increment.BatchStartedAt <= horizon.PreparedAt
+		})
 }
 
 func findWriteInRead(fragment *protocol.PreparedFragment, request *protocol.ReadRequest) []byte {

@@ -60,6 +60,13 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	if request.TracksChanges || request.List != nil {
 		plan.cursor = s.changes.getCursor()
 	}
+	if err == nil && request.IgnoresIncrements {
+		if batch := s.appendBatch(nil, request.Key); len(batch) > 0 {
+			response := &protocol.ReadResponse{}
+			appendRow(response, batch.getCommittedRow())
+			return plan, response
+		}
+	}
 	// A ListStep reports the prepared writes instead.
 	if err == nil && len(s.prepared) > 0 && (request.List == nil || request.Scan == nil) {
 		err = s.checkReadLocks(partition, request)

@@ -26,7 +26,7 @@ func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol
 		if err != nil {
 			return err
 		}
-		value, err := a.current.Get(nil, check.Key)
+		value, err := a.readCheckedRow(schema, check)
 		if err != nil {
 			return err
 		}
@@ -116,10 +116,8 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		}
 	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED, protocol.TransactionStep_RESOLVE_AND_FENCE:
 		response.ResumeKey = a.current.partition.End
-		fragment := a.removeFragment(state, transaction.Id)
-		if action == protocol.TransactionStep_RESOLVE_COMMITTED {
-			a.applyFragment(fragment)
-		} else if action == protocol.TransactionStep_RESOLVE_AND_FENCE && record == nil {
+		a.resolveFragment(a.removeFragment(state, transaction.Id), action == protocol.TransactionStep_RESOLVE_COMMITTED)
+		if action == protocol.TransactionStep_RESOLVE_AND_FENCE && record == nil {
 			a.putAbortRecord(state, transaction)
 		}
 	case protocol.TransactionStep_FORGET:
@@ -145,8 +143,14 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
 		}
 		fragment.Writes = append(fragment.Writes, prepared)
 	}
+	for _, write := range a.current.increments {
+		// A horizon that covers the fragment must cover its batch, also after the clock has gone back.
+		fragment.PreparedAt = max(fragment.PreparedAt, write.Increment.BatchStartedAt)
+		fragment.Writes = append(fragment.Writes, write)
+	}
+	slices.SortFunc(fragment.Writes, compareWrites)
 	for _, key := range a.current.readKeys {
-		if a.writeSet.Find(key) < a.current.firstWrite {
+		if !writesKey(fragment, key) {
 			fragment.ReadKeys = append(fragment.ReadKeys, key)
 		}
 	}
@@ -157,16 +161,20 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
 	a.addFragment(a.current.state, fragment.CloneVT())
 }
 
-// applyFragment writes what a committed transaction prepared. fragment may be nil.
-func (a *Applier) applyFragment(fragment *protocol.PreparedFragment) {
+// resolveFragment writes or discards what a transaction prepared. fragment may be nil.
+func (a *Applier) resolveFragment(fragment *protocol.PreparedFragment, isCommitted bool) {
 	for _, prepared := range fragment.GetWrites() {
-		value := prepared.Value
-		if prepared.Deleted {
-			value = nil
-		} else if value == nil {
-			value = []byte{}
+		switch {
+		case prepared.Increment != nil:
+			a.finishIncrement(prepared, isCommitted)
+		case !isCommitted:
+		case prepared.Deleted:
+			a.writeSet.Add(prepared.Key, nil, prepared.SizeDelta)
+		case prepared.Value == nil:
+			a.writeSet.Add(prepared.Key, []byte{}, prepared.SizeDelta)
+		default:
+			a.writeSet.Add(prepared.Key, prepared.Value, prepared.SizeDelta)
 		}
-		a.writeSet.Add(prepared.Key, value, prepared.SizeDelta)
 	}
 }
 
@@ -188,7 +196,7 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 		fragment.ReadKeys = append(fragment.ReadKeys, existing.ReadKeys...)
 		fragment.ReadRanges = append(fragment.ReadRanges, existing.ReadRanges...)
 	}
-	slices.SortStableFunc(fragment.Writes, func(left, right *protocol.PreparedWrite) int { return bytes.Compare(left.Key, right.Key) })
+	slices.SortStableFunc(fragment.Writes, compareWrites)
 	slices.SortFunc(fragment.ReadKeys, bytes.Compare)
 	fragment.ReadKeys = slices.CompactFunc(fragment.ReadKeys, bytes.Equal)
 	index, _ := state.findFragment(fragment.Transaction.Id)

@@ -167,6 +167,7 @@ func (c *lockCall) readRows() {
 	}
 	q.store, q.replica, q.lockCall = c.store, c.replica, c
 	q.request.TableId, q.request.TableVersion = c.request.TableId, c.request.TableVersion
+	q.request.IgnoresIncrements = c.request.Mode == rowlock.Increment
 	q.Confirm(c.replica.group.GetStatus().ReadIndex)
 }
 

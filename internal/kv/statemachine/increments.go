@@ -1,0 +1,178 @@
+package statemachine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// incrementBatch is the prepared increments of one row. See docs/transactions.md.
+//
+// Invariant: every member's update changes the row, whichever other members commit before it.
+// admitsUpdate maintains that. Otherwise committed decrements could take a stock below zero.
+//
+// Invariant: the stored row does not change until the last member is resolved. Members are not
+// resolved in the order of their commits, so a read could otherwise see a value that never existed.
+type incrementBatch []batchMember
+
+type batchMember struct {
+	*protocol.PreparedWrite
+	fragment *protocol.PreparedFragment
+}
+
+// appendBatch appends the prepared increments of the row at key.
+func (s *State) appendBatch(batch incrementBatch, key []byte) incrementBatch {
+	if s.locks.mayLockKey(key) {
+		for _, fragment := range s.prepared {
+			if write := findWrite(fragment, key); write.GetIncrement() != nil {
+				batch = append(batch, batchMember{write, fragment})
+			}
+		}
+	}
+	return batch
+}
+
+// findBatch returns a batch that is valid until the next call.
+func (a *Applier) findBatch(key []byte) incrementBatch {
+	clear(a.batch)
+	a.batch = a.current.state.appendBatch(a.batch[:0], key)
+	return a.batch
+}
+
+// findCarrier returns the member that has the committed row, or else the one that should get it.
+// That is the last, because a router's transactions tend to end in the order of their ids.
+func (b incrementBatch) findCarrier() batchMember {
+	for _, member := range slices.Backward(b) {
+		if len(member.Increment.CommittedRow) > 0 {
+			return member
+		}
+	}
+	return b[len(b)-1]
+}
+
+// getCommittedRow returns the row after the increments that have committed and left the batch.
+func (b incrementBatch) getCommittedRow() []byte {
+	if row := b.findCarrier().Increment.CommittedRow; len(row) > 0 {
+		return row
+	}
+	return b[0].Value
+}
+
+func changesColumns(schema *rowcodec.Schema, update *protocol.Mutation, columns rowcodec.ColumnSet) bool {
+	return columns != 0 && slices.ContainsFunc(update.Increments, func(increment *protocol.ColumnIncrement) bool {
+		isChanged := func(column *rowcodec.Column) bool { return column.Definition.Id == increment.ColumnId }
+		index := slices.IndexFunc(schema.Columns, isChanged)
+		return index >= 0 && columns.With(index) == columns
+	})
+}
+
+// admitsUpdate reports whether update and all members succeed in any order.
+func (b incrementBatch) admitsUpdate(e *expression.Evaluator, schema *rowcodec.Schema, update *protocol.Mutation) bool {
+	sums := protocol.AddIncrements(nil, update.Increments, 1)
+	for _, member := range b {
+		other := member.Increment.Update
+		if other.TableVersion != update.TableVersion ||
+			changesColumns(schema, update, rowcodec.ColumnSet(other.ReadColumns)) {
+			return false
+		}
+		sums = protocol.AddIncrements(sums, other.Increments, 1)
+	}
+	bounds := e.ComputeBounds(schema, b.getCommittedRow(), sums)
+	return e.ChangesBothBounds(schema, update.Filter, update.Assignments, bounds) &&
+		!slices.ContainsFunc(b, func(member batchMember) bool {
+			// Bounds that are in range prove the assignments, so only another filter can fail.
+			other := member.Increment.Update
+			return !bytes.Equal(other.Filter, update.Filter) &&
+				!e.ChangesBothBounds(schema, other.Filter, other.Assignments, bounds)
+		})
+}
+
+// readCheckedRow returns the row of check. Prepared increments of other columns do not block it.
+func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowCheck) ([]byte, error) {
+	batch := a.findBatch(check.Key)
+	if len(batch) == 0 || slices.ContainsFunc(batch, func(member batchMember) bool {
+		return changesColumns(schema, member.Increment.Update, ^rowcodec.ColumnSet(check.UnusedColumns))
+	}) {
+		return a.current.Get(nil, check.Key)
+	}
+	if a.current.isPreparing {
+		a.current.readKeys = append(a.current.readKeys, check.Key)
+	}
+	return batch.getCommittedRow(), nil
+}
+
+// evaluateIncrement adds update to a.current.increments. It changes neither the rows nor the State.
+func (a *Applier) evaluateIncrement(
+	schema *rowcodec.Schema, update *protocol.Mutation, batch incrementBatch,
+) (mutation.Result, error) {
+	e, key := &a.current, update.Key
+	if err := e.checkLocks(key, excludesIncrement); err != nil {
+		return mutation.Result{}, err
+	}
+	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: e.timestamp}
+	write := &protocol.PreparedWrite{Key: key, Increment: increment}
+	increment.Update.Key = nil
+	switch {
+	case len(batch) == 0:
+		stored, err := e.writeSet.get(e.state, key)
+		if err != nil || a.expressions.UpdateRow(schema, update.Filter, update.Assignments, stored) == nil {
+			return mutation.Result{}, err
+		}
+		write.Value = stored
+	case batch.admitsUpdate(&a.expressions, schema, update):
+		write.Value, increment.BatchStartedAt = batch[0].Value, batch[0].Increment.BatchStartedAt
+	default:
+		return mutation.Result{}, newLocked(batch.listHolders()...)
+	}
+	e.increments = append(e.increments, write)
+	return mutation.Result{AffectedRows: 1, FoundRows: 1}, nil
+}
+
+func (b incrementBatch) listHolders() (holders []*protocol.LockHolder) {
+	for _, member := range b[:min(len(b), maxReportedTransactions)] {
+		holders = append(holders, newLockHolder(member.fragment, member.Key))
+	}
+	return holders
+}
+
+// finishIncrement commits or discards an increment that is not, or no longer, in its batch.
+// The result goes to another member, or to the stored row if there is none.
+func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted bool) {
+	row := write.Increment.CommittedRow
+	if len(row) == 0 && !isCommitted {
+		return
+	}
+	state, batch := a.current.state, a.findBatch(write.Key)
+	if len(row) == 0 {
+		if row = write.Value; len(batch) > 0 {
+			row = batch.getCommittedRow()
+		}
+	}
+	if isCommitted {
+		row = applyIncrement(&a.expressions, state.tables, row, write.Increment.Update)
+	}
+	if len(batch) == 0 {
+		a.writeSet.Add(write.Key, row, int64(len(row)-len(write.Value)))
+		return
+	}
+	carrier := batch.findCarrier().fragment.CloneVT() // An ExportPlan may share the original.
+	findWrite(carrier, write.Key).Increment.CommittedRow = row
+	index, _ := state.findFragment(carrier.Transaction.Id)
+	state.prepared[index] = carrier
+	a.metadata.set(state, kindPrepared, carrier.Transaction.Id, encodeMessage(carrier))
+}
+
+// applyIncrement returns row after a committed update. Schema changes only widen a column, so the
+// result is in the range that the prepare has checked. The row of a dropped table stays as it is.
+func applyIncrement(e *expression.Evaluator, tables map[uint32]table, row []byte, update *protocol.Mutation) []byte {
+	if schema := tables[update.TableId].schema; schema != nil {
+		if updated := e.ApplyIncrements(schema, row, update.Increments); updated != nil {
+			return updated
+		}
+	}
+	return row
+}
