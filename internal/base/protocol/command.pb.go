@@ -757,6 +757,9 @@ type TransactionStep struct {
 	Transaction *TransactionRef        `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For COMMIT: the spans that hold everything that the transaction prepared.
 	PreparedSpans []*KeySpan `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
+	// For FORGET: the ids of further transactions. The partition must own all of prepared_spans,
+	// which then hold their primary keys. Requires cluster version 2.
+	MoreIds       [][]byte `protobuf:"bytes,4,rep,name=more_ids,json=moreIds,proto3" json:"more_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +811,13 @@ func (x *TransactionStep) GetTransaction() *TransactionRef {
 func (x *TransactionStep) GetPreparedSpans() []*KeySpan {
 	if x != nil {
 		return x.PreparedSpans
+	}
+	return nil
+}
+
+func (x *TransactionStep) GetMoreIds() [][]byte {
+	if x != nil {
+		return x.MoreIds
 	}
 	return nil
 }
@@ -2333,11 +2343,12 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xd0\x02\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xeb\x02\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\x8c\x01\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12\x19\n" +
+	"\bmore_ids\x18\x04 \x03(\fR\amoreIds\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +

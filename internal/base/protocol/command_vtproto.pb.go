@@ -241,6 +241,15 @@ func (m *TransactionStep) CloneVT() *TransactionStep {
 		}
 		r.PreparedSpans = tmpContainer
 	}
+	if rhs := m.MoreIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.MoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1016,6 +1025,15 @@ func (this *TransactionStep) EqualVT(that *TransactionStep) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.MoreIds) != len(that.MoreIds) {
+		return false
+	}
+	for i, vx := range this.MoreIds {
+		vy := that.MoreIds[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2344,6 +2362,15 @@ func (m *TransactionStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MoreIds) > 0 {
+		for iNdEx := len(m.MoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MoreIds[iNdEx])
+			copy(dAtA[i:], m.MoreIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MoreIds[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.PreparedSpans) > 0 {
 		for iNdEx := len(m.PreparedSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -4011,6 +4038,12 @@ func (m *TransactionStep) SizeVT() (n int) {
 	if len(m.PreparedSpans) > 0 {
 		for _, e := range m.PreparedSpans {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MoreIds) > 0 {
+		for _, b := range m.MoreIds {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5911,6 +5944,38 @@ func (m *TransactionStep) UnmarshalVT(dAtA []byte) error {
 			if err := m.PreparedSpans[len(m.PreparedSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MoreIds = append(m.MoreIds, make([]byte, postIndex-iNdEx))
+			copy(m.MoreIds[len(m.MoreIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10612,6 +10677,37 @@ func (m *TransactionStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.PreparedSpans[len(m.PreparedSpans)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MoreIds = append(m.MoreIds, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

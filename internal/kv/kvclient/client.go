@@ -108,6 +108,7 @@ type Client struct {
 	lists         *listScheduler
 	childTables   childTables
 	readBackHints readBackHints
+	forgotten     forgetQueue
 
 	readBuffers   objectPool[readBuffers]
 	commitBuffers objectPool[commitBuffers]

@@ -286,7 +286,9 @@ func (a *commitAttempt) finish(err error) {
 	var locks *lockSet // Those that the commit has not released stay until the prepared rows are written.
 	if err == nil && a.locks != nil {
 		locks = a.locks
-		locks.recordCommit(a.client.routes.Find(a.work.getFirstKey()))
+		if primary := a.client.routes.Find(a.work.getFirstKey()); primary != nil {
+			locks.recordCommit(keySpan{primary.Start, primary.End})
+		}
 	}
 	if len(a.preparedSpans) == 0 {
 		locks.finish()
@@ -303,8 +305,7 @@ func (a *commitAttempt) finish(err error) {
 	case a.hasPendingPrepare:
 		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
 	}
-	onResolved := func() { locks.finish() }
-	if !client.startTask(func() { client.finishTransaction(record, resolution, onResolved) }) {
-		onResolved()
+	if !client.startTask(func() { client.finishTransaction(record, resolution, locks) }) {
+		locks.finish()
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
-	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
@@ -44,8 +43,8 @@ type lockSet struct {
 	wait       *protocol.LockWait        // Set while the owner waits for another lock.
 	renewal    *time.Timer
 	isReleased bool
-	// committed is the partition whose locks the commit has released, or nil.
-	committed *partitionmap.Entry
+	// committed holds the spans whose locks the commit and its resolutions have released.
+	committed []keySpan
 	// hasRenewed says that a renewal has ended since the commit was sent, and may have restored its locks.
 	hasRenewed atomic.Bool
 }
@@ -158,16 +157,21 @@ func (s *lockSet) buildRenewals() (requests []*protocol.LockRequest) {
 	return requests
 }
 
+// keySpan is the half-open span [start, end).
+type keySpan struct{ start, end string }
+
+func (s keySpan) containsKey(key []byte) bool { return s.start <= string(key) && string(key) < s.end }
+
 func (s *lockSet) isCommitted(key []byte) bool {
-	return s.committed != nil && s.committed.ContainsKey(key)
+	return slices.ContainsFunc(s.committed, func(span keySpan) bool { return span.containsKey(key) })
 }
 
-// recordCommit notes that the commit has released the locks in primary.
-func (s *lockSet) recordCommit(primary *partitionmap.Entry) {
+// recordCommit notes that an applied write has released the locks in span.
+func (s *lockSet) recordCommit(span keySpan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.committed = primary; s.hasRenewed.Load() {
-		s.startRelease(s.isCommitted)
+	if s.committed = append(s.committed, span); s.hasRenewed.Load() {
+		s.startRelease(span.containsKey)
 	}
 }
 
@@ -221,17 +225,11 @@ func (s *lockSet) startRelease(isSelected func(key []byte) bool) <-chan struct{}
 // sendLockRequest sorts the keys of request and sends them to their partitions in parallel.
 // For an acquisition, it returns their outcomes in that order.
 func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequest) ([]*protocol.LockOutcome, error) {
-	keys, op := request.Keys, c.newOperation(ctx)
+	keys := request.Keys
 	slices.SortFunc(keys, bytes.Compare)
-	starts := []int{0}
-	for start := 0; start < len(keys); starts = append(starts, start) {
-		entry, err := c.findRoute(&op, keys[start])
-		if err != nil {
-			return nil, err
-		}
-		for limit := min(start+maxKeysPerRead, len(keys)); start < limit && entry.ContainsKey(keys[start]); {
-			start++
-		}
+	starts, err := c.groupSortedKeys(ctx, keys)
+	if err != nil {
+		return nil, err
 	}
 	outcomes := make([]*protocol.LockOutcome, len(keys))
 	request.Keys = nil

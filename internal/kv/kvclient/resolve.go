@@ -57,45 +57,61 @@ func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.Trans
 }
 
 func (c *Client) sendStep(op *operation, action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte) (*protocol.WriteResponse, error) {
+	return c.writeIdempotent(op, newStepRequest(action, transaction, key), nil)
+}
+
+func newStepRequest(
+	action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte,
+) *protocol.WriteRequest {
 	step := &protocol.TransactionStep{Action: action, Transaction: transaction}
-	request := &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_Step{Step: step}}
-	return c.writeIdempotent(op, request, nil)
+	return &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_Step{Step: step}}
 }
 
 // finishTransaction sends resolution to all prepared spans of record, after
 // deciding the transaction if resolution is unspecified. If it fails, the
-// requests that meet the locks finish the work. In both cases it calls onResolved.
+// requests that meet the locks finish the work. In both cases it releases locks, which may be nil.
 //
 // Invariant: a commit record is deleted only after every prepared span is
 // resolved. Otherwise a reader would find no record and discard committed writes.
 func (c *Client) finishTransaction(
-	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, onResolved func(),
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet,
 ) {
 	var err error
 	if resolution == protocol.TransactionStep_UNSPECIFIED {
 		resolution, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction)
 	}
 	if err == nil {
-		err = c.resolveSpans(record, resolution)
+		err = c.resolveSpans(record, resolution, locks)
 	}
-	if onResolved(); err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
-		op, transaction := c.newOperation(c.background), record.Transaction
-		_, err = c.sendStep(&op, protocol.TransactionStep_FORGET, transaction, transaction.GetPrimaryKey())
+	if locks.finish(); err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
+		err = c.forgetTransaction(record.Transaction)
 	}
 	if err != nil {
 		c.config.Logger.Debug("transaction is left to be resolved by its readers", "transaction", fmt.Sprintf("%x", record.Transaction.GetId()), "error", err)
 	}
 }
 
-func (c *Client) resolveSpans(record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action) error {
+func (c *Client) resolveSpans(
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet,
+) error {
+	// A resolution also releases the row locks of its partition, unless a predecessor
+	// could delay it, or there are too many spans to compare with each lock.
+	var lockOwner uint64
+	if locks != nil && !locks.hasPredecessor && len(record.PreparedSpans) <= maxParallelRequests {
+		lockOwner = locks.owner
+	}
 	return runUntilError(len(record.PreparedSpans), func(index int) error {
 		span := record.PreparedSpans[index]
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
-			response, err := c.sendStep(new(c.newOperation(c.background)), resolution, record.Transaction, key)
+			request := newStepRequest(resolution, record.Transaction, key)
+			request.LockOwner = lockOwner
+			response, err := c.writeIdempotent(new(c.newOperation(c.background)), request, nil)
 			if errors.Is(err, ErrStaleSchema) {
 				return nil // The table group is dropped, and its locks with it.
 			} else if err != nil {
 				return err
+			} else if lockOwner != 0 {
+				locks.recordCommit(keySpan{string(key), string(response.ResumeKey)})
 			}
 			if key, err = getResumeKey(key, response.ResumeKey); err != nil {
 				return err
@@ -116,7 +132,7 @@ func getResumeKey(key, resumeKey []byte) ([]byte, error) {
 // resolveAbandoned cleans up, in the background, after the dead routers that response reports.
 func (c *Client) resolveAbandoned(response *protocol.WriteResponse) {
 	for _, record := range response.AbandonedRecords {
-		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED, func() {}) })
+		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED, nil) })
 	}
 	for _, holder := range response.AbandonedLocks {
 		// After a failure the partition reports the lock again.

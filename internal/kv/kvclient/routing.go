@@ -215,3 +215,18 @@ func (c *Client) ListPartitionIDs(ctx context.Context, prefix []byte) ([]uint64,
 	}
 	return ids, nil
 }
+
+// groupSortedKeys divides keys into requests for one partition each: keys[starts[i]:starts[i+1]].
+func (c *Client) groupSortedKeys(ctx context.Context, keys [][]byte) (starts []int, err error) {
+	op, starts := c.newOperation(ctx), []int{0}
+	for start := 0; start < len(keys); starts = append(starts, start) {
+		entry, err := c.findRoute(&op, keys[start])
+		if err != nil {
+			return nil, err
+		}
+		for limit := min(start+maxKeysPerRead, len(keys)); start < limit && entry.ContainsKey(keys[start]); {
+			start++
+		}
+	}
+	return starts, nil
+}

@@ -121,9 +121,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 			a.putAbortRecord(state, transaction)
 		}
 	case protocol.TransactionStep_FORGET:
-		if record.GetCommitted() {
-			a.deleteRecord(state, transaction.Id)
-		}
+		return a.forgetRecords(request.GetStep())
 	default:
 		return newInvalidRequest("transaction action %d is unknown", action)
 	}
@@ -216,6 +214,21 @@ func (a *Applier) removeFragment(state *State, transactionID []byte) *protocol.P
 	state.locks.countFragment(fragment, -1)
 	a.metadata.delete(state, kindPrepared, transactionID)
 	return fragment
+}
+
+func (a *Applier) forgetRecords(step *protocol.TransactionStep) error {
+	state, partition := a.current.state, a.current.partition
+	for _, span := range step.PreparedSpans {
+		if !partition.ContainsKey(span.Start) || bytes.Compare(span.End, partition.End) > 0 {
+			return newSpansPartitions(partition, span.End)
+		}
+	}
+	for _, id := range slices.Concat(step.MoreIds, [][]byte{step.Transaction.Id}) {
+		if state.records[string(id)].GetCommitted() {
+			a.deleteRecord(state, id)
+		}
+	}
+	return nil
 }
 
 func (a *Applier) putAbortRecord(state *State, transaction *protocol.TransactionRef) {

@@ -21,10 +21,13 @@ const productCount = 3
 type checkoutWorkload struct {
 	// isWellBehaved keeps clients from losing locks, and from locking rows in an order that can deadlock.
 	isWellBehaved bool
-	isLoaded      bool
-	purchases     []*purchase
+	// onlyIncrements makes each purchase a cart of two or three increments, which prepare in batches.
+	onlyIncrements bool
+	isLoaded       bool
+	purchases      []*purchase
 	// minCounts holds a lower bound on each product's count, from the purchases that have ended.
-	minCounts [productCount]int64
+	minCounts          [productCount]int64
+	acknowledgedCounts [productCount]int64
 }
 
 // purchase adds 1 to the count of each of its products.
@@ -65,6 +68,9 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 	if !w.isWellBehaved && rand.IntN(4) == 0 {
 		p.products = rand.Perm(productCount)[:2]
 	}
+	if w.onlyIncrements {
+		p.products = rand.Perm(productCount)[rand.IntN(2):]
+	}
 	w.purchases = append(w.purchases, p)
 	minCounts := w.minCounts
 	if rand.IntN(6) == 0 && len(p.products) == 1 {
@@ -79,7 +85,8 @@ func (w *checkoutWorkload) runStep(r *router) bool {
 		if p.outcome == acknowledged && isSeen && seen < minCounts[product] {
 			failf("purchase %+v committed, but product %d was at %d before it began", *p, product, minCounts[product])
 		} else if p.outcome == acknowledged {
-			w.minCounts[product] = max(w.minCounts[product], max(seen, minCounts[product])+1)
+			w.acknowledgedCounts[product]++
+			w.minCounts[product] = max(w.minCounts[product], seen+1, minCounts[product]+1, w.acknowledgedCounts[product])
 		}
 	}
 	return p.outcome == acknowledged
@@ -106,7 +113,9 @@ func (w *checkoutWorkload) runTransaction(r *router, p *purchase) error {
 				return err
 			})
 		}
-		if rand.IntN(2) == 0 {
+		if w.onlyIncrements {
+			addWrite(kvclient.Update, getProductID(product), func() int64 { return 1 })
+		} else if rand.IntN(2) == 0 {
 			addRead(0)
 			addWrite(kvclient.Put, getProductID(product), func() int64 { return p.seenCounts[product] + 1 })
 		} else if addWrite(kvclient.Update, getProductID(product), func() int64 { return 1 }); rand.IntN(3) == 0 {
@@ -123,6 +132,22 @@ func (w *checkoutWorkload) runTransaction(r *router, p *purchase) error {
 		}
 	}
 	return transaction.Commit(context.Background())
+}
+
+// checkPlainRead reads a count without a lock. It must include every purchase and every read that has ended.
+func (w *checkoutWorkload) checkPlainRead(r *router) {
+	product := rand.IntN(productCount)
+	minCount, wasLoaded := w.minCounts[product], w.isLoaded
+	count, err := r.readValue(r.client, getProductID(product))
+	switch {
+	case err != nil && w.isWellBehaved:
+		failf("a read of product %d failed without a fault: %v", product, err)
+	case r.classify(err) != acknowledged || !wasLoaded:
+	case count < minCount:
+		failf("a read of product %d returned %d, but the count was %d before it began", product, count, minCount)
+	default:
+		w.minCounts[product] = max(w.minCounts[product], count)
+	}
 }
 
 // readForUpdate locks a row by its key or through a scan.
@@ -198,14 +223,19 @@ func (w *checkoutWorkload) verify(r *router) {
 }
 
 // runContendedCheckouts runs many buyers while their partitions split, merge and move.
-func runContendedCheckouts(isWellBehaved bool) {
+func runContendedCheckouts(isWellBehaved, onlyIncrements bool) {
 	const clientCount, reshapeCount = 12, 12
 	options := newDefaultOptions()
 	options.storeCount, options.partitionCount = 5, 1
 	c := startCluster(options)
 	w, isDone := c.workloads.checkouts, false
-	w.isWellBehaved = isWellBehaved
+	w.isWellBehaved, w.onlyIncrements = isWellBehaved, onlyIncrements
 	var clients sync.WaitGroup
+	clients.Go(func() {
+		for ; !isDone; time.Sleep(rand.N(20 * time.Millisecond)) {
+			w.checkPlainRead(c.routers[0].current.router)
+		}
+	})
 	for index := range clientCount {
 		clients.Go(func() {
 			for r := c.routers[index%len(c.routers)].current.router; !isDone; {
@@ -235,10 +265,20 @@ func runContendedCheckouts(isWellBehaved bool) {
 
 func TestLockQueuesFollowTheirRows(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 2, func() { runContendedCheckouts(true) })
+	runSeeds(t, 2, func() { runContendedCheckouts(true, false) })
 }
 
 func TestLostLocksCauseNoWrongResult(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 2, func() { runContendedCheckouts(false) })
+	runSeeds(t, 2, func() { runContendedCheckouts(false, false) })
+}
+
+func TestIncrementBatchesFollowTheirRows(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() { runContendedCheckouts(true, true) })
+}
+
+func TestIncrementBatchesSurviveLostLocks(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() { runContendedCheckouts(false, true) })
 }

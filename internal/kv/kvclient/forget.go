@@ -1,0 +1,81 @@
+package kvclient
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
+
+// forgetDelay is how long commit records are collected for one deletion. One log entry
+// for each record would delay the next commit on a hot row by a log write.
+const forgetDelay = 50 * time.Millisecond
+
+// forgetQueue holds the committed transactions whose prepared spans are all resolved.
+type forgetQueue struct {
+	mu           sync.Mutex
+	transactions []*protocol.TransactionRef // Guarded by mu.
+}
+
+// forgetTransaction deletes a commit record soon. The first caller of an interval
+// deletes those of the others too, and gets their error.
+func (c *Client) forgetTransaction(transaction *protocol.TransactionRef) error {
+	if c.GetClusterVersion() < clusterversion.V2 {
+		return c.deleteRecords([]*protocol.TransactionRef{transaction})
+	}
+	q := &c.forgotten
+	q.mu.Lock()
+	q.transactions = append(q.transactions, transaction)
+	isFirst := len(q.transactions) == 1
+	if q.mu.Unlock(); !isFirst {
+		return nil
+	}
+	_ = wait.Sleep(c.background, forgetDelay)
+	q.mu.Lock()
+	transactions := q.transactions
+	q.transactions = nil
+	q.mu.Unlock()
+	slices.SortFunc(transactions, func(left, right *protocol.TransactionRef) int {
+		return bytes.Compare(left.PrimaryKey, right.PrimaryKey)
+	})
+	keys := make([][]byte, len(transactions))
+	for index, queued := range transactions {
+		keys[index] = queued.PrimaryKey
+	}
+	starts, err := c.groupSortedKeys(c.background, keys)
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(starts)-1)
+	_ = runUntilError(len(errs), func(index int) error {
+		errs[index] = c.deleteRecords(transactions[starts[index]:starts[index+1]])
+		return nil
+	})
+	return errors.Join(errs...)
+}
+
+// deleteRecords deletes the commit records of transactions, which are sorted by primary key.
+func (c *Client) deleteRecords(transactions []*protocol.TransactionRef) error {
+	first, others := transactions[0], transactions[1:]
+	request := newStepRequest(protocol.TransactionStep_FORGET, first, first.GetPrimaryKey())
+	if step := request.GetStep(); len(others) > 0 {
+		end := protocol.GetNextKey(others[len(others)-1].PrimaryKey)
+		step.PreparedSpans = []*protocol.KeySpan{{Start: first.PrimaryKey, End: end}}
+		for _, other := range others {
+			step.MoreIds = append(step.MoreIds, other.Id)
+		}
+	}
+	_, err := c.writeIdempotent(new(c.newOperation(c.background)), request, nil)
+	// A refusal after a split has brought the new routes.
+	if entry := c.routes.Find(first.GetPrimaryKey()); err != nil && len(others) > 0 && entry != nil &&
+		!entry.ContainsKey(others[len(others)-1].PrimaryKey) {
+		middle := len(transactions) / 2
+		return errors.Join(c.deleteRecords(transactions[:middle]), c.deleteRecords(transactions[middle:]))
+	}
+	return err
+}
