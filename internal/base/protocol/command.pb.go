@@ -233,8 +233,8 @@ type Mutation struct {
 	Assignments []byte `protobuf:"bytes,7,opt,name=assignments,proto3" json:"assignments,omitempty"`
 	// The request fails with CONFLICT unless this mutation changes its row.
 	MustChange bool `protobuf:"varint,8,opt,name=must_change,json=mustChange,proto3" json:"must_change,omitempty"`
-	// Set if the update, which must change its row, commutes with others of this kind: it adds exactly these
-	// amounts, to columns without an index, and its filter is convex. Requires cluster version 2.
+	// Set if the update, which must change its row, commutes with others that set the same constants: it has exactly this
+	// effect, on columns without an index, and its filter is convex. Requires cluster version 2.
 	Increments []*ColumnIncrement `protobuf:"bytes,9,rep,name=increments,proto3" json:"increments,omitempty"`
 	// With increments: the rowcodec.ColumnSet of the request's checks of this row.
 	ReadColumns   uint64 `protobuf:"fixed64,10,opt,name=read_columns,json=readColumns,proto3" json:"read_columns,omitempty"`

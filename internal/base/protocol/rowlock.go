@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // Methods of the row locks, served by stores.
 const (
@@ -19,4 +22,17 @@ func AddIncrements(sums, increments []*ColumnIncrement, sign int64) []*ColumnInc
 		sums[index].PositiveSum += sign * added.PositiveSum
 	}
 	return sums
+}
+
+// HaveEqualConstants reports whether two updates set the same columns to the same constants.
+func HaveEqualConstants(left, right []*ColumnIncrement) bool {
+	return includesConstants(left, right) && includesConstants(right, left)
+}
+
+func includesConstants(all, subset []*ColumnIncrement) bool {
+	return !slices.ContainsFunc(subset, func(required *ColumnIncrement) bool {
+		return len(required.Constant) > 0 && !slices.ContainsFunc(all, func(other *ColumnIncrement) bool {
+			return other.ColumnId == required.ColumnId && bytes.Equal(other.Constant, required.Constant)
+		})
+	})
 }

@@ -31,7 +31,7 @@ const (
 	LockMode_LOCK_INCREMENT LockMode = 2
 	// For a write that the store evaluates, and that is sent as soon as it has its locks.
 	LockMode_LOCK_BLIND LockMode = 3
-	// For the prepare of commuting increments. Once a holder has prepared, others wait until all have finished.
+	// For the prepare of increments with equal constants. Once a holder has prepared, others wait until all have finished.
 	LockMode_LOCK_BATCH LockMode = 4
 )
 
@@ -195,10 +195,12 @@ func (LockClaim_State) EnumDescriptor() ([]byte, []int) {
 
 // ColumnIncrement is a sum of amounts that are added to one column, in units of its last digit.
 type ColumnIncrement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ColumnId      uint32                 `protobuf:"varint,1,opt,name=column_id,json=columnId,proto3" json:"column_id,omitempty"`
-	NegativeSum   int64                  `protobuf:"zigzag64,2,opt,name=negative_sum,json=negativeSum,proto3" json:"negative_sum,omitempty"`
-	PositiveSum   int64                  `protobuf:"zigzag64,3,opt,name=positive_sum,json=positiveSum,proto3" json:"positive_sum,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ColumnId    uint32                 `protobuf:"varint,1,opt,name=column_id,json=columnId,proto3" json:"column_id,omitempty"`
+	NegativeSum int64                  `protobuf:"zigzag64,2,opt,name=negative_sum,json=negativeSum,proto3" json:"negative_sum,omitempty"`
+	PositiveSum int64                  `protobuf:"zigzag64,3,opt,name=positive_sum,json=positiveSum,proto3" json:"positive_sum,omitempty"`
+	// Replaces the sums for an assignment of a constant, such as the time of the update. From rowcodec.AppendValue.
+	Constant      []byte `protobuf:"bytes,4,opt,name=constant,proto3" json:"constant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *ColumnIncrement) GetPositiveSum() int64 {
 	return 0
 }
 
+func (x *ColumnIncrement) GetConstant() []byte {
+	if x != nil {
+		return x.Constant
+	}
+	return nil
+}
+
 // LockRequest names keys of one table, in ascending order. The store handles the
 // leading keys that the partition of the first one owns.
 type LockRequest struct {
@@ -266,7 +275,7 @@ type LockRequest struct {
 	TableId      uint32   `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	TableVersion uint64   `protobuf:"varint,5,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	Mode         LockMode `protobuf:"varint,6,opt,name=mode,proto3,enum=hotsplit.LockMode" json:"mode,omitempty"`
-	// For LOCK_INCREMENT.
+	// For LOCK_INCREMENT and LOCK_BATCH.
 	Increments []*ColumnIncrement `protobuf:"bytes,7,rep,name=increments,proto3" json:"increments,omitempty"`
 	// If nonzero, the request has one key and joins its queue. The store answers after at
 	// most this long, and the owner keeps its position by repeating the request.
@@ -862,11 +871,12 @@ var File_rowlock_proto protoreflect.FileDescriptor
 
 const file_rowlock_proto_rawDesc = "" +
 	"\n" +
-	"\rrowlock.proto\x12\bhotsplit\x1a\x0fpartition.proto\"t\n" +
+	"\rrowlock.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\x90\x01\n" +
 	"\x0fColumnIncrement\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
-	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\"\xc7\x05\n" +
+	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xc7\x05\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

@@ -28,6 +28,11 @@ func (m *ColumnIncrement) CloneVT() *ColumnIncrement {
 	r.ColumnId = m.ColumnId
 	r.NegativeSum = m.NegativeSum
 	r.PositiveSum = m.PositiveSum
+	if rhs := m.Constant; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Constant = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -278,6 +283,9 @@ func (this *ColumnIncrement) EqualVT(that *ColumnIncrement) bool {
 		return false
 	}
 	if this.PositiveSum != that.PositiveSum {
+		return false
+	}
+	if string(this.Constant) != string(that.Constant) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -645,6 +653,13 @@ func (m *ColumnIncrement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Constant) > 0 {
+		i -= len(m.Constant)
+		copy(dAtA[i:], m.Constant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Constant)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.PositiveSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.PositiveSum)<<1)^uint64((m.PositiveSum>>63))))
@@ -1242,6 +1257,10 @@ func (m *ColumnIncrement) SizeVT() (n int) {
 	if m.PositiveSum != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.PositiveSum))
 	}
+	l = len(m.Constant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1552,6 +1571,40 @@ func (m *ColumnIncrement) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.PositiveSum = int64(v)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Constant", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Constant = append(m.Constant[:0], dAtA[iNdEx:postIndex]...)
+			if m.Constant == nil {
+				m.Constant = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3085,6 +3138,37 @@ func (m *ColumnIncrement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.PositiveSum = int64(v)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Constant", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Constant = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,17 +14,18 @@ const (
 
 // IsConvexFilter reports whether filter, if it matches two rows that differ only in exact numbers,
 // matches every row whose values lie between theirs. "quantity > 0" does; "quantity <> 5" does not.
-func (e *Evaluator) IsConvexFilter(schema *rowcodec.Schema, filter []byte) bool {
+// It must not depend on the overwritten columns at all.
+func (e *Evaluator) IsConvexFilter(schema *rowcodec.Schema, filter []byte, overwritten rowcodec.ColumnSet) bool {
 	if len(filter) == 0 {
 		return true
 	}
 	e.schema, e.err = schema, nil
-	result := e.classifyExpression(&filter, 0)
+	result := e.classifyExpression(&filter, 0, overwritten)
 	return e.err == nil && (result == independent || result == convex)
 }
 
 // classifyExpression consumes one expression of code.
-func (e *Evaluator) classifyExpression(code *[]byte, depth int) dependence {
+func (e *Evaluator) classifyExpression(code *[]byte, depth int, overwritten rowcodec.ColumnSet) dependence {
 	if !e.requireWellFormed(len(*code) > 0 && depth <= MaxDepth) {
 		return arbitrary
 	}
@@ -35,20 +36,24 @@ func (e *Evaluator) classifyExpression(code *[]byte, depth int) dependence {
 	case opColumn, opInserted:
 		*code = (*code)[1:]
 		index := e.readUvarint(code)
-		if index < uint64(len(e.schema.Columns)) && !e.schema.Columns[index].ValueKind.IsExact() {
+		if index >= uint64(len(e.schema.Columns)) || overwritten.With(int(index)) == overwritten {
+			return arbitrary
+		} else if !e.schema.Columns[index].ValueKind.IsExact() {
 			return independent
 		}
 		return monotonic
 	default:
 		_, operands := e.readCall(code)
-		return e.classifyCall(operator, operands, depth+1)
+		return e.classifyCall(operator, operands, depth+1, overwritten)
 	}
 }
 
-func (e *Evaluator) classifyCall(operator Operator, operands []byte, depth int) dependence {
+func (e *Evaluator) classifyCall(
+	operator Operator, operands []byte, depth int, overwritten rowcodec.ColumnSet,
+) dependence {
 	var counts [arbitrary + 1]int
 	for e.hasOperand(operands) {
-		counts[e.classifyExpression(&operands, depth)]++
+		counts[e.classifyExpression(&operands, depth, overwritten)]++
 	}
 	switch dependentCount := counts[monotonic] + counts[convex] + counts[arbitrary]; {
 	case dependentCount == 0:

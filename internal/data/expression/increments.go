@@ -15,8 +15,11 @@ const maxIncrement = 1 << 40
 // UpdateAnalysis describes the assignments of an update.
 type UpdateAnalysis struct {
 	Assigned rowcodec.ColumnSet
+	// Overwritten is the assigned columns that get a constant.
+	Overwritten rowcodec.ColumnSet
 	// Increments holds the assignments "column = column ± constant", in units of the column's last digit,
-	// rounded away from zero. It is nil unless every other one sets a constant, and no column is set twice.
+	// rounded away from zero, and "column = constant". It is nil if there is none of the first form,
+	// or one of a third, or if a column is set twice.
 	Increments []*protocol.ColumnIncrement
 	// IsExact says that ApplyIncrements has the same effect as the assignments.
 	IsExact bool
@@ -35,8 +38,11 @@ func (e *Evaluator) AnalyzeAssignments(schema *rowcodec.Schema, assignments []by
 		analysis.Assigned = analysis.Assigned.With(int(columnIndex))
 		switch operator := Operator(assignments[0]); operator {
 		case opConstant:
-			e.evaluate(&assignments, 0)
-			analysis.IsExact = false
+			column := schema.Columns[columnIndex]
+			constant, err := column.Convert(e.evaluate(&assignments, 0), 1)
+			analysis.Overwritten, hasOtherForm = analysis.Overwritten.With(int(columnIndex)), hasOtherForm || err != nil
+			analysis.Increments = append(analysis.Increments,
+				&protocol.ColumnIncrement{ColumnId: column.Definition.Id, Constant: rowcodec.AppendValue(nil, constant)})
 		case opColumn, opInserted:
 			assignments, hasOtherForm = assignments[1:], true
 			e.readUvarint(&assignments)
@@ -47,7 +53,7 @@ func (e *Evaluator) AnalyzeAssignments(schema *rowcodec.Schema, assignments []by
 			hasOtherForm = hasOtherForm || increment == nil
 		}
 	}
-	if hasOtherForm {
+	if hasOtherForm || analysis.Overwritten == analysis.Assigned {
 		return UpdateAnalysis{Assigned: analysis.Assigned}
 	}
 	return analysis
@@ -104,11 +110,25 @@ func (e *Evaluator) ApplyIncrements(schema *rowcodec.Schema, row []byte, increme
 	return e.addSums(schema, row, increments, getSum)
 }
 
+// HasNullOperand reports whether row is malformed, or has NULL in a column that increments add to.
+func HasNullOperand(schema *rowcodec.Schema, row []byte, increments []*protocol.ColumnIncrement) bool {
+	for index, column := range schema.Columns {
+		for _, increment := range increments {
+			if increment.ColumnId == column.Definition.Id && len(increment.Constant) == 0 {
+				if value, _ := schema.DecodeColumn(row, index); value.IsNull() {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // RowBounds is a row after all negative, and after all positive, amounts of some increments. Any subset
 // of those, in any order, stays between the two. A bound that is out of a column's range is nil.
 type RowBounds struct{ lower, upper []byte }
 
-// ComputeBounds returns the bounds of row under the increments whose sums are given.
+// ComputeBounds returns the bounds of row under the sums from protocol.AddIncrements.
 func (e *Evaluator) ComputeBounds(schema *rowcodec.Schema, row []byte, sums []*protocol.ColumnIncrement) RowBounds {
 	return RowBounds{
 		lower: e.addSums(schema, row, sums, (*protocol.ColumnIncrement).GetNegativeSum),
@@ -130,13 +150,21 @@ func (e *Evaluator) addSums(
 		return row
 	}
 	values, err := schema.DecodeRow(e.originalRow[:0], row)
+	if err != nil {
+		return nil
+	}
 	for index, column := range schema.Columns {
 		for _, sum := range sums {
-			if err != nil || sum.ColumnId != column.Definition.Id || getSum(sum) == 0 || values[index].IsNull() {
-				continue
-			}
-			if values[index], err = rowcodec.Add(values[index], rowcodec.NewDecimal(getSum(sum), column.Scale)); err == nil {
-				values[index], err = column.Convert(values[index], 1)
+			switch value := &values[index]; {
+			case err != nil || sum.ColumnId != column.Definition.Id:
+			case len(sum.Constant) > 0:
+				if _, isValid := rowcodec.ReadValue(value, sum.Constant); !isValid {
+					return nil
+				}
+			case getSum(sum) != 0 && !value.IsNull():
+				if *value, err = rowcodec.Add(*value, rowcodec.NewDecimal(getSum(sum), column.Scale)); err == nil {
+					*value, err = column.Convert(*value, 1)
+				}
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const unsignedColumn, decimalColumn, doubleColumn = 2, 3, 4
 
 func TestExactIncrementsEqualTheirAssignments(t *testing.T) {
-	schema := newTestSchema(t, "")
+	schema := newTestSchema(t, "CURRENT_TIMESTAMP")
 	row := encodeRow(t, schema, "1", "-7", "18446744073709551000", "7.00", "7e0")
 	for _, test := range []struct {
 		columnIndex int
@@ -28,7 +28,7 @@ func TestExactIncrementsEqualTheirAssignments(t *testing.T) {
 	} {
 		for _, operator := range []Operator{Add, Subtract} {
 			sum := NewCall(operator, NewColumn(test.columnIndex), NewConstant(parseLiteral(test.amount)))
-			assignments, err := CompileAssignments(nil, schema, []Assignment{{test.columnIndex, sum}}, nil, time.Time{})
+			assignments, err := CompileAssignments(nil, schema, []Assignment{{test.columnIndex, sum}}, nil, time.Unix(1e9, 0))
 			require.NoError(t, err, "%+v", test)
 			var e Evaluator
 			analysis := e.AnalyzeAssignments(schema, assignments)
@@ -58,6 +58,7 @@ func TestConvexFilters(t *testing.T) {
 	} {
 		filter, err := CompileFilter(nil, schema, test.condition, nil)
 		require.NoError(t, err, "filter %d", index)
-		require.Equal(t, test.isConvex, new(Evaluator).IsConvexFilter(schema, filter), "filter %d", index)
+		require.Equal(t, test.isConvex, new(Evaluator).IsConvexFilter(schema, filter, 0), "filter %d", index)
+		require.False(t, new(Evaluator).IsConvexFilter(schema, filter, 1<<integerColumn), "filter %d", index)
 	}
 }

@@ -114,7 +114,7 @@ func (s *lockSet) acquirePrepareLocks(op *operation, work *workload, primary *pa
 		if key := s.findLock(m.Key).prepareKey; key != nil && !primary.ContainsKey(m.Key) && !s.findLock(key).isHeld {
 			lock := heldLock{mode: rowlock.Exclusive, prepareKey: key}
 			if m.Increments != nil {
-				lock.mode = rowlock.Batch
+				lock.mode, lock.increments = rowlock.Batch, m.Increments
 			}
 			requested = append(requested, lock)
 		}

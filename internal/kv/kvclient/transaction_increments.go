@@ -68,7 +68,8 @@ func (t *Transaction) markForReplay(m *Mutation, readColumns rowcodec.ColumnSet)
 	}
 	isChanged := func(index *rowcodec.Index) bool { return hasAnyColumn(index, analysis.Assigned) }
 	if analysis.IsExact && t.locks.findLock(m.Key).mode == rowlock.Increment &&
-		!slices.ContainsFunc(m.Schema.Indexes, isChanged) && t.expressions.IsConvexFilter(m.Schema, m.Filter) {
+		!slices.ContainsFunc(m.Schema.Indexes, isChanged) &&
+		t.expressions.IsConvexFilter(m.Schema, m.Filter, analysis.Overwritten) {
 		replayed.increments = analysis.Increments
 	}
 	t.writes.Writes[len(t.writes.Writes)-1].Annotation.replay, t.rowChecks = replayed, t.rowChecks[:last]

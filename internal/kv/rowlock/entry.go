@@ -112,8 +112,14 @@ func (e *entry) isReadableBy(c *claim) bool {
 // isGrantable reports whether c is compatible with the locks of other owners.
 func (e *entry) isGrantable(c *claim) bool {
 	isFree := len(e.holders) == 0 || len(e.holders) == 1 && c.owner != nil && e.holders[0].owner == c.owner
-	isShareable := c.mode != Exclusive && (c.mode != Batch || !e.isBatchClosed && len(e.holders) < maxBatchSize)
-	return !c.isUnderPrefix && e.isReadableBy(c) && (isFree || c.mode == e.holders[0].mode && isShareable)
+	return !c.isUnderPrefix && e.isReadableBy(c) && (isFree || e.isShareableWith(c))
+}
+
+// isShareableWith reports whether c may join the holders, of which there is at least one.
+func (e *entry) isShareableWith(c *claim) bool {
+	first := e.holders[0]
+	return c.mode == first.mode && c.mode != Exclusive && (c.mode != Batch ||
+		!e.isBatchClosed && len(e.holders) < maxBatchSize && protocol.HaveEqualConstants(c.increments, first.increments))
 }
 
 // addHolder replaces any lock that the owner of c already holds.

@@ -1,6 +1,10 @@
 package rowlock
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
 
 // grantWaiters grants the lock of e in queue order, as far as it can, and deletes e if it is unused.
 func (t *Table) grantWaiters(e *entry) {
@@ -34,14 +38,16 @@ func (t *Table) wakeWaiter(waiter *claim) {
 	t.woken = append(t.woken, waiter.owner.id)
 }
 
-// grantGroup grants the first waiter. Increment and Blind waiters do not read the row, so
+func readsRow(mode protocol.LockMode) bool { return mode == Exclusive || mode == Shared }
+
+// grantGroup grants the first waiter. Other modes than Exclusive and Shared do not read the row, so
 // those up to the next reader are regrouped by mode. In strict order a mix of both would
 // take one log write for every other waiter.
 func (t *Table) grantGroup(e *entry) {
 	group := []*claim{e.waiters[0]}
-	if mode := group[0].mode; mode == Increment || mode == Blind {
+	if mode := group[0].mode; !readsRow(mode) {
 		for _, waiter := range e.waiters[1:] {
-			if waiter.mode != Increment && waiter.mode != Blind {
+			if readsRow(waiter.mode) {
 				break
 			}
 			if waiter.mode == mode && e.isGrantable(waiter) {

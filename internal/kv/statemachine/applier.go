@@ -257,8 +257,8 @@ func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, er
 		return mutation.Result{}, newInvalidRequest("%v of key %x in table %d has a row of %d bytes", encoded.Kind, encoded.Key, encoded.TableId, len(encoded.Row))
 	}
 	if len(encoded.Increments) > 0 {
-		if batch := a.findBatch(encoded.Key); len(batch) > 0 || a.current.isPreparing {
-			return a.evaluateIncrement(schema, encoded, batch)
+		if isAdded, err := a.evaluateIncrement(schema, encoded); isAdded || err != nil {
+			return mutation.Result{AffectedRows: 1, FoundRows: 1}, err
 		}
 	}
 	if encoded.Kind == protocol.MutationKind_MUTATION_INSERT {

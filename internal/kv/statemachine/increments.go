@@ -6,7 +6,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
-	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -75,7 +74,7 @@ func (b incrementBatch) admitsUpdate(e *expression.Evaluator, schema *rowcodec.S
 	sums := protocol.AddIncrements(nil, update.Increments, 1)
 	for _, member := range b {
 		other := member.Increment.Update
-		if other.TableVersion != update.TableVersion ||
+		if other.TableVersion != update.TableVersion || !protocol.HaveEqualConstants(other.Increments, update.Increments) ||
 			changesColumns(schema, update, rowcodec.ColumnSet(other.ReadColumns)) {
 			return false
 		}
@@ -105,38 +104,33 @@ func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowChe
 	return batch.getCommittedRow(), nil
 }
 
-// evaluateIncrement adds update to a.current.increments. It changes neither the rows nor the State.
-func (a *Applier) evaluateIncrement(
-	schema *rowcodec.Schema, update *protocol.Mutation, batch incrementBatch,
-) (mutation.Result, error) {
-	e, key := &a.current, update.Key
-	if err := e.checkLocks(key, excludesIncrement); err != nil {
-		return mutation.Result{}, err
+// evaluateIncrement adds update to a.current.increments, and changes neither the rows nor the State.
+// It returns false if update is to be evaluated like any other.
+func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mutation) (isAdded bool, err error) {
+	e, key, batch := &a.current, update.Key, a.findBatch(update.Key)
+	if len(batch) == 0 && !e.isPreparing {
+		return false, nil
+	} else if err := e.checkLocks(key, excludesIncrement); err != nil {
+		return false, err
 	}
-	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: e.timestamp}
-	write := &protocol.PreparedWrite{Key: key, Increment: increment}
-	increment.Update.Key = nil
-	switch {
-	case len(batch) == 0:
-		stored, err := e.writeSet.get(e.state, key)
-		if err != nil || a.expressions.UpdateRow(schema, update.Filter, update.Assignments, stored) == nil {
-			return mutation.Result{}, err
+	stored, startedAt := []byte(nil), e.timestamp
+	if len(batch) > 0 {
+		if !batch.admitsUpdate(&a.expressions, schema, update) {
+			return false, nil // The members' locks refuse it.
 		}
-		write.Value = stored
-	case batch.admitsUpdate(&a.expressions, schema, update):
-		write.Value, increment.BatchStartedAt = batch[0].Value, batch[0].Increment.BatchStartedAt
-	default:
-		return mutation.Result{}, newLocked(batch.listHolders()...)
+		stored, startedAt = batch[0].Value, batch[0].Increment.BatchStartedAt
+	} else if stored, err = e.writeSet.get(e.state, key); err != nil ||
+		a.expressions.UpdateRow(schema, update.Filter, update.Assignments, stored) == nil {
+		return false, err
 	}
-	e.increments = append(e.increments, write)
-	return mutation.Result{AffectedRows: 1, FoundRows: 1}, nil
-}
-
-func (b incrementBatch) listHolders() (holders []*protocol.LockHolder) {
-	for _, member := range b[:min(len(b), maxReportedTransactions)] {
-		holders = append(holders, newLockHolder(member.fragment, member.Key))
+	// Only the constants of such an update change the row, and only once.
+	if expression.HasNullOperand(schema, stored, update.Increments) {
+		return false, nil
 	}
-	return holders
+	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: startedAt}
+	increment.Update.Key = nil
+	e.increments = append(e.increments, &protocol.PreparedWrite{Key: key, Value: stored, Increment: increment})
+	return true, nil
 }
 
 // finishIncrement commits or discards an increment that is not, or no longer, in its batch.

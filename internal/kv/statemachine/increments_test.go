@@ -169,3 +169,30 @@ func TestPreparedIncrementsConflictOnlyWithReadsOfTheirColumns(t *testing.T) {
 	require.Equal(t, protocol.FailureCode_LOCKED, prepareAfterRead(5, 1<<amountColumn))
 	require.Equal(t, protocol.FailureCode_LOCKED, f.write(newRequest(f.newIncrement(1, 1))).Failure.GetCode())
 }
+
+func TestPreparedIncrementsShareOnlyEqualConstants(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	row := newInsert(f.orders, 1, 1, 0)
+	f.write(newRequest(row))
+	for id, text := range []string{"early", "early", "late"} {
+		m, constant := f.newCommutingUpdate(boundedIncrement{1, 0, 100}), expression.NewConstant(rowcodec.NewString(text))
+		var err error
+		m.Assignments, err = expression.CompileAssignments(
+			m.Assignments, f.orders, []expression.Assignment{{ColumnIndex: noteColumn, Value: constant}}, nil, time.Time{})
+		require.NoError(t, err)
+		m.Increments = new(expression.Evaluator).AnalyzeAssignments(f.orders, m.Assignments).Increments
+		code := f.sendStep(protocol.TransactionStep_PREPARE, byte(id), newRequest(m))
+		require.Equal(t, text == "late", code == protocol.FailureCode_LOCKED, "code %v", code)
+	}
+	// The resolutions meet a schema with other column indexes.
+	table := f.orders.Table.CloneVT()
+	table.Version++
+	slices.Reverse(table.Columns)
+	require.Nil(t, f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: table}}).Failure)
+	for id := range byte(2) {
+		f.sendStep(protocol.TransactionStep_RESOLVE_COMMITTED, id, &protocol.WriteRequest{})
+	}
+	rows := f.read(&protocol.ReadRequest{Key: row.Key, TableId: 20, TableVersion: 2}).Rows
+	require.EqualValues(t, 2, f.decodeAmount(rows))
+	require.Contains(t, string(rows), "early")
+}
