@@ -140,9 +140,10 @@ func (s *nodeScript) execute(c command) string {
 		}
 		start := time.Now()
 		outcome := <-s.readOutcome
-		if synctest.Wait(); time.Since(start) > hedgeDelay {
+		if time.Since(start) > hedgeDelay {
 			outcome += " late"
 		}
+		time.Sleep(time.Millisecond) // Every request arrives.
 		return fmt.Sprintf("%s requests=%d", outcome, s.confirmCount.Swap(0))
 	case "transfer":
 		s.group.TransferLeadership(c.getUint("to"))
