@@ -13,6 +13,11 @@ require_file() {
 	fi
 }
 
+# require_gem PACKAGE LIBRARY: Debian's Ruby must find LIBRARY.
+require_gem() {
+	/usr/bin/gem which "$2" >/dev/null 2>&1 || missing_packages+=("$1")
+}
+
 require_file mariadb-server-core mariadbd # Unlike mariadb-server, it starts no service.
 require_file mariadb-client mariadb-dump
 require_file libmariadb-java /usr/share/java/mariadb-java-client.jar
@@ -21,6 +26,8 @@ require_file sysbench sysbench
 require_file npm npm
 require_file python3-django /usr/lib/python3/dist-packages/django
 require_file python3-mysqldb /usr/lib/python3/dist-packages/MySQLdb
+require_gem ruby-activerecord active_record
+require_gem ruby-mysql2 mysql2
 require_file chromium chromium # For the dashboard's tests.
 
 if ((${#missing_packages[@]} > 0)); then

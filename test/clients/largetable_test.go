@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
@@ -35,6 +37,14 @@ func TestWritesOnTableAboveTransactionLimits(t *testing.T) {
 	requireErrorCode(t, err, sqlerror.TransactionTooLarge)
 	f.Execute(db, "SET hotsplit_insert_batch_rows = 10000")
 	requireEqual(t, executeAndDescribe(t, db, fill), "262144 rows, 0 warnings")
+	requireNoError(t, wait.Retry(t.Context(), time.Minute, 100*time.Millisecond, func() error { // For the stores' reports.
+		var estimate int
+		err := db.QueryRow("SELECT table_rows FROM information_schema.tables WHERE table_name = 'logs'").Scan(&estimate)
+		if err == nil && (estimate < 250_000 || estimate > 275_000) {
+			return fmt.Errorf("table_rows is %d, expected about 262144", estimate)
+		}
+		return err
+	}))
 
 	// The only match is the last row of the scan, and it reaches the limit.
 	lastAge := queryText(t, db, "SELECT age FROM logs LIMIT 262143, 1")
@@ -98,4 +108,20 @@ func TestInsertSelectInBatches(t *testing.T) {
 
 	_, err = db.Exec("INSERT INTO target (n) SELECT n + 10 FROM target")
 	requireErrorCode(t, err, sqlerror.NotSupported)
+}
+
+func TestSizeEstimatesOfSmallTablesAreExact(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	f.Execute(f.db, "INSERT INTO orders (seller_id, order_id, total) VALUES (7, 1, 1), (8, 2, 1)",
+		"INSERT INTO order_items VALUES (7, 1, 1, 1), (7, 1, 2, 1), (8, 2, 1, 1)",
+		"CREATE TABLE users (id INT PRIMARY KEY, email VARCHAR(9) UNIQUE)", "CREATE TABLE unused (n INT)",
+		"INSERT INTO users VALUES (1, 'a')")
+	requireEqual(t, queryText(t, f.db, `SELECT table_name, table_rows, data_length = table_rows * avg_row_length,
+		index_length > 0 FROM information_schema.tables ORDER BY table_rows`),
+		"unused|0|1|0\nusers|1|1|1\norders|2|1|1\norder_items|3|1|0")
+	requireEqual(t, queryText(t, f.db, `SELECT schema_name, SUM(table_rows) FROM information_schema.schemata
+		LEFT JOIN (SELECT * FROM information_schema.tables) t ON table_schema = schema_name GROUP BY 1 ORDER BY 1`),
+		"information_schema|NULL\nshop|6")
+	status := strings.Split(queryText(t, f.db, "SHOW TABLE STATUS WHERE `Rows` = 3"), "|")
+	requireEqual(t, status[0]+" "+status[4], "order_items 3")
 }

@@ -1568,7 +1568,10 @@ type ScanRequest struct {
 	ComputeDigest bool `protobuf:"varint,5,opt,name=compute_digest,json=computeDigest,proto3" json:"compute_digest,omitempty"`
 	// An ordered page evaluates the filter on all rows, in storage order, instead of on
 	// the first few in suffix order. That is cheaper if the filter rarely matches.
-	FiltersFirst  bool `protobuf:"varint,6,opt,name=filters_first,json=filtersFirst,proto3" json:"filters_first,omitempty"`
+	FiltersFirst bool `protobuf:"varint,6,opt,name=filters_first,json=filtersFirst,proto3" json:"filters_first,omitempty"`
+	// Returns the raw keys of all tables and indexes in the selection's span, for size estimates.
+	// Requires ORDER_STORAGE and cluster version 2.
+	IsSample      bool `protobuf:"varint,15,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1644,13 @@ func (x *ScanRequest) GetComputeDigest() bool {
 func (x *ScanRequest) GetFiltersFirst() bool {
 	if x != nil {
 		return x.FiltersFirst
+	}
+	return false
+}
+
+func (x *ScanRequest) GetIsSample() bool {
+	if x != nil {
+		return x.IsSample
 	}
 	return false
 }
@@ -2426,7 +2436,7 @@ const file_command_proto_rawDesc = "" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
 	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
 	"\abarrier\x18\n" +
-	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\xf3\x01\n" +
+	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\x90\x02\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -2434,7 +2444,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
-	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\"\xe1\x03\n" +
+	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\x12\x1b\n" +
+	"\tis_sample\x18\x0f \x01(\bR\bisSample\"\xe1\x03\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +

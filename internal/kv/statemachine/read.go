@@ -73,6 +73,9 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	if err == nil && request.Scan != nil {
 		plan.selection = request.Scan.Selection.Clip(partition.Start, partition.End)
+		if request.Scan.IsSample {
+			plan.schema, plan.selection = nil, &protocol.Selection{Start: plan.selection.Start, End: plan.selection.End}
+		}
 		var page *protocol.ReadResponse
 		if page, err = s.planScan(&plan); page != nil {
 			page.ChangeCursor = plan.cursor

@@ -28,11 +28,9 @@ func (x *execution) alterTable(node *ast.AlterTable) error {
 	if err != nil {
 		return err
 	}
-	trial, clauses := schema.Table.CloneVT(), ddl.ExpandClauses(schema.Table, node.Statements)
-	for _, clause := range clauses {
-		if _, err := ddl.ApplyClause(trial, clause, x.evaluateForColumn, x.allowsGlobalIndexes()); err != nil {
-			return err
-		}
+	clauses, err := x.planClauses(schema.Table.CloneVT(), node.Statements)
+	if err != nil {
+		return err
 	}
 	for appliedCount, clause := range clauses {
 		current := x.snapshot.GetTableByID(schema.Table.Id)
@@ -46,6 +44,19 @@ func (x *execution) alterTable(node *ast.AlterTable) error {
 		}
 	}
 	return nil
+}
+
+// planClauses applies clauses to trial, and returns them together with those that they imply.
+func (x *execution) planClauses(trial *protocol.Table, clauses []*ast.DDL) (steps []*ast.DDL, err error) {
+	for _, clause := range clauses {
+		for _, step := range ddl.ExpandClause(trial, clause) {
+			if _, err := ddl.ApplyClause(trial, step, x.evaluateForColumn, x.isClusterUpgraded()); err != nil {
+				return nil, err
+			}
+			steps = append(steps, step)
+		}
+	}
+	return steps, nil
 }
 
 func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
@@ -63,7 +74,7 @@ func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
 		return x.engine.setMinAutoIncrement(x.ctx, table, next.Uint())
 	}
 	original := table.CloneVT()
-	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn, x.allowsGlobalIndexes())
+	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn, x.isClusterUpgraded())
 	if err != nil || request == nil {
 		return err
 	}

@@ -100,5 +100,8 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 // newMetadataView shows the changes made through other routers too.
 func (x *execution) newMetadataView() *metadata.View {
 	x.refreshCatalog()
-	return &metadata.View{Snapshot: x.snapshot, Grants: x.getGrants(), Location: x.settings.location, ListProcesses: x.listProcesses}
+	return &metadata.View{
+		Snapshot: x.snapshot, Grants: x.getGrants(), Location: x.settings.location,
+		ListProcesses: x.listProcesses, EstimateSizes: x.estimateSizes,
+	}
 }

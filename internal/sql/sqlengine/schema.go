@@ -178,7 +178,7 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.Definition.IfNotExists, sqlerror.TableExists)
 }
 
-func (x *execution) allowsGlobalIndexes() bool {
+func (x *execution) isClusterUpgraded() bool {
 	return x.engine.kv.GetClusterVersion() >= clusterversion.V2
 }
 
@@ -189,7 +189,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Definition.OptLike == nil {
-		return ddl.NewTable(node, database, x.evaluateForColumn, x.allowsGlobalIndexes())
+		return ddl.NewTable(node, database, x.evaluateForColumn, x.isClusterUpgraded())
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

@@ -31,7 +31,7 @@ func (x *execution) show(node *ast.Show) error {
 			return err
 		}
 	}
-	return x.sendRelation(relation)
+	return x.sendRelation(relation.ResolveRows())
 }
 
 func (x *execution) buildShowResult(node *ast.Show, database string) (*scalar.Relation, error) {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -18,12 +19,12 @@ import (
 // request is nil if the clause changes nothing. Renames of the table and
 // AUTO_INCREMENT are left to the caller.
 func ApplyClause(
-	table *protocol.Table, clause *ast.DDL, evaluate Evaluator, allowsGlobal bool,
+	table *protocol.Table, clause *ast.DDL, evaluate Evaluator, isUpgraded bool,
 ) (request *protocol.ChangeSchemaRequest, err error) {
 	request = &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: table}}
 	switch {
 	case clause.ColumnAction == ast.AddStr:
-		request, err = addColumn(table, clause, evaluate)
+		request, err = addColumn(table, clause, evaluate, isUpgraded)
 	case clause.ColumnAction == ast.RenameStr || clause.ColumnAction == ast.ModifyStr || clause.ColumnAction == ast.ChangeStr:
 		err = redefineColumn(table, clause, evaluate)
 	case clause.DefaultSpec != nil:
@@ -33,7 +34,7 @@ func ApplyClause(
 		}
 		err = setDefault(column, clause.DefaultSpec.Value, evaluate)
 	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.CreateStr:
-		request, err = createIndex(table, clause, allowsGlobal)
+		request, err = createIndex(table, clause, isUpgraded)
 	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.DropStr:
 		request, err = dropIndex(table, clause.IndexSpec.ToName.String(), clause.IndexSpec.Type == ast.PrimaryStr, clause.IfExists)
 	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.RenameStr:
@@ -45,7 +46,8 @@ func ApplyClause(
 	case clause.ConstraintAction == ast.DropStr:
 		request, err = dropIndex(table, clause.TableSpec.Constraints[0].Name, false, clause.ConstraintIfExists)
 	case clause.ConstraintAction == ast.AddStr:
-		err = newConstraintError(clause.TableSpec.Constraints[0])
+		original := table.CloneVT()
+		err = cmp.Or(applyConstraint(table, clause.TableSpec.Constraints[0]), catalog.ValidateRedefinition(original, table))
 	case clause.AlterCommentSpec != nil:
 		table.Comment = clause.AlterCommentSpec.Comment
 	case clause.ColumnAction == ast.DropStr:
@@ -67,20 +69,22 @@ func newUnknownColumnError(table *protocol.Table, name ast.ColIdent) error {
 	return sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", name.String(), table.Name)
 }
 
-func addColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) (*protocol.ChangeSchemaRequest, error) {
+func addColumn(
+	table *protocol.Table, clause *ast.DDL, evaluate Evaluator, isUpgraded bool,
+) (*protocol.ChangeSchemaRequest, error) {
 	node := clause.TableSpec.Columns[0]
-	if node.Type.Autoincrement || node.Type.KeyOpt != columnKeyNone {
-		return nil, syntax.NewUnsupportedError("adding a column with a key or AUTO_INCREMENT; add an index separately")
+	if bool(node.Type.Autoincrement) || node.Type.KeyOpt != columnKeyNone && !isDeclaredUnique(node) {
+		return nil, syntax.NewUnsupportedError("adding a primary key or AUTO_INCREMENT column")
 	}
 	column, err := newColumn(node, table.Collation, evaluate)
 	if err != nil {
 		return nil, err
 	}
 	appendColumn(table, column)
-	if node.Type.Constraint != nil {
-		err = applyConstraints(table, []*ast.ConstraintDefinition{node.Type.Constraint})
+	if isUpgraded {
+		reserveNullMarkers(table, column)
 	}
-	if err == nil {
+	if err = applyConstraint(&protocol.Table{Columns: []*protocol.Column{column}}, node.Type.Constraint); err == nil {
 		err = setMissingValue(column, node.Type.Default, evaluate)
 	}
 	operation := &protocol.AddColumn{TableId: table.Id, Column: column}
@@ -120,7 +124,7 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 	return nil
 }
 
-func createIndex(table *protocol.Table, clause *ast.DDL, allowsGlobal bool) (*protocol.ChangeSchemaRequest, error) {
+func createIndex(table *protocol.Table, clause *ast.DDL, isUpgraded bool) (*protocol.ChangeSchemaRequest, error) {
 	specification := clause.IndexSpec
 	if clause.IfNotExists && findIndex(table, specification.ToName.String()) >= 0 {
 		return nil, nil
@@ -137,7 +141,7 @@ func createIndex(table *protocol.Table, clause *ast.DDL, allowsGlobal bool) (*pr
 		return nil, err
 	}
 	operation := &protocol.CreateIndex{TableId: table.Id, Index: table.Indexes[len(table.Indexes)-1]}
-	err = setIndexScope(table, operation.Index, specification.Options, allowsGlobal)
+	err = setIndexScope(table, operation.Index, specification.Options, isUpgraded)
 	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateIndex{CreateIndex: operation}}, err
 }
 

@@ -44,8 +44,6 @@ func newColumn(node *ast.ColumnDefinition, tableCollation string, evaluate Evalu
 		return nil, syntax.NewUnsupportedError("generated columns (column '%s')", name)
 	case attributes.ForeignKeyDef != nil:
 		return nil, syntax.NewUnsupportedError("foreign keys (column '%s')", name)
-	case attributes.Constraint != nil && !strings.EqualFold(getJSONCheckColumn(attributes.Constraint), name):
-		return nil, newConstraintError(attributes.Constraint)
 	case bool(attributes.Zerofill):
 		return nil, syntax.NewUnsupportedError("ZEROFILL (column '%s')", name)
 	}

@@ -24,7 +24,7 @@ func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) 
 		return nil
 	}
 	node := clause.TableSpec.Columns[0]
-	if node.Type.KeyOpt != columnKeyNone || node.Type.Constraint != nil {
+	if node.Type.KeyOpt != columnKeyNone && !isDeclaredUnique(node) || node.Type.Constraint != nil {
 		return syntax.NewUnsupportedError("adding a key or constraint while changing column '%s'", column.Name)
 	}
 	changed, err := newColumn(node, table.Collation, evaluate)
@@ -40,6 +40,14 @@ func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) 
 	}
 	checked, _ := RejectNewNulls(original, table)
 	return catalog.ValidateRedefinition(cmp.Or(checked, original), table)
+}
+
+// reserveNullMarkers spends one byte of each index key on each of the new columns, so that they can
+// become nullable without a rebuild of their indexes.
+func reserveNullMarkers(table *protocol.Table, columns ...*protocol.Column) {
+	for _, column := range columns {
+		column.KeepsNullMarker = !column.Nullable && !slices.Contains(table.PrimaryKeyColumnIds, column.Id)
+	}
 }
 
 func replaceColumn(table *protocol.Table, column, changed *protocol.Column, order *ast.ColumnOrder) error {
@@ -68,21 +76,6 @@ func RejectNewNulls(current, changed *protocol.Table) (intermediate *protocol.Ta
 		}
 	}
 	return nil, ""
-}
-
-// ExpandClauses precedes each DROP COLUMN with the drops of the indexes that have only that column.
-func ExpandClauses(table *protocol.Table, clauses []*ast.DDL) (expanded []*ast.DDL) {
-	for _, clause := range clauses {
-		dropped := findColumn(table, clause.Column.String())
-		for _, index := range table.Indexes {
-			if clause.ColumnAction == ast.DropStr && slices.Equal(index.ColumnIds, []uint32{dropped.GetId()}) {
-				specification := &ast.IndexSpec{Action: ast.DropStr, ToName: ast.NewColIdent(index.Name)}
-				expanded = append(expanded, &ast.DDL{IndexSpec: specification, IfExists: true})
-			}
-		}
-		expanded = append(expanded, clause)
-	}
-	return expanded
 }
 
 func dropColumn(table *protocol.Table, name string) error {

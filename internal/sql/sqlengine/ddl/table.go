@@ -46,41 +46,58 @@ func NewTable(
 		return nil, err
 	}
 	var indexes []*ast.IndexDefinition
+	constraints := slices.Clone(specification.Constraints)
 	for _, node := range specification.Columns {
 		column, err := newColumn(node, table.Collation, evaluate)
 		if err != nil {
 			return nil, err
 		}
 		appendColumn(table, column)
+		constraints = append(constraints, node.Type.Constraint)
 		if index := getColumnIndexDefinition(node); index != nil {
 			indexes = append(indexes, index)
 		}
 	}
-	if err := applyConstraints(table, specification.Constraints); err != nil {
+	for _, constraint := range constraints {
+		if err := applyConstraint(table, constraint); err != nil {
+			return nil, err
+		}
+	}
+	if err := defineKeys(table, statement, append(indexes, specification.Indexes...), isUpgraded); err != nil {
 		return nil, err
 	}
+	return request, catalog.ValidateTable(table)
+}
+
+// defineKeys sets the primary key, the partitioning and the indexes of a new table.
+func defineKeys(
+	table *protocol.Table, statement *syntax.CreateTable, indexes []*ast.IndexDefinition, isUpgraded bool,
+) error {
 	options := map[*protocol.Index][]*ast.IndexOption{}
-	for _, node := range append(indexes, specification.Indexes...) {
+	for _, node := range indexes {
 		if err := addIndexDefinition(table, node); err != nil {
-			return nil, err
+			return err
 		} else if !node.Info.Primary {
 			options[table.Indexes[len(table.Indexes)-1]] = node.Options
 		}
 	}
 	if promoteUniqueIndex(table); table.PrimaryKeyColumnIds == nil && isUpgraded {
 		if err := addRowID(table, statement.PartitionColumns); err != nil {
-			return nil, err
+			return err
 		}
 	}
+	if isUpgraded {
+		reserveNullMarkers(table, table.Columns...)
+	}
 	if err := setPartitioning(table, statement); err != nil {
-		return nil, err
+		return err
 	}
 	for _, index := range table.Indexes {
 		if err := setIndexScope(table, index, options[index], isUpgraded); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return request, catalog.ValidateTable(table)
+	return nil
 }
 
 // CopyTable translates CREATE TABLE ... LIKE. The copy joins the explicit table
@@ -137,41 +154,6 @@ func applyTableOptions(request *protocol.CreateTable, options []*ast.TableOption
 	return err
 }
 
-// getJSONCheckColumn returns c for CHECK (json_valid(c)), which is how MariaDB
-// writes a JSON column, and "" for any other constraint.
-func getJSONCheckColumn(constraint *ast.ConstraintDefinition) string {
-	check, ok := constraint.Details.(*ast.CheckConstraintDefinition)
-	if !ok {
-		return ""
-	}
-	if call, ok := check.Expr.(*ast.FuncExpr); ok && call.Name.Lowered() == "json_valid" && len(call.Exprs) == 1 {
-		if argument, ok := call.Exprs[0].(*ast.AliasedExpr); ok {
-			if column, ok := argument.Expr.(*ast.ColName); ok {
-				return column.Name.String()
-			}
-		}
-	}
-	return ""
-}
-
-func applyConstraints(table *protocol.Table, constraints []*ast.ConstraintDefinition) error {
-	for _, constraint := range constraints {
-		column := findColumn(table, getJSONCheckColumn(constraint))
-		if kind := column.GetType().GetKind(); kind != protocol.TypeKind_TYPE_TEXT && kind != protocol.TypeKind_TYPE_JSON {
-			return newConstraintError(constraint)
-		}
-		column.Type = &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_JSON}
-	}
-	return nil
-}
-
-func newConstraintError(constraint *ast.ConstraintDefinition) error {
-	if _, isForeignKey := constraint.Details.(*ast.ForeignKeyDefinition); isForeignKey {
-		return syntax.NewUnsupportedError("foreign keys, which it cannot enforce; remove the FOREIGN KEY clause")
-	}
-	return syntax.NewUnsupportedError("CHECK constraints, which it cannot enforce; remove the CHECK clause")
-}
-
 // getColumnIndexDefinition returns the key that is part of a column definition, or nil.
 func getColumnIndexDefinition(node *ast.ColumnDefinition) *ast.IndexDefinition {
 	option := node.Type.KeyOpt
@@ -214,14 +196,19 @@ func addIndexDefinition(table *protocol.Table, node *ast.IndexDefinition) error 
 		return nil
 	}
 	if index.Name == "" {
-		baseName := findColumn(table, node.Fields[0].Column.String()).Name
-		index.Name = baseName
-		for suffix := 2; findIndex(table, index.Name) >= 0; suffix++ {
-			index.Name = fmt.Sprintf("%s_%d", baseName, suffix)
-		}
+		index.Name = chooseIndexName(table, findColumn(table, node.Fields[0].Column.String()).Name)
 	}
 	table.Indexes = append(table.Indexes, index)
 	return nil
+}
+
+// chooseIndexName returns baseName, with a numeric suffix if table has an index of that name.
+func chooseIndexName(table *protocol.Table, baseName string) string {
+	name := baseName
+	for suffix := 2; findIndex(table, name) >= 0; suffix++ {
+		name = fmt.Sprintf("%s_%d", baseName, suffix)
+	}
+	return name
 }
 
 // promoteUniqueIndex makes the first NOT NULL unique index the primary key of a

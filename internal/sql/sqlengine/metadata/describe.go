@@ -35,10 +35,15 @@ func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row 
 }
 
 func describeTable(schema *rowcodec.Schema) []Row {
-	return []Row{{
+	row := Row{
 		"TABLE_TYPE": "BASE TABLE", "ENGINE": "InnoDB", "VERSION": 10, "ROW_FORMAT": "Dynamic", "CREATE_OPTIONS": "partitioned",
 		"TABLE_COLLATION": cmp.Or(schema.Table.Collation, rowcodec.DefaultCollationName), "TABLE_COMMENT": schema.Table.Comment,
-	}}
+		"DATA_FREE": 0,
+	}
+	for name := range estimatedColumns {
+		row[name] = schema.Table.Id
+	}
+	return []Row{row}
 }
 
 func (v *View) describeColumns(schema *rowcodec.Schema) []Row {

@@ -24,8 +24,9 @@ var showForms = map[string]showForm{
 	"index": {"statistics", `Table=TABLE_NAME Non_unique=NON_UNIQUE Key_name=INDEX_NAME Seq_in_index=SEQ_IN_INDEX Column_name=COLUMN_NAME
 		Collation=COLLATION Cardinality Sub_part Packed Null=NULLABLE Index_type=INDEX_TYPE Comment=COMMENT Index_comment=INDEX_COMMENT
 		Visible=IS_VISIBLE Expression`},
-	"table status": {"tables", `Name=TABLE_NAME Engine=ENGINE Version=VERSION Row_format=ROW_FORMAT Rows Avg_row_length Data_length
-		Max_data_length Index_length Data_free Auto_increment Create_time Update_time Check_time Collation=TABLE_COLLATION Checksum
+	"table status": {"tables", `Name=TABLE_NAME Engine=ENGINE Version=VERSION Row_format=ROW_FORMAT Rows=TABLE_ROWS
+		Avg_row_length=AVG_ROW_LENGTH Data_length=DATA_LENGTH Max_data_length Index_length=INDEX_LENGTH Data_free=DATA_FREE
+		Auto_increment Create_time Update_time Check_time Collation=TABLE_COLLATION Checksum
 		Create_options=CREATE_OPTIONS Comment=TABLE_COMMENT`},
 	"collation": {"collations", `Collation=COLLATION_NAME Charset=CHARACTER_SET_NAME Id=ID Default=IS_DEFAULT Compiled=IS_COMPILED
 		Sortlen=SORTLEN Pad_attribute=PAD_ATTRIBUTE`},
@@ -57,7 +58,7 @@ func (v *View) Show(kind string, isFull bool, database, table string) *scalar.Re
 	if !found {
 		return nil
 	}
-	return newRelation(v.listRows(form.tableName, schemas), strings.Fields(form.columns)...)
+	return v.newRelation(v.listRows(form.tableName, schemas), strings.Fields(form.columns)...)
 }
 
 func (v *View) showTables(database string, isFull bool, rows []Row) *scalar.Relation {
@@ -73,5 +74,5 @@ func (v *View) showTables(database string, isFull bool, rows []Row) *scalar.Rela
 	if isFull {
 		columns = append(columns, "Table_type=TABLE_TYPE")
 	}
-	return newRelation(rows, columns...)
+	return v.newRelation(rows, columns...)
 }

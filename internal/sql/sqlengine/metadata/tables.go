@@ -18,6 +18,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -36,6 +37,11 @@ type View struct {
 	Location *time.Location
 	// ListProcesses returns the rows of PROCESSLIST.
 	ListProcesses func() []Row
+	// EstimateSizes returns the sizes in the group of schema by table or index id, or nil after a failure.
+	EstimateSizes func(schema *rowcodec.Schema) map[uint32]kvclient.SizeEstimate
+
+	estimatesByGroup  map[uint32]map[uint32]kvclient.SizeEstimate
+	hasFailedEstimate bool
 }
 
 var getColumnNamesByTable = sync.OnceValue(func() map[string][]string {
@@ -59,11 +65,11 @@ func (v *View) GetTable(name string) *scalar.Relation {
 	if columnNames == nil {
 		return nil
 	}
-	return newRelation(v.listRows(name, v.listSchemas("", "")), columnNames...)
+	return v.newRelation(v.listRows(name, v.listSchemas("", "")), columnNames...)
 }
 
 // newRelation selects columns from rows. A column is "Label=KEY", or just "KEY".
-func newRelation(rows []Row, columns ...string) *scalar.Relation {
+func (v *View) newRelation(rows []Row, columns ...string) *scalar.Relation {
 	labels, values := make([]string, len(columns)), make([][]any, len(rows))
 	for index, column := range columns {
 		separator := strings.LastIndexByte(column, '=')
@@ -74,7 +80,17 @@ func newRelation(rows []Row, columns ...string) *scalar.Relation {
 			values[rowIndex] = append(values[rowIndex], row[column[separator+1:]])
 		}
 	}
-	return scalar.NewTable(labels, values)
+	relation := scalar.NewTable(labels, values)
+	relation.Resolvers = map[int]func(rowcodec.Value) rowcodec.Value{}
+	for index, column := range columns {
+		if key := column[strings.LastIndexByte(column, '=')+1:]; estimatedColumns[key] != nil {
+			relation.Fields[index].Type = scalar.Type{Kind: rowcodec.KindUint}
+			relation.Resolvers[index] = func(tableID rowcodec.Value) rowcodec.Value {
+				return v.estimateColumn(key, uint32(tableID.Uint()))
+			}
+		}
+	}
+	return relation
 }
 
 // listSchemas returns the visible tables by name. An empty argument selects all.

@@ -140,7 +140,7 @@ func (s *Statement) FilterRelation(relation *scalar.Relation, condition ast.Expr
 	block, filtered := s.newScope(), s.newDerivedTable("", relation)
 	block.from = newSingleTableClause(filtered)
 	conditions := block.compileCondition(condition, "where clause")
-	return &scalar.Relation{Fields: relation.Fields, Run: func(emit rowCallback) error {
+	return &scalar.Relation{Fields: relation.Fields, Resolvers: relation.Resolvers, Run: func(emit rowCallback) error {
 		return filtered.readRows(conditions, false, func() error { return emit(filtered.source.Row) })
 	}}, s.Err()
 }

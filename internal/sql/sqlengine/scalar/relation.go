@@ -27,6 +27,9 @@ type Relation struct {
 	IsMergeable bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
 	OuterSources []*Source
+	// Resolvers holds, by field index, the functions that turn the key in a row into a value that is
+	// expensive to compute. NewDerivedColumn and ResolveRows apply them, except to NULL.
+	Resolvers map[int]func(key Value) Value
 	// Run calls emit for each row. The row is valid only during the call.
 	Run func(emit func(row []Value) error) error
 }
@@ -44,7 +47,31 @@ func (r *Relation) NewDerivedColumn(source *Source, index int) *Expression {
 	if keepsDigits {
 		r.ReplaceField(index, (*Expression).GetUnrounded)
 	}
-	return newRoundedIf(keepsDigits, NewColumn(source, index, r.Fields[index].GetDerivedType()))
+	column := NewColumn(source, index, r.Fields[index].GetDerivedType())
+	if r.Resolvers[index] != nil {
+		column.Evaluate = func() (Value, error) { return r.resolveValue(index, source.Row[index]), nil }
+	}
+	return newRoundedIf(keepsDigits, column)
+}
+
+func (r *Relation) resolveValue(index int, value Value) Value {
+	if resolve := r.Resolvers[index]; resolve != nil && !value.IsNull() {
+		return resolve(value)
+	}
+	return value
+}
+
+// ResolveRows returns a relation without Resolvers, whose rows hold their results.
+func (r *Relation) ResolveRows() *Relation {
+	resolved := make([]Value, len(r.Fields))
+	return &Relation{Fields: r.Fields, Run: func(emit func([]Value) error) error {
+		return r.Run(func(row []Value) error {
+			for index := range resolved {
+				resolved[index] = r.resolveValue(index, row[index])
+			}
+			return emit(resolved)
+		})
+	}}
 }
 
 // NewValue converts nil, a Value, a Go number, bool, string, byte slice or time.

@@ -35,6 +35,20 @@ func GetIndexScope(options []*ast.IndexOption) (scope IndexScope) {
 	return scope
 }
 
+// ToOptions is the inverse of GetIndexScope.
+func (s IndexScope) ToOptions() (options []*ast.IndexOption) {
+	addOption := func(text string) { options = append(options, &ast.IndexOption{Value: ast.NewStrVal([]byte(text))}) }
+	if s.IsGlobal {
+		addOption(scopeMarker + "GLOBAL")
+	} else if s.IsLocal {
+		addOption(scopeMarker + "LOCAL")
+	}
+	for _, name := range s.CoveringColumns {
+		addOption(coveringMarker + name)
+	}
+	return options
+}
+
 // rewriteIndexScopes returns the text of p with those clauses as comments, or "" if it has none.
 func rewriteIndexScopes(p parser) (string, error) {
 	if !p.acceptAny("CREATE TABLE", "ALTER TABLE", "CREATE") {

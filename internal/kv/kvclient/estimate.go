@@ -1,0 +1,85 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// maxSampledPartitions limits the pages that EstimateSizes reads.
+const maxSampledPartitions = 32
+
+// SizeEstimate describes the rows of one table or the entries of one index, before compression and replication.
+type SizeEstimate struct{ KeyCount, ByteCount float64 }
+
+// partitionSample is a partition that stands for weight times its own content.
+type partitionSample struct {
+	*protocol.PartitionStatus
+	weight float64
+}
+
+// EstimateSizes divides the reported sizes of partitions among table and index ids, in the proportions
+// of the first page of some of them. It is exact if those pages hold all keys. schema is any table in
+// the partitions. It requires cluster version 2.
+func (c *Client) EstimateSizes(
+	ctx context.Context, schema *rowcodec.Schema, partitions []*protocol.PartitionStatus,
+) (map[uint32]SizeEstimate, error) {
+	all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+	base, _ := c.newScanContext(ctx, nil, Scan{Schema: schema, Range: all})
+	var mu sync.Mutex
+	estimates, samples := map[uint32]SizeEstimate{}, samplePartitions(partitions)
+	err := runUntilError(len(samples), func(index int) error {
+		sample, partition := samples[index], samples[index].Route.Partition
+		scan := &protocol.ScanRequest{Selection: base.selection.WithSpan(partition.Start, partition.End), IsSample: true}
+		request := &protocol.ReadRequest{Key: partition.Start, Scan: scan}
+		page, err := c.readInto(c.newOperation(ctx), schema, request, &protocol.ReadResponse{})
+		if err != nil {
+			return err
+		}
+		var rows []protocol.PackedRow
+		var pageBytes uint64
+		err = protocol.VisitPackedRows(page.Rows, func(row protocol.PackedRow) {
+			rows, pageBytes = append(rows, row), pageBytes+uint64(len(row.Key)+len(row.Value))
+		})
+		if bytes.Compare(page.ResumeKey, partition.End) < 0 {
+			sample.weight *= float64(max(sample.SizeBytes, pageBytes)) / float64(pageBytes)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, row := range rows {
+			id, _ := rowcodec.GetIndexID(partition.Layout, row.Key)
+			estimates[id] = SizeEstimate{
+				KeyCount:  estimates[id].KeyCount + sample.weight,
+				ByteCount: estimates[id].ByteCount + sample.weight*float64(len(row.Key)+len(row.Value)),
+			}
+		}
+		return err
+	})
+	return estimates, err
+}
+
+// samplePartitions returns all of few partitions, or else those at evenly spaced offsets into their bytes.
+func samplePartitions(partitions []*protocol.PartitionStatus) (samples []partitionSample) {
+	getSize := func(partition *protocol.PartitionStatus) float64 { return float64(max(partition.SizeBytes, 1)) }
+	var interval float64
+	for _, partition := range partitions {
+		interval += getSize(partition) / maxSampledPartitions
+	}
+	offset := interval / 2
+	for _, partition := range partitions {
+		sample := partitionSample{PartitionStatus: partition}
+		for offset -= getSize(partition); offset < 0; offset += interval {
+			sample.weight += interval / getSize(partition)
+		}
+		if len(partitions) <= maxSampledPartitions {
+			sample.weight = 1
+		}
+		if sample.weight > 0 {
+			samples = append(samples, sample)
+		}
+	}
+	return samples
+}

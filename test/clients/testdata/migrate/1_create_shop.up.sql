@@ -1,0 +1,12 @@
+BEGIN;
+CREATE TABLE products (sku VARCHAR(32) PRIMARY KEY, stock INT UNSIGNED NOT NULL, colour VARCHAR(10));
+CREATE TABLE purchases (
+  seller_id BIGINT NOT NULL,
+  id INT NOT NULL AUTO_INCREMENT,
+  status ENUM('new') NOT NULL DEFAULT 'new',
+  created_at TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP,
+  PRIMARY KEY (seller_id, id)
+) ENGINE = InnoDB DEFAULT CHARSET = utf8mb4;
+CREATE TABLE audit_log (message TEXT);
+INSERT INTO products VALUES ('lamp', 30, NULL);
+COMMIT;
