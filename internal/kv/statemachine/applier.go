@@ -123,7 +123,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		state.recordChange(write.Key, write.Value, timestamp)
 		word, bit := state.getRunKeyBit(write.Key)
 		*word |= bit
-		a.uncommittedWrites = append(a.uncommittedWrites, state.rows.recordWrite(partition.Layout, write.Key, write.Value))
+		a.uncommittedWrites = state.rows.recordWrite(a.uncommittedWrites, write.Key, write.Value)
 	}
 	a.releaseSupersededRows()
 	if hasExpired && request.GetDropTableId() == 0 {

@@ -84,12 +84,24 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	response, _ := toReadResponse(nil, err)
 	if err == nil && request.Scan == nil && len(request.MoreKeys) == 0 {
-		plan.cacheMiss, _ = s.rows.get(request.Key, func(value []byte) {
-			response = &protocol.ReadResponse{ChangeCursor: plan.cursor}
-			appendRow(response, value)
-		})
+		response = s.planPointRead(&plan)
 	}
 	return plan, response
+}
+
+// planPointRead returns the response to a read of one key if the row cache holds all of it.
+func (s *State) planPointRead(plan *ReadPlan) (response *protocol.ReadResponse) {
+	isAbsent, prefix := false, plan.request.ProbedPrefix
+	plan.cacheMiss, _ = s.rows.get(plan.request.Key, func(value []byte) {
+		response, isAbsent = &protocol.ReadResponse{ChangeCursor: plan.cursor}, value == nil
+		appendRow(response, value)
+	})
+	if isAbsent && prefix != nil {
+		if response.IsPrefixEmpty = s.rows.isAboveCeiling(prefix); !response.IsPrefixEmpty {
+			return nil
+		}
+	}
+	return response
 }
 
 // planScan returns the response to a scan if the caches hold all of it.

@@ -38,6 +38,9 @@ const (
 // It has no pointers for the collector to follow, and is safe for concurrent use.
 // See journal/apply.md.
 type RowCache struct {
+	// Prefetcher, if it is set before the first use, loads the ceilings.
+	Prefetcher *Prefetcher
+
 	shards    [rowCacheShardCount]rowCacheShard
 	ringBytes int
 	lastEpoch atomic.Uint64
@@ -57,6 +60,7 @@ type rowCacheShard struct {
 	head       uint64
 	hasWrapped bool
 	versions   [versionsPerShard]atomic.Uint64 // Raised under mu.
+	absences   [absenceCountersPerShard]absenceCounter
 }
 
 // cachedRows is one State's part of a RowCache. The zero value caches nothing.
@@ -66,8 +70,9 @@ type rowCacheShard struct {
 // changed in another way, by a snapshot or a merge, gets a new epoch. The pieces of
 // a split share the parent's, because each key has only one owner among them.
 type cachedRows struct {
-	cache *RowCache
-	epoch atomic.Uint64
+	cache  *RowCache
+	layout *protocol.KeyLayout
+	epoch  atomic.Uint64
 }
 
 // CacheMiss is a key that the row cache lacked, and the permission to cache its row.
@@ -109,14 +114,11 @@ func (c *cachedRows) startEpoch() {
 }
 
 func (c *cachedRows) shareEpoch(parent *cachedRows) {
-	c.cache = parent.cache
+	c.cache, c.layout = parent.cache, parent.layout
 	c.epoch.Store(parent.epoch.Load())
 }
 
-func (c *cachedRows) hashKey(key []byte) (epoch, hash uint64) {
-	epoch = c.epoch.Load()
-	return epoch, xxh3.Hash(key) ^ epoch*0x9e3779b97f4a7c15
-}
+func hashEntry(epoch uint64, key []byte) uint64 { return xxh3.Hash(key) ^ epoch*0x9e3779b97f4a7c15 }
 
 func (c *RowCache) locateHash(hash uint64) (shard *rowCacheShard, version *atomic.Uint64) {
 	shard = &c.shards[hash%rowCacheShardCount]
@@ -129,13 +131,23 @@ func (c *cachedRows) get(key []byte, visit func(value []byte)) (miss CacheMiss, 
 	if c.cache == nil {
 		return miss, false
 	}
-	epoch, hash := c.hashKey(key)
-	shard, version := c.cache.locateHash(hash)
+	if miss, isHit = c.cache.get(c.epoch.Load(), key, visit); isHit || !c.isAboveCeiling(key) {
+		return miss, isHit
+	}
+	if visit != nil {
+		visit(nil)
+	}
+	return CacheMiss{}, true
+}
+
+func (c *RowCache) get(epoch uint64, key []byte, visit func(value []byte)) (miss CacheMiss, isHit bool) {
+	hash := hashEntry(epoch, key)
+	shard, version := c.locateHash(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	slot, value := shard.find(hash, epoch, key)
 	if slot == nil {
-		return CacheMiss{key, c.cache, epoch, hash, version.Load()}, false
+		return CacheMiss{key, c, epoch, hash, version.Load()}, false
 	}
 	if visit != nil {
 		visit(value)
@@ -162,9 +174,15 @@ func (m CacheMiss) fill(layout *protocol.KeyLayout, value []byte) {
 	if m.cache == nil {
 		return
 	}
-	if bit := getTableBit(layout, m.key); value != nil && m.cache.readTables.Load()&bit != bit {
+	if value == nil {
+		m.cache.countAbsence(layout, m.epoch, m.key)
+	} else if bit := getTableBit(layout, m.key); m.cache.readTables.Load()&bit != bit {
 		m.cache.readTables.Or(bit)
 	}
+	m.insert(value)
+}
+
+func (m CacheMiss) insert(value []byte) {
 	shard, isFillable := m.lockShard()
 	defer shard.mu.Unlock()
 	if isFillable {
@@ -172,28 +190,43 @@ func (m CacheMiss) fill(layout *protocol.KeyLayout, value []byte) {
 	}
 }
 
-// recordWrite replaces or removes the entry of key. A nil value is a deletion.
-func (c *cachedRows) recordWrite(layout *protocol.KeyLayout, key, value []byte) uncommittedWrite {
+// recordWrite updates the entries that a write of key affects, and appends them to uncommitted.
+// A nil value is a deletion.
+func (c *cachedRows) recordWrite(uncommitted []uncommittedWrite, key, value []byte) []uncommittedWrite {
 	if c.cache == nil {
-		return uncommittedWrite{}
+		return uncommitted
 	}
-	epoch, hash := c.hashKey(key)
-	shard, version := c.cache.locateHash(hash)
-	shard.mu.Lock()
+	write, hadRow := c.replaceRow(key, value)
+	if value != nil && !hadRow {
+		uncommitted = append(uncommitted, c.raiseCeiling(key))
+	}
+	return append(uncommitted, write)
+}
+
+func (c *cachedRows) replaceRow(key, value []byte) (_ uncommittedWrite, hadRow bool) {
+	epoch := c.epoch.Load()
+	hash := hashEntry(epoch, key)
+	shard, write := c.cache.lockForWrite(hash)
 	defer shard.mu.Unlock()
-	version.Add(versionStep + 1)
 	slot, cached := shard.find(hash, epoch, key)
 	if cached != nil && value != nil && len(value) == len(cached) {
 		copy(cached, value)
-		return uncommittedWrite{version}
+		return write, true
 	}
 	if slot != nil {
 		*slot = 0
 	}
-	if value != nil && (!shard.hasWrapped || c.cache.readTables.Load()&getTableBit(layout, key) != 0) {
+	if value != nil && (!shard.hasWrapped || c.cache.readTables.Load()&getTableBit(c.layout, key) != 0) {
 		shard.insert(hash, epoch, key, value, c.cache.ringBytes)
 	}
-	return uncommittedWrite{version}
+	return write, cached != nil
+}
+
+func (c *RowCache) lockForWrite(hash uint64) (*rowCacheShard, uncommittedWrite) {
+	shard, version := c.locateHash(hash)
+	shard.mu.Lock()
+	version.Add(versionStep + 1)
+	return shard, uncommittedWrite{version}
 }
 
 func (w uncommittedWrite) markCommitted() {

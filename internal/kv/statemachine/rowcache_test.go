@@ -26,7 +26,11 @@ type splitFixture struct {
 func newSplitFixture(t *testing.T, cache *RowCache) *splitFixture {
 	f := newFixture(t, smallMemTable)
 	f.state.UseRowCache(cache)
-	return &splitFixture{f, []*protocol.Descriptor{f.partition}, []*State{f.state}, cache, f.newPrefetcher()}
+	prefetcher := f.newPrefetcher()
+	if cache != nil {
+		cache.Prefetcher = prefetcher
+	}
+	return &splitFixture{f, []*protocol.Descriptor{f.partition}, []*State{f.state}, cache, prefetcher}
 }
 
 func (f *splitFixture) selectPiece(index int) {

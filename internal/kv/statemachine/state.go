@@ -76,6 +76,7 @@ func newState(partitionID uint64) *State {
 // Load reads the state of a partition, which may be new and empty.
 func Load(reader pebble.Reader, partition *protocol.Descriptor) (*State, error) {
 	state := newState(partition.PartitionId)
+	state.rows.layout = partition.Layout
 	start, end := GetMetadataSpan(partition.PartitionId)
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {

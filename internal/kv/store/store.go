@@ -118,6 +118,7 @@ func Open(config Config) (*Store, error) {
 	s.pointReaders = s.workers.NewPool(pointReaderCount, math.MaxInt) // Admission bounds the queue.
 	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)
+	s.rowCache.Prefetcher = s.prefetcher
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
