@@ -61,6 +61,7 @@ func newFixture(t testing.TB, memTableBytes uint64, indexes ...*protocol.Index) 
 		TB: t, db: db, applier: NewApplier(NewSeeker(db)), state: newState(2), orders: newSchema(t, 20, indexes...), items: newSchema(t, 21), timestamp: startTime,
 		partition: &protocol.Descriptor{PartitionId: 2, Generation: 1, Start: start, End: end, Layout: hashvector.NewLayout(2)},
 	}
+	f.state.rows.layout = f.partition.Layout
 	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: f.orders.Table}})
 	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: f.items.Table}})
 	return f

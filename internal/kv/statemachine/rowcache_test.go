@@ -125,6 +125,9 @@ func TestCacheAndPrefetchChangeNoResult(t *testing.T) {
 				// It runs beside the following steps, and the piece may not own the keys.
 				misses := accelerated.listCacheMisses(newRequest(row), newRequest(drawRow()))
 				accelerated.prefetcher.StartLoading(accelerated.partition.Layout, misses)
+				for range absencesPerCeiling {
+					accelerated.cache.countAbsence(accelerated.partition.Layout, accelerated.state.rows.epoch.Load(), row.Key)
+				}
 			case draw < 40 && finishRead != nil:
 				finishRead()
 				finishRead = nil
