@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 var shopSchema = []string{
@@ -85,29 +86,8 @@ func queryText(t *testing.T, db *sql.DB, query string, arguments ...any) string 
 }
 
 func formatRows(rows *sql.Rows) (string, error) {
-	defer rows.Close()
-	columns, err := rows.Columns()
-	if err != nil {
-		return "", err
-	}
-	var lines []string
-	for rows.Next() {
-		values, destinations := make([]sql.NullString, len(columns)), make([]any, len(columns))
-		for index := range values {
-			destinations[index] = &values[index]
-		}
-		if err := rows.Scan(destinations...); err != nil {
-			return "", err
-		}
-		fields := make([]string, len(values))
-		for index, value := range values {
-			if fields[index] = value.String; !value.Valid {
-				fields[index] = "NULL"
-			}
-		}
-		lines = append(lines, strings.Join(fields, "|"))
-	}
-	return strings.Join(lines, "\n"), rows.Err()
+	lines, err := testmysql.FormatRows(rows, "|")
+	return strings.Join(lines, "\n"), err
 }
 
 func requireNoError(t *testing.T, err error) {

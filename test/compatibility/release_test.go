@@ -18,6 +18,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 // A node keeps its address for the life of its data directory, so the fixtures
@@ -122,23 +123,11 @@ func queryText(t *testing.T, db *sql.DB, query string) string {
 		if err != nil {
 			return err
 		}
-		defer rows.Close()
-		columns, err := rows.Columns()
-		require.NoError(t, err)
-		values, targets, fields := make([]sql.RawBytes, len(columns)), make([]any, len(columns)), make([]string, len(columns))
-		for index := range values {
-			targets[index] = &values[index]
+		lines, err := testmysql.FormatRows(rows, "\t")
+		for _, line := range lines {
+			text.WriteString(line + "\n")
 		}
-		for rows.Next() {
-			require.NoError(t, rows.Scan(targets...))
-			for index, value := range values {
-				if fields[index] = string(value); value == nil {
-					fields[index] = "NULL"
-				}
-			}
-			text.WriteString(strings.Join(fields, "\t") + "\n")
-		}
-		return rows.Err()
+		return err
 	})
 	return text.String()
 }

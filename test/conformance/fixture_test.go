@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -158,24 +157,8 @@ func (c *connection) formatRows(rows *sql.Rows, err error) string {
 	if c.lastError = err; err != nil {
 		return c.formatError(err)
 	}
-	defer rows.Close()
-	columns, _ := rows.Columns()
-	values, targets := make([]sql.NullString, len(columns)), make([]any, len(columns))
-	for index := range values {
-		targets[index] = &values[index]
-	}
-	var lines []string
-	for rows.Next() {
-		require.NoError(c.t, rows.Scan(targets...))
-		fields := slices.Repeat([]string{"NULL"}, len(values))
-		for index, value := range values {
-			if value.Valid {
-				fields[index] = value.String
-			}
-		}
-		lines = append(lines, strings.Join(fields, "|"))
-	}
-	if err := rows.Err(); err != nil {
+	lines, err := testmysql.FormatRows(rows, "|")
+	if err != nil {
 		return c.formatError(err)
 	}
 	return strings.Join(lines, "\n")

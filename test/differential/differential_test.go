@@ -180,14 +180,8 @@ func (s *server) query(statement statement) (lines []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	values, targets := make([]sql.NullString, len(types)), make([]any, len(types))
-	for index := range values {
-		targets[index] = &values[index]
-	}
-	for rows.Next() {
-		if err := rows.Scan(targets...); err != nil {
-			return nil, err
-		}
+	rowValues, err := testmysql.ScanRows(rows)
+	for _, values := range rowValues {
 		lines = append(lines, joinGenerated(len(values), " ", func(index int) string {
 			if !values[index].Valid {
 				return "NULL"
@@ -201,7 +195,7 @@ func (s *server) query(statement statement) (lines []string, err error) {
 	if statement.hasPlainColumns {
 		lines = append(lines, joinGenerated(len(types), ", ", func(index int) string { return types[index].Name() + " " + types[index].DatabaseTypeName() }))
 	}
-	return lines, rows.Err()
+	return lines, err
 }
 
 // describeDifference returns "" if the outcomes agree.

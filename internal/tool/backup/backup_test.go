@@ -20,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/backup"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 const (
@@ -35,18 +36,11 @@ func runCommand(t *testing.T, c *clustertest.Cluster, arguments ...string) (stri
 func queryText(t *testing.T, db *sql.DB, query string) (lines []string) {
 	rows, err := db.QueryContext(t.Context(), query)
 	require.NoError(t, err)
-	defer rows.Close()
-	columns, err := rows.Columns()
+	table, err := testmysql.ScanRows(rows)
 	require.NoError(t, err)
-	for rows.Next() {
-		values, targets := make([]sql.NullString, len(columns)), make([]any, len(columns))
-		for index := range values {
-			targets[index] = &values[index]
-		}
-		require.NoError(t, rows.Scan(targets...))
+	for _, values := range table {
 		lines = append(lines, fmt.Sprint(values))
 	}
-	require.NoError(t, rows.Err())
 	return lines
 }
 
