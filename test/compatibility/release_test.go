@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,18 @@ import (
 // need their original ports. A listener on reservationAddress reserves those.
 const reservationAddress = "127.0.0.1:11899"
 
+// isolateRestartMarkers hides the markers of earlier runs, which identify an archive as an old copy.
+func isolateRestartMarkers(t *testing.T) map[cluster.Role][]string {
+	if runtime.GOOS != "linux" {
+		return nil
+	}
+	directory, err := os.MkdirTemp("/dev/shm", "hotsplit-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	arguments := []string{"--runtime-dir", directory}
+	return map[cluster.Role][]string{cluster.RoleController: arguments, cluster.RoleStore: arguments}
+}
+
 func TestReleasedData(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.tar.zst")
 	require.NoError(t, err)
@@ -37,7 +50,10 @@ func TestReleasedData(t *testing.T) {
 
 			t.Run("DataDirectories", func(t *testing.T) {
 				reservePorts(t)
-				c := clustertest.Start(t, cluster.Options{Directory: filepath.Join(directory, "data")})
+				c := clustertest.Start(t, cluster.Options{
+					Directory:      filepath.Join(directory, "data"),
+					ExtraArguments: isolateRestartMarkers(t),
+				})
 				require.Equal(t, string(expected), runQueries(t, c))
 				// The first start may have converted the files.
 				c.Restart(c.ListNodes()...)
