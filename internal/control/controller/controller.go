@@ -186,9 +186,9 @@ func (c *Controller) serveTerm(ctx context.Context, term uint64) {
 	c.service.Store(s)
 	defer c.service.Store(nil)
 	c.config.Logger.Info("leading the controller group", "term", term)
-	for wait.Sleep(s.ctx, leadershipPollInterval) == nil && s.isLeader() {
+	for wait.Sleep(s.state.ctx, leadershipPollInterval) == nil && s.state.isLeader() {
 	}
-	c.config.Logger.Info("stopped leading the controller group", "term", term, "cause", context.Cause(s.ctx))
+	c.config.Logger.Info("stopped leading the controller group", "term", term, "cause", context.Cause(s.state.ctx))
 }
 
 // getLeadership returns this member's view of the group, or nil without a replica.

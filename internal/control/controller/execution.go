@@ -31,14 +31,14 @@ var (
 
 // executeOperator drives an operator and returns the number of pieces of a
 // split. Every step checks first whether an earlier leader completed it.
-func (s *service) executeOperator(running *operator) (pieceCount int, err error) {
+func (r *operatorRunner) executeOperator(running *operator) (pieceCount int, err error) {
 	switch placement.Kind(running.record.Kind) {
 	case placement.Split:
-		pieceCount, err = s.executeSplit(running.ctx, running.record)
+		pieceCount, err = r.executeSplit(running.ctx, running.record)
 	case placement.Merge:
-		err = s.executeMerge(running.ctx, running.record)
+		err = r.executeMerge(running.ctx, running.record)
 	default:
-		err = s.executeMove(running)
+		err = r.executeMove(running)
 	}
 	if err != nil && running.ctx.Err() != nil {
 		err = context.Cause(running.ctx)
@@ -46,25 +46,25 @@ func (s *service) executeOperator(running *operator) (pieceCount int, err error)
 	return pieceCount, err
 }
 
-func (s *service) executeSplit(ctx context.Context, record *protocol.OperatorRecord) (pieceCount int, err error) {
+func (r *operatorRunner) executeSplit(ctx context.Context, record *protocol.OperatorRecord) (pieceCount int, err error) {
 	partition, keys, firstChildID := record.Partition, record.SplitKeys, record.FirstChildId
 	if len(keys) == 0 {
-		keys, firstChildID, err = s.computeSplitKeys(ctx, record)
+		keys, firstChildID, err = r.computeSplitKeys(ctx, record)
 	}
 	if err == nil {
 		split := &protocol.Split{Keys: keys}
 		for index := range keys {
 			split.ChildIds = append(split.ChildIds, firstChildID+uint64(index))
 		}
-		_, err = s.callPartitionLeader(ctx, partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Split{Split: split}})
+		_, err = r.callPartitionLeader(ctx, partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Split{Split: split}})
 	}
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if entry := s.directory.byID[partition.PartitionId]; err != nil && (entry == nil || bytes.Compare(entry.route.Partition.End, partition.End) >= 0) {
+	r.state.mu.Lock()
+	defer r.state.mu.Unlock()
+	if entry := r.state.directory.byID[partition.PartitionId]; err != nil && (entry == nil || bytes.Compare(entry.route.Partition.End, partition.End) >= 0) {
 		return 0, err
 	}
-	pieces := s.directory.listSpan(partition.Start, partition.End)
+	pieces := r.state.directory.listSpan(partition.Start, partition.End)
 	divideSizes(pieces)
 	return max(len(pieces), len(keys)+1), nil
 }
@@ -83,8 +83,8 @@ func divideSizes(pieces []*directoryEntry) {
 	}
 }
 
-func (s *service) computeSplitKeys(ctx context.Context, record *protocol.OperatorRecord) (keys [][]byte, firstChildID uint64, err error) {
-	response, err := s.callPartitionLeader(ctx, record.Partition, scanTimeout, &protocol.AdminRequest{
+func (r *operatorRunner) computeSplitKeys(ctx context.Context, record *protocol.OperatorRecord) (keys [][]byte, firstChildID uint64, err error) {
+	response, err := r.callPartitionLeader(ctx, record.Partition, scanTimeout, &protocol.AdminRequest{
 		Operation: &protocol.AdminRequest_ComputeSplitKeys{ComputeSplitKeys: &protocol.ComputeSplitKeys{PieceBytes: record.PieceBytes}},
 	})
 	if err != nil {
@@ -93,41 +93,41 @@ func (s *service) computeSplitKeys(ctx context.Context, record *protocol.Operato
 	if len(response.SplitKeys) == 0 {
 		return nil, 0, errors.New("no split key: all rows have the same hash vector")
 	}
-	err = s.commitUpdate(ctx, func(u *update) error {
+	err = r.state.commitUpdate(ctx, func(u *update) error {
 		firstChildID = u.allocatePartitionIDs(len(response.SplitKeys))
 		return nil
 	})
 	return response.SplitKeys, firstChildID, err
 }
 
-func (s *service) executeMerge(ctx context.Context, record *protocol.OperatorRecord) error {
-	_, err := s.callPartitionLeader(ctx, record.Partition, mergeTimeout, &protocol.AdminRequest{
+func (r *operatorRunner) executeMerge(ctx context.Context, record *protocol.OperatorRecord) error {
+	_, err := r.callPartitionLeader(ctx, record.Partition, mergeTimeout, &protocol.AdminRequest{
 		Operation: &protocol.AdminRequest_Merge{Merge: &protocol.Merge{Right: record.Right}},
 	})
-	if route := s.findRoute(record.Partition.PartitionId); route != nil && bytes.Compare(route.Partition.End, record.Partition.End) > 0 {
+	if route := r.state.findRoute(record.Partition.PartitionId); route != nil && bytes.Compare(route.Partition.End, record.Partition.End) > 0 {
 		return nil
 	}
 	return cmp.Or(err, errors.New("the merge was aborted"))
 }
 
-func (s *service) executeMove(running *operator) error {
+func (r *operatorRunner) executeMove(running *operator) error {
 	record := running.record
-	reconfigure, err := s.newReconfigure(record)
+	reconfigure, err := r.newReconfigure(record)
 	if err != nil {
 		return err
 	}
-	s.transferToInterimLeader(running.ctx, record)
+	r.transferToInterimLeader(running.ctx, record)
 	var stall stallDetector
 	for {
 		// The move itself advances the generation, so only the span must match.
-		route := s.findRoute(record.Partition.PartitionId)
+		route := r.state.findRoute(record.Partition.PartitionId)
 		if route == nil || !bytes.Equal(route.Partition.End, record.Partition.End) {
 			return errPartitionChanged
 		}
-		if err := s.saveSoleVoterRoute(running.ctx, route.Partition); err != nil {
+		if err := r.state.saveSoleVoterRoute(running.ctx, route.Partition); err != nil {
 			return err
 		}
-		response, err := s.callPartitionLeader(running.ctx, route.Partition, adminTimeout, &protocol.AdminRequest{
+		response, err := r.callPartitionLeader(running.ctx, route.Partition, adminTimeout, &protocol.AdminRequest{
 			Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: reconfigure},
 		})
 		switch {
@@ -137,28 +137,28 @@ func (s *service) executeMove(running *operator) error {
 		case err != nil || response.Done:
 			return err
 		}
-		if err := s.recordProgress(running, &stall, route.Partition.Generation, response.GetProgress()); err != nil {
+		if err := r.recordProgress(running, &stall, route.Partition.Generation, response.GetProgress()); err != nil {
 			return err
 		}
 	}
 }
 
 // transferToInterimLeader makes one attempt, since the move does not depend on it.
-func (s *service) transferToInterimLeader(ctx context.Context, record *protocol.OperatorRecord) {
+func (r *operatorRunner) transferToInterimLeader(ctx context.Context, record *protocol.OperatorRecord) {
 	if record.InterimLeaderStoreId != 0 {
 		transfer := &protocol.Reconfigure{Replicas: record.Partition.Replicas, LeaderStoreId: record.InterimLeaderStoreId, Urgent: record.Urgent}
-		_, _ = s.callPartitionLeader(ctx, record.Partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: transfer}})
+		_, _ = r.callPartitionLeader(ctx, record.Partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: transfer}})
 	}
 }
 
-func (s *service) newReconfigure(record *protocol.OperatorRecord) (*protocol.Reconfigure, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (r *operatorRunner) newReconfigure(record *protocol.OperatorRecord) (*protocol.Reconfigure, error) {
+	r.state.mu.Lock()
+	defer r.state.mu.Unlock()
 	reconfigure := &protocol.Reconfigure{LeaderStoreId: record.LeaderStoreId, Urgent: record.Urgent}
 	for role, storeIDs := range [][]uint64{protocol.ReplicaRole_ROLE_VOTER: record.Voters, protocol.ReplicaRole_ROLE_LEARNER: record.Learners} {
 		for _, storeID := range storeIDs {
 			address := record.Partition.FindReplicaOnStore(storeID).GetAddress()
-			if state := s.stores.byID[storeID]; state != nil {
+			if state := r.state.stores.byID[storeID]; state != nil {
 				address = state.record.Address
 			} else if address == "" {
 				return nil, fmt.Errorf("store %d was removed", storeID)
@@ -169,7 +169,7 @@ func (s *service) newReconfigure(record *protocol.OperatorRecord) (*protocol.Rec
 	return reconfigure, nil
 }
 
-func (s *service) findRoute(partitionID uint64) *protocol.Route {
+func (s *clusterState) findRoute(partitionID uint64) *protocol.Route {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if entry := s.directory.byID[partitionID]; entry != nil {
@@ -180,12 +180,12 @@ func (s *service) findRoute(partitionID uint64) *protocol.Route {
 
 // callPartitionLeader sends request for the given generation of a partition
 // until its leader answers.
-func (s *service) callPartitionLeader(ctx context.Context, partition *protocol.Descriptor, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+func (r *operatorRunner) callPartitionLeader(ctx context.Context, partition *protocol.Descriptor, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	request.PartitionId, request.ExpectedGeneration = partition.PartitionId, partition.Generation
 	startTime, backoff := time.Now(), minAdminBackoff
 	var failedStoreID uint64
 	for attempt := 0; ; attempt++ {
-		route := s.findRoute(partition.PartitionId)
+		route := r.state.findRoute(partition.PartitionId)
 		if route == nil {
 			return nil, errPartitionChanged
 		}
@@ -196,7 +196,7 @@ func (s *service) callPartitionLeader(ctx context.Context, partition *protocol.D
 		if replica == nil || replica.StoreId == failedStoreID {
 			replica = partition.Replicas[attempt%len(partition.Replicas)]
 		}
-		response, err := s.callStore(ctx, replica, timeout, request)
+		response, err := r.state.callStore(ctx, replica, timeout, request)
 		switch code := response.GetFailure().GetCode(); {
 		case err == nil || code == protocol.FailureCode_INVALID_REQUEST:
 			return response, err

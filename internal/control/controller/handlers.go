@@ -27,7 +27,8 @@ const (
 
 func (c *Controller) registerHandlers() {
 	getStoreHandler := func(s *service) *storeHandler { return s.storeHandler }
-	getState := func(s *service) *clusterState { return s.clusterState }
+	getState := func(s *service) *clusterState { return s.state }
+	getJobs := func(s *service) *jobRunner { return s.jobs }
 	getRoutePages := func(s *service) *routePageCache { return s.routePages }
 	getNamedLocks := func(s *service) *namedLockTable { return s.namedLocks }
 	getKills := func(s *service) *killRelay { return s.kills }
@@ -40,13 +41,13 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodGetWitnesses, bindPart(getState, (*clusterState).getWitnesses))
 	handleOnLeader(c, protocol.MethodListRoutes, bindPart(getRoutePages, (*routePageCache).listRoutes))
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
-	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy((*service).setPrivileges))
+	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy(bindPart(getJobs, (*jobRunner).setPrivileges)))
 	handleOnLeader(c, protocol.MethodChangeNamedLock, bindPart(getNamedLocks, (*namedLockTable).changeNamedLock))
 	handleOnLeader(c, protocol.MethodKill, bindPart(getKills, (*killRelay).deliverRequest))
 	handleOnLeader(c, protocol.MethodPollKills, bindPart(getKills, (*killRelay).waitForRequest))
 	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, bindPart(getState, (*clusterState).allocateAutoIncrement))
-	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy((*service).changeSchema))
-	handleOnLeader(c, protocol.MethodChangePartitions, (*service).changePartitions)
+	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy(bindPart(getJobs, (*jobRunner).changeSchema)))
+	handleOnLeader(c, protocol.MethodChangePartitions, bindPart(getJobs, (*jobRunner).changePartitions))
 	handleOnLeader(c, protocol.MethodChangeStore, bindPart(getStoreHandler, (*storeHandler).changeStore))
 	handleOnLeader(c, protocol.MethodGetStatus, bindPart(getMonitor, (*monitor).getStatus))
 	handleOnLeader(c, protocol.MethodListPartitions, bindPart(getState, (*clusterState).listPartitions))
@@ -55,7 +56,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodReportRouter, bindPart(getMonitor, (*monitor).reportRouter))
 	handleOnLeader(c, protocol.MethodGetOverview, bindPart(getMonitor, (*monitor).serveOverview))
 	handleOnLeader(c, protocol.MethodListLoadSamples, bindPart(getMonitor, (*monitor).listLoadSamples))
-	handleOnLeader(c, protocol.MethodSetSettings, (*service).setSettings)
+	handleOnLeader(c, protocol.MethodSetSettings, bindPart(getState, (*clusterState).setSettings))
 	handleOnLeader(c, protocol.MethodJoinController, bindPart(getMembers, (*membership).joinController))
 	handleOnLeader(c, protocol.MethodRemoveController, bindPart(getMembers, (*membership).removeController))
 	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
@@ -107,7 +108,7 @@ func handleOnLeader[Request any, P interface {
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		defer context.AfterFunc(s.ctx, cancel)()
+		defer context.AfterFunc(s.state.ctx, cancel)()
 		return c.newReply(handler(s, ctx, request)), nil
 	})
 }
@@ -124,7 +125,7 @@ func (c *Controller) handleWatch(call transport.Call) {
 		err = s.upgrader.checkRouterVersion(request.BinaryVersion)
 	}
 	if err == nil {
-		err = s.watchers.addWatch(call, request)
+		err = s.state.watchers.addWatch(call, request)
 	}
 	if err != nil {
 		call.Reply(c.newReply(nil, err))

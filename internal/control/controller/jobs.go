@@ -48,20 +48,26 @@ func isManual(record *protocol.JobRecord) bool {
 	return len(record.SplitKeys) > 0 || record.MergeSpan != nil || len(record.MovedPartitions) > 0
 }
 
+// jobRunner accepts the changes that clients request, and runs each to its end.
+type jobRunner struct {
+	state     *clusterState
+	operators *operatorRunner
+}
+
 // submitJob starts the job that begin fills in, unless requestID has one, and
 // waits for a while for its end.
-func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*update, *protocol.JobRecord) error) (*protocol.JobResponse, error) {
+func (r *jobRunner) submitJob(ctx context.Context, requestID uint64, begin func(*update, *protocol.JobRecord) error) (*protocol.JobResponse, error) {
 	if requestID == 0 {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "expected a nonzero request_id")
 	}
-	err := s.commitUpdate(ctx, func(u *update) error {
-		if s.jobs.byRequestID[requestID] != nil {
+	err := r.state.commitUpdate(ctx, func(u *update) error {
+		if r.state.jobs.byRequestID[requestID] != nil {
 			return nil
 		}
-		if len(s.jobs.running) >= maxRunningJobCount {
+		if len(r.state.jobs.running) >= maxRunningJobCount {
 			return errBusy
 		}
-		record := &protocol.JobRecord{RequestId: requestID, JobId: u.allocateTaskID(), StartUnixNanoseconds: s.getUnixNanoseconds()}
+		record := &protocol.JobRecord{RequestId: requestID, JobId: u.allocateTaskID(), StartUnixNanoseconds: r.state.getUnixNanoseconds()}
 		if err := begin(u, record); err != nil {
 			return err
 		}
@@ -70,7 +76,7 @@ func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*u
 		}
 		u.putJob(record)
 		u.trimJobs()
-		u.afterCommit(func() { s.launchJob(s.jobs.byRequestID[requestID]) })
+		u.afterCommit(func() { r.launchJob(r.state.jobs.byRequestID[requestID]) })
 		return nil
 	})
 	if errors.Is(err, errBusy) {
@@ -79,15 +85,15 @@ func (s *service) submitJob(ctx context.Context, requestID uint64, begin func(*u
 	}
 	if err != nil {
 		// A deposed leader's refusal could rest on an old catalog.
-		return nil, cmp.Or(s.confirmLeadership(ctx), err)
+		return nil, cmp.Or(r.state.confirmLeadership(ctx), err)
 	}
-	return s.waitForJob(ctx, requestID)
+	return r.waitForJob(ctx, requestID)
 }
 
-func (s *service) waitForJob(ctx context.Context, requestID uint64) (*protocol.JobResponse, error) {
-	s.mu.Lock()
-	submitted := s.jobs.byRequestID[requestID]
-	s.mu.Unlock()
+func (r *jobRunner) waitForJob(ctx context.Context, requestID uint64) (*protocol.JobResponse, error) {
+	r.state.mu.Lock()
+	submitted := r.state.jobs.byRequestID[requestID]
+	r.state.mu.Unlock()
 	if submitted == nil {
 		return nil, errNotLeader
 	}
@@ -98,7 +104,7 @@ func (s *service) waitForJob(ctx context.Context, requestID uint64) (*protocol.J
 	case <-ctx.Done():
 		return nil, errNotLeader
 	}
-	if record := s.getJobRecord(submitted); record.ErrorCode != 0 {
+	if record := r.state.getJobRecord(submitted); record.ErrorCode != 0 {
 		return nil, sqlerror.New(sqlerror.Code(record.ErrorCode), "%s", record.ErrorMessage)
 	}
 	return &protocol.JobResponse{Done: true}, nil
@@ -158,19 +164,19 @@ func (s *clusterState) updateJob(current *job, edit func(*update, *protocol.JobR
 }
 
 // launchJob runs the rest of a job. The caller holds mu.
-func (s *service) launchJob(current *job) {
+func (r *jobRunner) launchJob(current *job) {
 	record := current.record
 	if !isRunning(record) {
 		return
 	}
-	s.startGoroutine(func() {
-		schemaChange := &schemaJob{s.clusterState, current}
+	r.state.startGoroutine(func() {
+		schemaChange := &schemaJob{r.state, current}
 		if !record.Done {
 			run := schemaChange.run
 			if isManual(record) {
-				run = func() error { return s.runManualJob(current) }
+				run = (&manualJob{r.state, r.operators, current}).run
 			}
-			if err := run(); s.ctx.Err() != nil || s.finishJob(current, err) != nil {
+			if err := run(); r.state.ctx.Err() != nil || r.finishJob(current, err) != nil {
 				return
 			}
 		}
@@ -178,8 +184,8 @@ func (s *service) launchJob(current *job) {
 	})
 }
 
-func (s *service) finishJob(current *job, jobErr error) error {
-	return s.updateJob(current, func(u *update, record *protocol.JobRecord) {
+func (r *jobRunner) finishJob(current *job, jobErr error) error {
+	return r.state.updateJob(current, func(u *update, record *protocol.JobRecord) {
 		if refusal := sqlerror.From(jobErr); refusal != nil {
 			record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
 		}

@@ -19,19 +19,19 @@ const maxManualPieceCount = 1024
 
 // changePartitions turns a manual split, merge or move into a job. The job
 // records the goal, not the steps, because partitions change while it runs.
-func (s *service) changePartitions(ctx context.Context, request *protocol.ChangePartitionsRequest) (*protocol.JobResponse, error) {
-	return s.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
-		group := s.catalog.GetGroupByID(request.GroupId)
+func (r *jobRunner) changePartitions(ctx context.Context, request *protocol.ChangePartitionsRequest) (*protocol.JobResponse, error) {
+	return r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
+		group := r.state.catalog.GetGroupByID(request.GroupId)
 		if group == nil {
 			return sqlerror.New(sqlerror.DropUnknownTable, "Unknown table group with id %d", request.GroupId)
 		}
 		if group.Layout == nil {
 			return sqlerror.New(sqlerror.WrongArguments, "Table group '%s' has no partitions until a table joins it", group.Name)
 		}
-		if s.groups[group.Id].Creating || s.stores.isAwaitingFirstReports() {
+		if r.state.groups[group.Id].Creating || r.state.stores.isAwaitingFirstReports() {
 			return errBusy
 		}
-		for _, other := range s.jobs.running {
+		for _, other := range r.state.jobs.running {
 			if isManual(other.record) && other.record.GroupId == group.Id {
 				return errBusy
 			}

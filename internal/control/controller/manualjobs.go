@@ -34,31 +34,38 @@ func (t *jobTable) listManualSpans() []*protocol.Descriptor {
 	return spans
 }
 
-// runManualJob runs one operator after another until the job's goal holds.
-func (s *service) runManualJob(current *job) error {
-	record := s.getJobRecord(current)
+// manualJob carries out one requested split, merge or move.
+type manualJob struct {
+	state     *clusterState
+	operators *operatorRunner
+	job       *job
+}
+
+// run starts one operator after another until the job's goal holds.
+func (j *manualJob) run() error {
+	record := j.state.getJobRecord(j.job)
 	for failureCount := 0; ; {
 		var awaited *operator
 		var isReached, isOwn bool
-		err := s.commitUpdate(s.ctx, func(u *update) error {
-			if s.catalog.GetGroupByID(record.GroupId) == nil {
+		err := j.state.commitUpdate(j.state.ctx, func(u *update) error {
+			if j.state.catalog.GetGroupByID(record.GroupId) == nil {
 				return errObsolete
 			}
 			var next *protocol.OperatorRecord
-			if next, isReached = s.planManualStep(record); next == nil {
+			if next, isReached = j.planStep(record); next == nil {
 				return nil
 			}
-			if err := cmp.Or(s.checkRequiredStores(next, storeDownTimeout), s.stores.checkNoRepairDue(next.Voters)); err != nil {
+			if err := cmp.Or(j.state.checkRequiredStores(next, storeDownTimeout), j.state.stores.checkNoRepairDue(next.Voters)); err != nil {
 				return newManualJobError(record, err)
 			}
-			busyPartitions := s.mapBusyPartitions()
+			busyPartitions := j.state.mapBusyPartitions()
 			if awaited = busyPartitions[next.Partition.PartitionId]; awaited == nil {
 				awaited = busyPartitions[next.Right.GetPartitionId()]
 			}
 			if awaited == nil {
 				next.Reason, next.Urgent, isOwn = "requested: "+record.Description, true, true
-				s.addOperator(u, next, func(started *operator) { awaited = started })
-			} else if len(awaited.record.Voters) > 0 && !s.stores.isRepair(awaited.record) {
+				j.operators.addOperator(u, next, func(started *operator) { awaited = started })
+			} else if len(awaited.record.Voters) > 0 && !j.state.stores.isRepair(awaited.record) {
 				awaited.cancel(errCancelledByUser)
 			}
 			return nil
@@ -67,12 +74,12 @@ func (s *service) runManualJob(current *job) error {
 			return err
 		}
 		if awaited == nil {
-			_ = wait.Sleep(s.ctx, retryInterval)
+			_ = wait.Sleep(j.state.ctx, retryInterval)
 			continue
 		}
 		select {
 		case <-awaited.done:
-		case <-s.ctx.Done():
+		case <-j.state.ctx.Done():
 			return errNotLeader
 		}
 		if !isOwn || awaited.err == nil {
@@ -80,7 +87,7 @@ func (s *service) runManualJob(current *job) error {
 		} else if failureCount++; failureCount == maxManualFailureCount {
 			return newManualJobError(record, awaited.err)
 		} else {
-			_ = wait.Sleep(s.ctx, retryInterval<<(failureCount-1))
+			_ = wait.Sleep(j.state.ctx, retryInterval<<(failureCount-1))
 		}
 	}
 }
@@ -106,25 +113,25 @@ func newManualJobError(record *protocol.JobRecord, cause error) error {
 	return sqlerror.New(sqlerror.Retryable, "%s: %v; completed steps remain in effect", record.Description, cause)
 }
 
-// planManualStep returns the next operator of a manual job. It returns nil and
+// planStep returns the next operator of a manual job. It returns nil and
 // false while the directory has a gap in the job's range. The caller holds mu.
-func (s *service) planManualStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
+func (j *manualJob) planStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
 	switch {
 	case record.MergeSpan != nil:
-		return s.planMergeStep(record.MergeSpan)
+		return j.planMergeStep(record.MergeSpan)
 	case len(record.SplitKeys) > 0:
-		return s.planSplitStep(record)
+		return j.planSplitStep(record)
 	default:
-		return s.planMoveStep(record)
+		return j.planMoveStep(record)
 	}
 }
 
-func (s *service) planSplitStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
+func (j *manualJob) planSplitStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
 	for index, key := range record.SplitKeys {
 		if len(key) == hashvector.GroupPrefixLength {
 			continue // An end of the group.
 		}
-		owner := s.directory.findOwner(key)
+		owner := j.state.directory.findOwner(key)
 		if owner == nil {
 			return nil, false
 		}
@@ -173,8 +180,8 @@ func hasExactVoters(partition *protocol.Descriptor, voters []uint64) bool {
 }
 
 // planMergeStep moves the second partition to the first one's stores, then merges them.
-func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.OperatorRecord, isReached bool) {
-	owner := s.directory.findOwner(span.Start)
+func (j *manualJob) planMergeStep(span *protocol.KeySpan) (next *protocol.OperatorRecord, isReached bool) {
+	owner := j.state.directory.findOwner(span.Start)
 	if owner == nil {
 		return nil, false
 	}
@@ -182,7 +189,7 @@ func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.Operator
 	if bytes.Compare(left.End, span.End) >= 0 {
 		return nil, true
 	}
-	neighbour := s.directory.findOwner(left.End)
+	neighbour := j.state.directory.findOwner(left.End)
 	if neighbour == nil {
 		return nil, false
 	}
@@ -202,18 +209,18 @@ func (s *service) planMergeStep(span *protocol.KeySpan) (next *protocol.Operator
 	return &protocol.OperatorRecord{Kind: uint32(placement.Merge), Partition: left, Right: right}, false
 }
 
-func (s *service) planMoveStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
+func (j *manualJob) planMoveStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {
 	targetID := record.TargetStoreId
 	for _, moved := range record.MovedPartitions {
-		for _, entry := range s.directory.listSpan(moved.Start, moved.End) {
+		for _, entry := range j.state.directory.listSpan(moved.Start, moved.End) {
 			partition := entry.route.Partition
 			if entry.route.LeaderStoreId == targetID && !partition.IsJoint() {
-				s.manualMoves = append(s.manualMoves, partition.PartitionId)
+				j.state.manualMoves = append(j.state.manualMoves, partition.PartitionId)
 				continue
 			}
 			voters := partition.ListVoterStoreIDs()
 			if !slices.Contains(voters, targetID) {
-				voters[s.stores.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
+				voters[j.state.stores.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
 			}
 			return newMove(partition, voters, targetID), false
 		}

@@ -53,76 +53,82 @@ func convertToPlacement(record *protocol.OperatorRecord) placement.Operator {
 	}
 }
 
+// operatorRunner starts operators and drives each to its end.
+type operatorRunner struct {
+	state     *clusterState
+	hotValues *hotValueTable // Names the values in events.
+}
+
 // addOperator saves and starts an operator. onStart, if not nil, marks it as
 // manual and receives it under mu.
-func (s *service) addOperator(u *update, record *protocol.OperatorRecord, onStart func(*operator)) {
-	record.OperatorId, record.StartUnixNanoseconds = u.allocateTaskID(), s.getUnixNanoseconds()
+func (r *operatorRunner) addOperator(u *update, record *protocol.OperatorRecord, onStart func(*operator)) {
+	record.OperatorId, record.StartUnixNanoseconds = u.allocateTaskID(), r.state.getUnixNanoseconds()
 	record.FirstChildId = u.allocatePartitionIDs(len(record.SplitKeys))
 	u.deleteEndedOperators()
 	u.putRecord(newIDKey(operatorTag, record.OperatorId), record)
 	u.afterCommit(func() {
-		started := s.installOperator(record)
+		started := r.installOperator(record)
 		if onStart != nil {
 			started.isManual = true
 			onStart(started)
 		}
-		s.launchOperator(started)
+		r.launchOperator(started)
 	})
 }
 
-func (s *service) installOperator(record *protocol.OperatorRecord) *operator {
+func (r *operatorRunner) installOperator(record *protocol.OperatorRecord) *operator {
 	installed := &operator{record: record, done: make(chan struct{})}
-	installed.ctx, installed.cancel = context.WithCancelCause(s.ctx)
-	s.operators[record.OperatorId] = installed
+	installed.ctx, installed.cancel = context.WithCancelCause(r.state.ctx)
+	r.state.operators[record.OperatorId] = installed
 	return installed
 }
 
 // launchOperator runs an operator to its end. The caller holds mu.
-func (s *service) launchOperator(running *operator) {
-	s.startGoroutine(func() {
+func (r *operatorRunner) launchOperator(running *operator) {
+	r.state.startGoroutine(func() {
 		defer running.cancel(nil)
-		pieceCount, err := s.executeOperator(running)
-		if s.ctx.Err() == nil {
-			s.endOperator(running, pieceCount, err)
+		pieceCount, err := r.executeOperator(running)
+		if r.state.ctx.Err() == nil {
+			r.endOperator(running, pieceCount, err)
 		}
 	})
 }
 
-func (s *service) endOperator(running *operator, pieceCount int, err error) {
+func (r *operatorRunner) endOperator(running *operator, pieceCount int, err error) {
 	record := running.record
 	event := &protocol.ClusterEvent{
 		Kind: getKindName(record), GroupId: hashvector.GetGroupID(record.Partition.Start), PartitionId: record.Partition.PartitionId,
 		Description: describeOperator(record, pieceCount), Reason: record.Reason,
-		DurationNanoseconds: max(0, s.getUnixNanoseconds()-record.StartUnixNanoseconds),
+		DurationNanoseconds: max(0, r.state.getUnixNanoseconds()-record.StartUnixNanoseconds),
 	}
 	outcome := "done"
 	if err != nil {
 		event.Error, outcome = err.Error(), "cancelled"
 	}
-	s.controller.metrics.operatorSeconds.WithLabelValues(event.Kind, outcome).Observe(time.Duration(event.DurationNanoseconds).Seconds())
+	r.state.controller.metrics.operatorSeconds.WithLabelValues(event.Kind, outcome).Observe(time.Duration(event.DurationNanoseconds).Seconds())
 
-	s.mu.Lock()
-	delete(s.operators, record.OperatorId)
-	s.endedOperators = append(s.endedOperators, record.OperatorId)
-	s.mu.Unlock()
+	r.state.mu.Lock()
+	delete(r.state.operators, record.OperatorId)
+	r.state.endedOperators = append(r.state.endedOperators, record.OperatorId)
+	r.state.mu.Unlock()
 	running.err = err
 	close(running.done)
 	if record.Urgent && err == nil {
-		s.planRequests.notify()
+		r.state.planRequests.notify()
 	}
 
 	if record.HotKey != nil {
-		event.IsValueSplit = event.Kind == "split" && (record.Urgent || s.hotValues.isHotKey(record.HotKey))
-		if text := s.hotValues.decodeValue(s.ctx, record.HotKey, int(record.HotColumnCount)); text != nil {
+		event.IsValueSplit = event.Kind == "split" && (record.Urgent || r.hotValues.isHotKey(record.HotKey))
+		if text := r.hotValues.decodeValue(r.state.ctx, record.HotKey, int(record.HotColumnCount)); text != nil {
 			event.Description += " for " + text.String()
 		}
 	}
-	s.queueEvent(event)
+	r.state.queueEvent(event)
 }
 
 // checkRequiredStores fails if a store that the operator cannot finish without is
 // lost, or has been silent for maxSilence. The caller holds mu.
-func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilence time.Duration) error {
+func (s *clusterState) checkRequiredStores(record *protocol.OperatorRecord, maxSilence time.Duration) error {
 	// The membership may have changed since the operator was planned.
 	partition := record.Partition
 	if entry := s.directory.byID[partition.PartitionId]; entry != nil {
@@ -145,11 +151,11 @@ func (s *service) checkRequiredStores(record *protocol.OperatorRecord, maxSilenc
 }
 
 // cancelBlockedOperators frees partitions for repair. The caller holds mu.
-func (s *service) cancelBlockedOperators() {
-	for _, running := range s.operators {
-		err := s.checkRequiredStores(running.record, running.getMaxSilence())
+func (r *operatorRunner) cancelBlockedOperators() {
+	for _, running := range r.state.operators {
+		err := r.state.checkRequiredStores(running.record, running.getMaxSilence())
 		if err == nil && running.isManual {
-			err = s.stores.checkNoRepairDue(running.record.Voters)
+			err = r.state.stores.checkNoRepairDue(running.record.Voters)
 		}
 		if err != nil {
 			running.cancel(err)
@@ -165,7 +171,7 @@ func (s *clusterState) listOperators() []*operator {
 }
 
 // mapBusyPartitions maps partition ids to their operators. The caller holds mu.
-func (s *service) mapBusyPartitions() map[uint64]*operator {
+func (s *clusterState) mapBusyPartitions() map[uint64]*operator {
 	busyPartitions := map[uint64]*operator{}
 	for _, running := range s.operators {
 		busyPartitions[running.record.Partition.PartitionId] = running

@@ -21,55 +21,62 @@ const (
 	reportGracePeriod = 3 * time.Second
 )
 
+// scheduler gives the planner its view of the cluster, and starts the operators that it plans.
+type scheduler struct {
+	state     *clusterState
+	operators *operatorRunner
+	hotValues *hotValueTable
+}
+
 // runPlanner plans rounds and starts their operators until the service ends.
-func (s *service) runPlanner() {
+func (s *scheduler) runPlanner() {
 	var planner *placement.Planner
 	var config placement.Config
 	view := &placement.Cluster{}
 	lastRoundTime := time.Now()
 	var duration time.Duration
-	for s.planRequests.wait(s.ctx, min(max(planInterval, (routinePauseFactor-urgentPauseFactor)*duration), maxPlanInterval)) {
+	for s.state.planRequests.wait(s.state.ctx, min(max(planInterval, (routinePauseFactor-urgentPauseFactor)*duration), maxPlanInterval)) {
 		startTime := time.Now()
-		s.mu.Lock()
+		s.state.mu.Lock()
 		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
-		s.cancelBlockedOperators()
-		if s.stores.isAwaitingReports() {
-			s.mu.Unlock()
+		s.operators.cancelBlockedOperators()
+		if s.state.stores.isAwaitingReports() {
+			s.state.mu.Unlock()
 			continue
 		}
-		if current := newPlacementConfig(s.cluster.Settings); current != config {
+		if current := newPlacementConfig(s.state.cluster.Settings); current != config {
 			config, planner = current, placement.NewPlanner(current)
 		}
-		for _, partitionID := range s.manualMoves {
+		for _, partitionID := range s.state.manualMoves {
 			planner.RecordManualMove(partitionID, startTime)
 		}
-		s.manualMoves = nil
-		s.fillView(view)
-		s.mu.Unlock()
+		s.state.manualMoves = nil
+		s.state.fillView(view)
+		s.state.mu.Unlock()
 
 		plan := planner.PlanRound(view)
 		duration = time.Since(startTime)
-		s.controller.metrics.planSeconds.Observe(duration.Seconds())
-		if err := s.applyPlan(&plan); err != nil && s.ctx.Err() == nil {
-			s.logger.Error("cannot start the planned operators", "error", err)
+		s.state.controller.metrics.planSeconds.Observe(duration.Seconds())
+		if err := s.applyPlan(&plan); err != nil && s.state.ctx.Err() == nil {
+			s.state.logger.Error("cannot start the planned operators", "error", err)
 		}
 		if !plan.NeedsNextRound {
-			_ = wait.Sleep(s.ctx, urgentPauseFactor*duration)
+			_ = wait.Sleep(s.state.ctx, urgentPauseFactor*duration)
 		}
 	}
 }
 
 // updateLiveness marks stores dead. Silence does not count while this process
 // was paused or heard from no store at all: then the fault is likely its own.
-func (s *service) updateLiveness(sinceLastRound time.Duration) {
-	if sinceLastRound > storeDownTimeout || s.stores.countRunningStores() == 0 {
-		s.stores.observingSince = time.Now()
+func (s *scheduler) updateLiveness(sinceLastRound time.Duration) {
+	if sinceLastRound > storeDownTimeout || s.state.stores.countRunningStores() == 0 {
+		s.state.stores.observingSince = time.Now()
 	}
-	for _, state := range s.stores.byID {
-		if !state.isDead && s.stores.getLiveness(state) == protocol.StoreState_STORE_DEAD {
+	for _, state := range s.state.stores.byID {
+		if !state.isDead && s.state.stores.getLiveness(state) == protocol.StoreState_STORE_DEAD {
 			state.isDead = true
-			s.queueEventLocked(newStoreEvent(state.record, "is dead; replacing its replicas"))
+			s.state.queueEventLocked(newStoreEvent(state.record, "is dead; replacing its replicas"))
 		}
 	}
 }
@@ -141,24 +148,24 @@ func (t *storeTable) getPlacementState(state *storeState) placement.StoreState {
 	}
 }
 
-func (s *service) applyPlan(plan *placement.Plan) error {
-	s.mu.Lock()
+func (s *scheduler) applyPlan(plan *placement.Plan) error {
+	s.state.mu.Lock()
 	s.hotValues.values = plan.HotValues
-	for _, running := range s.operators {
+	for _, running := range s.state.operators {
 		if !running.isManual && slices.Contains(plan.Cancellations, running.record.Partition.PartitionId) {
 			running.cancel(errCancelledByPlanner)
 		}
 	}
-	s.mu.Unlock()
+	s.state.mu.Unlock()
 	if len(plan.Operators) == 0 && len(plan.ReleasedPins) == 0 {
 		return nil
 	}
-	return s.commitUpdate(s.ctx, func(u *update) error {
-		busyPartitions, manualSpans := s.mapBusyPartitions(), s.jobs.listManualSpans()
+	return s.state.commitUpdate(s.state.ctx, func(u *update) error {
+		busyPartitions, manualSpans := s.state.mapBusyPartitions(), s.state.jobs.listManualSpans()
 		for index := range plan.Operators {
 			record := convertFromPlacement(&plan.Operators[index])
 			if s.isStartable(record.Partition, busyPartitions, manualSpans) && (record.Right == nil || s.isStartable(record.Right, busyPartitions, manualSpans)) {
-				s.addOperator(u, record, nil)
+				s.operators.addOperator(u, record, nil)
 			}
 		}
 		u.deletePins(func(pin *protocol.KeySpan) bool {
@@ -172,10 +179,10 @@ func (s *service) applyPlan(plan *placement.Plan) error {
 
 // isStartable reports whether partition is unchanged since the round began and
 // claimed by no operator or manual job. A job's claim yields to a repair. The caller holds mu.
-func (s *service) isStartable(partition *protocol.Descriptor, busyPartitions map[uint64]*operator, manualSpans []*protocol.Descriptor) bool {
-	entry := s.directory.byID[partition.PartitionId]
+func (s *scheduler) isStartable(partition *protocol.Descriptor, busyPartitions map[uint64]*operator, manualSpans []*protocol.Descriptor) bool {
+	entry := s.state.directory.byID[partition.PartitionId]
 	return entry != nil && entry.route.Partition.Generation == partition.Generation && busyPartitions[partition.PartitionId] == nil &&
-		(!slices.ContainsFunc(manualSpans, partition.Overlaps) || s.stores.checkNoRepairDue(partition.ListVoterStoreIDs()) != nil)
+		(!slices.ContainsFunc(manualSpans, partition.Overlaps) || s.state.stores.checkNoRepairDue(partition.ListVoterStoreIDs()) != nil)
 }
 
 func newPinKey(pin *protocol.KeySpan) []byte {

@@ -92,14 +92,14 @@ func retryWhileOverloaded(ctx context.Context, attempt func() *protocol.Failure)
 func (s *service) loadState() (err error) {
 	// The barrier follows, in the log, any write whose outcome an earlier
 	// service of this term did not learn.
-	if err := s.writeRecords([]recordWrite{{newKey(barrierTag), &protocol.ControllerAck{}}}); err != nil {
+	if err := s.state.writeRecords([]recordWrite{{newKey(barrierTag), &protocol.ControllerAck{}}}); err != nil {
 		return err
 	}
-	if s.catalog, err = catalog.NewSnapshot(&protocol.Catalog{}, nil); err != nil {
+	if s.state.catalog, err = catalog.NewSnapshot(&protocol.Catalog{}, nil); err != nil {
 		return err
 	}
 	start, _ := hashvector.GetGroupSpan(hashvector.ControllerGroupID)
-	return s.scanRecords(start, newKey(livenessTag), s.loadRecord)
+	return s.state.scanRecords(start, newKey(livenessTag), s.loadRecord)
 }
 
 // scanRecords calls load for each record in [start, end), in key order.
@@ -128,42 +128,42 @@ func (t *leaderTerm) scanRecords(start, end []byte, load func(tag byte, value []
 func (s *service) loadRecord(tag byte, value []byte) error {
 	switch tag {
 	case autoIncrementTag:
-		return decodeRecord(value, func(record *protocol.AutoIncrementRecord) { s.autoIncrements[record.TableId] = record })
+		return decodeRecord(value, func(record *protocol.AutoIncrementRecord) { s.state.autoIncrements[record.TableId] = record })
 	case clusterTag:
-		return decodeRecord(value, func(record *protocol.ClusterRecord) { s.cluster = record })
+		return decodeRecord(value, func(record *protocol.ClusterRecord) { s.state.cluster = record })
 	case eventTag:
-		return decodeRecord(value, func(event *protocol.ClusterEvent) { s.events.saved = append(s.events.saved, event) })
+		return decodeRecord(value, func(event *protocol.ClusterEvent) { s.state.events.saved = append(s.state.events.saved, event) })
 	case groupTag:
-		return decodeRecord(value, func(record *protocol.GroupRecord) { s.groups[record.GroupId] = record })
+		return decodeRecord(value, func(record *protocol.GroupRecord) { s.state.groups[record.GroupId] = record })
 	case namedLockTag:
 		return decodeRecord(value, s.namedLocks.addLock)
 	case jobTag:
-		return decodeRecord(value, s.jobs.installJob)
+		return decodeRecord(value, s.state.jobs.installJob)
 	case catalogTag:
 		definition := &protocol.Catalog{}
 		err := definition.UnmarshalVT(value)
 		if err == nil {
-			s.catalog, err = catalog.NewSnapshot(definition, nil)
+			s.state.catalog, err = catalog.NewSnapshot(definition, nil)
 		}
 		return err
 	case operatorTag:
-		return decodeRecord(value, func(record *protocol.OperatorRecord) { s.installOperator(record) })
+		return decodeRecord(value, func(record *protocol.OperatorRecord) { s.operators.installOperator(record) })
 	case pinTag:
-		return decodeRecord(value, func(pin *protocol.KeySpan) { s.pins = append(s.pins, pin) })
+		return decodeRecord(value, func(pin *protocol.KeySpan) { s.state.pins = append(s.state.pins, pin) })
 	case routeTag:
 		return decodeRecord(value, func(route *protocol.Route) {
-			if s.acceptDescriptor(route.Partition, nil) {
-				s.directory.loadRoute(route)
+			if s.state.acceptDescriptor(route.Partition, nil) {
+				s.state.directory.loadRoute(route)
 			} else {
-				s.directory.unsaved[string(route.Partition.Start)] = nil
+				s.state.directory.unsaved[string(route.Partition.Start)] = nil
 			}
 		})
 	case sharedStoreTag:
 		return decodeRecord(value, func(node *protocol.NodeAddress) { s.copier.sharedStoreID = node.StoreId })
 	case substitutionTag:
-		return decodeRecord(value, func(query *protocol.WitnessQuery) { s.substitutions[query.Partition.PartitionId] = query })
+		return decodeRecord(value, func(query *protocol.WitnessQuery) { s.state.substitutions[query.Partition.PartitionId] = query })
 	case storeTag:
-		return decodeRecord(value, func(record *protocol.StoreRecord) { s.stores.byID[record.StoreId] = &storeState{record: record} })
+		return decodeRecord(value, func(record *protocol.StoreRecord) { s.state.stores.byID[record.StoreId] = &storeState{record: record} })
 	}
 	return nil
 }

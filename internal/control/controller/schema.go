@@ -12,8 +12,8 @@ import (
 
 // changeSchema validates a DDL operation and commits its catalog change
 // together with a job for the work that remains at the stores.
-func (s *service) changeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) (*protocol.JobResponse, error) {
-	return s.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
+func (r *jobRunner) changeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) (*protocol.JobResponse, error) {
+	return r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
 		switch operation := request.Operation.(type) {
 		case *protocol.ChangeSchemaRequest_CreateDatabase:
 			return u.createDatabase(record, operation.CreateDatabase)
@@ -150,21 +150,21 @@ func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRe
 	if err := s.upgrader.checkRouterVersion(request.BinaryVersion); err != nil {
 		return nil, err
 	}
-	definition, err := s.GetCatalog(ctx)
+	definition, err := s.state.GetCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.GetCatalogResponse{ClusterId: s.clusterID}
+	response := &protocol.GetCatalogResponse{ClusterId: s.state.clusterID}
 	if definition.Version != request.KnownVersion {
 		response.Catalog = definition
 	}
 	return response, nil
 }
 
-func (s *service) setPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (*protocol.SetPrivilegesResponse, error) {
-	routerCount := s.watchers.getRouterCount()
-	response, err := s.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
-		if s.catalog.Catalog.PrivilegesVersion != request.ExpectedVersion {
+func (r *jobRunner) setPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (*protocol.SetPrivilegesResponse, error) {
+	routerCount := r.state.watchers.getRouterCount()
+	response, err := r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
+		if r.state.catalog.Catalog.PrivilegesVersion != request.ExpectedVersion {
 			return sqlerror.New(sqlerror.Retryable, "the privileges changed meanwhile")
 		}
 		definition := u.editCatalog()
@@ -180,7 +180,7 @@ func (s *service) setPrivileges(ctx context.Context, request *protocol.SetPrivil
 		return nil, errBusy
 	case err == nil:
 		// A grant must not stay usable through another router after REVOKE has returned.
-		s.watchers.waitForRouters(ctx, routerCount)
+		r.state.watchers.waitForRouters(ctx, routerCount)
 	}
 	return &protocol.SetPrivilegesResponse{Swapped: true}, err
 }

@@ -13,9 +13,12 @@ import (
 
 // service is the controller's leader for one term. It loads, starts and stops the parts.
 type service struct {
-	*clusterState
+	state     *clusterState
 	isServing atomic.Bool
 
+	scheduler    *scheduler
+	operators    *operatorRunner
+	jobs         *jobRunner
 	members      *membership
 	upgrader     *upgrader
 	storeHandler *storeHandler
@@ -30,7 +33,7 @@ type service struct {
 func newService(ctx context.Context, c *Controller, term uint64) *service {
 	state := newClusterState(newLeaderTerm(ctx, c, term))
 	s := &service{
-		clusterState: state,
+		state:        state,
 		members:      &membership{state: state, lock: make(semaphore, 1)},
 		storeHandler: &storeHandler{state},
 		copier:       &catalogCopier{state: state, lock: make(semaphore, 1)},
@@ -39,6 +42,9 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}},
 		kills:        &killRelay{startTime: state.startTime},
 	}
+	s.operators = &operatorRunner{state, s.hotValues}
+	s.scheduler = &scheduler{state, s.operators, s.hotValues}
+	s.jobs = &jobRunner{state, s.operators}
 	s.upgrader = &upgrader{state: state, members: s.members}
 	s.monitor = newMonitor(state, s.members, s.upgrader, s.hotValues)
 	return s
@@ -49,11 +55,11 @@ func (s *service) start() error {
 	if err := s.loadState(); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.startGoroutine(s.checkQuorum)
-	if s.cluster == nil {
-		s.startGoroutine(s.initializeCluster)
+	s.state.mu.Lock()
+	defer s.state.mu.Unlock()
+	s.state.startGoroutine(s.state.checkQuorum)
+	if s.state.cluster == nil {
+		s.state.startGoroutine(s.initializeCluster)
 	} else {
 		s.startServing()
 	}
@@ -62,22 +68,22 @@ func (s *service) start() error {
 
 // startServing resumes the saved operators and jobs. The caller holds mu.
 func (s *service) startServing() {
-	s.stores.observingSince = time.Now()
-	s.rows.UpdateClusterVersion(s.catalog)
-	s.stores.updateForgottenStores()
-	s.watchers.publishCatalog(s.catalog.Catalog)
-	s.startGoroutine(func() { s.watchers.deliverChanges(s.ctx) })
-	s.startGoroutine(s.flushChanges)
-	s.startGoroutine(s.runPlanner)
-	s.startGoroutine(s.members.superviseMembers)
-	s.startGoroutine(s.upgrader.runUpgrade)
+	s.state.stores.observingSince = time.Now()
+	s.state.rows.UpdateClusterVersion(s.state.catalog)
+	s.state.stores.updateForgottenStores()
+	s.state.watchers.publishCatalog(s.state.catalog.Catalog)
+	s.state.startGoroutine(func() { s.state.watchers.deliverChanges(s.state.ctx) })
+	s.state.startGoroutine(s.state.flushChanges)
+	s.state.startGoroutine(s.scheduler.runPlanner)
+	s.state.startGoroutine(s.members.superviseMembers)
+	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.monitor.start()
-	s.startGoroutine(s.copier.runCatalogCopies)
-	for _, saved := range s.operators {
-		s.launchOperator(saved)
+	s.state.startGoroutine(s.copier.runCatalogCopies)
+	for _, saved := range s.state.operators {
+		s.operators.launchOperator(saved)
 	}
-	for _, saved := range s.jobs.running {
-		s.launchJob(saved)
+	for _, saved := range s.state.jobs.running {
+		s.jobs.launchJob(saved)
 	}
 	s.isServing.Store(true)
 }
@@ -85,18 +91,18 @@ func (s *service) startServing() {
 // initializeCluster writes the first records once the group has its size. Until
 // then the loss of one disk could lose everything, so nothing is served.
 func (s *service) initializeCluster() {
-	config := &s.controller.config
+	config := &s.state.controller.config
 	for {
-		route, _ := s.controller.getLeadership()
+		route, _ := s.state.controller.getLeadership()
 		if len(route.GetPartition().ListVoterStoreIDs()) >= len(config.InitialAddresses) && !route.Partition.IsJoint() {
 			break
 		}
-		if wait.Sleep(s.ctx, leadershipPollInterval) != nil {
+		if wait.Sleep(s.state.ctx, leadershipPollInterval) != nil {
 			return
 		}
 	}
 	// A failed commit ends the service, and the next one tries again.
-	_ = s.commitUpdate(s.ctx, func(u *update) error {
+	_ = s.state.commitUpdate(s.state.ctx, func(u *update) error {
 		u.cluster = &protocol.ClusterRecord{
 			Settings: config.Settings, NextStoreId: 1, NextGroupId: hashvector.FirstUserGroupID,
 			NextTableId: 1, NextPartitionId: protocol.ControllerPartitionID + 1, NextTaskId: 1,
@@ -109,8 +115,8 @@ func (s *service) initializeCluster() {
 
 // stop ends the service and waits for its goroutines.
 func (s *service) stop() {
-	s.stopGoroutines()
-	s.rows.Close()
+	s.state.stopGoroutines()
+	s.state.rows.Close()
 }
 
 // semaphore is a lock that may be held across I/O. It has capacity 1.

@@ -72,7 +72,7 @@ func FormatSettings(settings *protocol.ClusterSettings) string {
 		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()))
 }
 
-func (s *service) setSettings(ctx context.Context, request *protocol.ClusterSettings) (*protocol.ControllerAck, error) {
+func (s *clusterState) setSettings(ctx context.Context, request *protocol.ClusterSettings) (*protocol.ControllerAck, error) {
 	settings, err := completeSettings(request)
 	if err != nil {
 		return nil, err

@@ -51,14 +51,14 @@ func (d *stallDetector) measureStall(now time.Time, generation uint64, progress 
 }
 
 // recordProgress publishes a move's progress, and fails if the move is stuck.
-func (s *service) recordProgress(running *operator, stall *stallDetector, generation uint64, progress []*protocol.CopyProgress) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (r *operatorRunner) recordProgress(running *operator, stall *stallDetector, generation uint64, progress []*protocol.CopyProgress) error {
+	r.state.mu.Lock()
+	defer r.state.mu.Unlock()
 	now := time.Now()
 	stallDuration := stall.measureStall(now, generation, progress)
 	timeout := stallTimeout + time.Duration(stall.copiedBytes/installBytesPerSecond)*time.Second
 	for _, copied := range progress {
-		target := s.stores.byID[copied.StoreId]
+		target := r.state.stores.byID[copied.StoreId]
 		if target == nil {
 			continue
 		}

@@ -108,7 +108,7 @@ func (c *Controller) newProbeRequest() *protocol.ProbeControllerRequest {
 		request.ClusterId, request.ClusterVersion = c.identity.Load().ClusterId, uint32(localStore.GetClusterVersion())
 	}
 	if s := c.service.Load(); s != nil {
-		request.ClusterVersion = uint32(s.getClusterVersion())
+		request.ClusterVersion = uint32(s.state.getClusterVersion())
 	}
 	return request
 }
