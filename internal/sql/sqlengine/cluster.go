@@ -19,12 +19,28 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
+// resolveTableOrIndex is ResolveTable, except that `table.index` names the entries of a global index.
+func (x *execution) resolveTableOrIndex(name ast.TableName, privilege Privilege) (*rowcodec.Schema, error) {
+	if database, entriesName := x.qualifyName(name); x.snapshot.GetTable(database, entriesName) == nil {
+		for _, schema := range x.snapshot.ListTables(database) {
+			for _, index := range schema.GlobalIndexes {
+				owner := ast.TableName{DbQualifier: name.DbQualifier, Name: ast.NewTableIdent(schema.Table.Name)}
+				if entries := index.Global.Entries; strings.EqualFold(entries.Table.Name, entriesName) &&
+					x.checkTableAccess(owner, privilege) == nil {
+					return entries, nil
+				}
+			}
+		}
+	}
+	return x.ResolveTable(name, privilege)
+}
+
 // alterPartitions needs ALTER on every table of the group, since they all move.
 func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 	group := x.snapshot.GetGroup(node.GroupName)
 	var namedTables []*rowcodec.Schema
 	if !node.Table.IsEmpty() {
-		schema, err := x.ResolveTable(node.Table, accounts.PrivilegeAlter)
+		schema, err := x.resolveTableOrIndex(node.Table, accounts.PrivilegeAlter)
 		if err != nil {
 			return err
 		}
@@ -37,7 +53,8 @@ func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 		return sqlerror.New(sqlerror.UnknownPartition, "table group '%s' has no tables; create one first", group.Name)
 	}
 	for _, member := range members {
-		if err := x.CheckTablePrivilege(member.Table.Database, member.Table.Name, accounts.PrivilegeAlter); err != nil {
+		err := x.CheckTablePrivilege(member.Table.Database, member.Table.Name, accounts.PrivilegeAlter)
+		if err != nil && !slices.Contains(namedTables, member) {
 			return err
 		}
 	}
@@ -130,7 +147,7 @@ func (x *execution) showCluster(statement any) (err error) {
 }
 
 func (x *execution) showTopology(ctx context.Context, node *syntax.ShowTopology) (*scalar.Relation, error) {
-	schema, err := x.ResolveTable(node.Table, 0)
+	schema, err := x.resolveTableOrIndex(node.Table, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +200,7 @@ func (x *execution) showTableGroups(ctx context.Context) (*scalar.Relation, erro
 func (x *execution) showHotKeys(ctx context.Context, node *syntax.ShowHotKeys) (*scalar.Relation, error) {
 	var groupID uint32
 	if !node.Table.IsEmpty() {
-		schema, err := x.ResolveTable(node.Table, 0)
+		schema, err := x.resolveTableOrIndex(node.Table, 0)
 		if err != nil {
 			return nil, err
 		}

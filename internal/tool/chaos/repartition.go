@@ -24,7 +24,10 @@ const (
 // startRepartitioning splits, merges and moves partitions until ctx ends. Two
 // clients work on the orders, so that their statements overlap.
 func (s *session) startRepartitioning(ctx context.Context, group *sync.WaitGroup) {
-	for index, tables := range [][]string{{"orders"}, {"order_items"}, {"accounts", "accounts", "doctors", "bookings"}} {
+	for index, tables := range [][]string{
+		{"orders"}, {"order_items"}, {"accounts", "accounts", "doctors", "bookings"},
+		{"seats", "`seats.by_seat`", "`seats.by_team`"},
+	} {
 		group.Go(func() {
 			connection := s.driver.NewConnection(index)
 			defer connection.Close()

@@ -38,6 +38,8 @@ type transactionWorkloads struct {
 	lastID   atomic.Int64
 	catalog  catalogWorkload // Used by one goroutine.
 
+	hasGlobalIndexes bool
+
 	mu       sync.Mutex // Guards the histories.
 	bookings history.Bookings
 }
@@ -55,7 +57,7 @@ func (s *session) createWorkloads() (*transactionWorkloads, error) {
 		accounts: versionedTable{name: "accounts", rowCount: accountCount, history: history.Transactions{InitialValue: initialBalance}},
 		doctors:  versionedTable{name: "doctors", rowCount: doctorCount, history: history.Transactions{InitialValue: 1}},
 	}
-	statements := []string{createTickets, "CREATE TABLE bookings (room BIGINT NOT NULL, id BIGINT NOT NULL, PRIMARY KEY (room, id)) PARTITION BY KEY (id) PARTITIONS 4"}
+	statements := []string{createTickets, createSeats, "CREATE TABLE bookings (room BIGINT NOT NULL, id BIGINT NOT NULL, PRIMARY KEY (room, id)) PARTITION BY KEY (id) PARTITIONS 4"}
 	for _, table := range []*versionedTable{&w.accounts, &w.doctors} {
 		var rows []string
 		for row := range table.rowCount {
@@ -73,13 +75,19 @@ func (s *session) createWorkloads() (*transactionWorkloads, error) {
 			return nil, fmt.Errorf("%.60s: %w", statement, err)
 		}
 	}
-	return w, nil
+	var err error
+	w.hasGlobalIndexes, err = createSeatIndexes(connection)
+	return w, err
 }
 
 // start runs closed-loop clients until ctx ends.
 func (w *transactionWorkloads) start(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() { w.runCatalogClient(ctx) })
 	steps := []func(*mysqlclient.Connection, *rand.Rand){w.runBankStep, w.runOnCallStep, w.runBookingStep}
+	if w.hasGlobalIndexes {
+		steps = append(steps, w.runSeatStep)
+		group.Go(func() { w.runIndexBuilder(ctx) })
+	}
 	for index := range len(steps) * clientsPerWorkload {
 		group.Go(func() {
 			connection := w.session.driver.NewConnection(index)
