@@ -18,7 +18,7 @@ type StateMachine interface {
 	Prefetch(writes [][]byte)
 	// Apply applies consecutive entries and ends their proposals, even if the group has been
 	// removed. It must not retain the slice. Calls for one group never overlap, but those for
-	// different groups do, and may precede Node.Start; see Node.RunShared.
+	// different groups do, and may precede Node.Start.
 	Apply(entries []Entry)
 	// GetHint returns the value of LeaderHint for the entries applied so far. Any
 	// goroutine may call it, and it must not block.

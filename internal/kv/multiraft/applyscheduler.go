@@ -1,13 +1,11 @@
 package multiraft
 
 import (
-	"context"
 	"math"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
 )
 
@@ -17,17 +15,14 @@ const (
 	applyCostPerByte  = 40 * time.Nanosecond
 	// maxApplyWorkerCount bounds the threads, and the memory, of groups that wait for the disk.
 	maxApplyWorkerCount = 32
-	// exclusiveWeight is all of applyScheduler.access.
-	exclusiveWeight = math.MaxInt32
 )
 
 // applyScheduler runs the groups that have committed entries on a pool of workers, in the order of
 // their arrival. A group with further entries then queues again. See journal/parallel-apply.md.
 type applyScheduler struct {
 	workers *workerpool.Pool
-	// access is a fair reader-writer lock: RunShared shares it, and RunOnApplier holds it exclusively.
-	access *semaphore.Weighted
-	// start releases the exclusive access with which the Node begins.
+	// controlMu is held by RunOnApplier, and by a new Node until start.
+	controlMu   wait.Mutex
 	start       func()
 	queuedBytes int // Of all unfinished tasks. Guarded by Node.mu.
 }
@@ -50,12 +45,12 @@ func newApplyScheduler(scheduler *workerpool.Scheduler) *applyScheduler {
 	if scheduler == nil {
 		scheduler = workerpool.NewScheduler(1)
 	}
-	access := semaphore.NewWeighted(exclusiveWeight)
-	access.TryAcquire(exclusiveWeight)
+	controlMu := wait.NewMutex()
+	controlMu.Lock()
 	return &applyScheduler{
-		workers: scheduler.NewPool(maxApplyWorkerCount, math.MaxInt),
-		access:  access,
-		start:   sync.OnceFunc(func() { access.Release(exclusiveWeight) }),
+		workers:   scheduler.NewPool(maxApplyWorkerCount, math.MaxInt),
+		controlMu: controlMu,
+		start:     sync.OnceFunc(controlMu.Unlock),
 	}
 }
 
@@ -63,13 +58,8 @@ func newApplyScheduler(scheduler *workerpool.Scheduler) *applyScheduler {
 func (s *applyScheduler) close() {
 	s.start()
 	s.workers.Close()
-	s.runWithAccess(exclusiveWeight, func() {})
-}
-
-func (s *applyScheduler) runWithAccess(weight int64, function func()) {
-	_ = s.access.Acquire(context.Background(), weight) // Fails only if the context ends.
-	defer s.access.Release(weight)
-	function()
+	s.controlMu.Lock()
+	defer s.controlMu.Unlock()
 }
 
 func (g *Group) addApplyTask(task applyTask) {
@@ -112,21 +102,17 @@ func (g *Group) runApplyTasks() {
 	g.submitApplyTasks()
 }
 
-// RunShared runs function, for StateMachine.Apply, while no function of RunOnApplier runs.
-func (n *Node) RunShared(function func()) { n.appliers.runWithAccess(1, function) }
-
-// RunOnApplier runs function while no other function of RunOnApplier or RunShared runs.
-// It does not wait for queued entries.
-func (n *Node) RunOnApplier(function func() error) (err error) {
-	n.appliers.runWithAccess(exclusiveWeight, func() {
-		select {
-		case <-n.stop:
-			err = ErrStopped
-		default:
-			err = function()
-		}
-	})
-	return err
+// RunOnApplier runs function after Node.Start, while no other function of RunOnApplier runs.
+// Calls of StateMachine.Apply continue meanwhile.
+func (n *Node) RunOnApplier(function func() error) error {
+	n.appliers.controlMu.Lock()
+	defer n.appliers.controlMu.Unlock()
+	select {
+	case <-n.stop:
+		return ErrStopped
+	default:
+		return function()
+	}
 }
 
 // GetApplyStatistics returns the current state of the apply queue.

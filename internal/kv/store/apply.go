@@ -38,9 +38,11 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 	}
 }
 
-// applyUnlessStopped calls apply, which returns how many entries from first it has applied. After an error it
-// stops the replica and returns zero. The caller has shared or exclusive access, so nobody else stops it meanwhile.
+// applyUnlessStopped calls apply with applyMu held. apply returns how many entries from first it has
+// applied. After an error, applyUnlessStopped stops the replica and returns zero.
 func (r *replica) applyUnlessStopped(first *multiraft.Entry, apply func() (int, error)) (count int) {
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
 	if r.stopped.Load() {
 		return 0
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -71,6 +72,38 @@ func TestPartitionsThatWaitForDiskDelayNoOther(t *testing.T) {
 		require.True(t, <-results)
 		defer c.expectValue(key, "new")
 	}
+}
+
+func TestSlowEvaluationDelaysNoOtherPartition(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	s, slowKey, otherKey := c.stores[0], makeKey(10), makeKey(30)
+	c.split(makeKey(20), 20)
+	slow := s.replicas.find(slowKey)
+	// This stops the next run where a disk read for a unique index would.
+	slow.commitMu.RLock()
+	resume := sync.OnceFunc(slow.commitMu.RUnlock)
+	defer resume()
+	results := make(chan bool, 2)
+	go func() { results <- c.tryPut(slowKey, "slow") }()
+	c.waitUntil("the run has started", func() bool {
+		isFree := slow.commitMu.TryRLock()
+		if isFree {
+			slow.commitMu.RUnlock()
+		}
+		return !isFree
+	})
+	go func() { results <- slow.scanSizes(t.Context(), func([]byte, int) {}) == nil }()
+
+	c.split(otherKey, 30)
+	c.put(otherKey, "other")
+	require.NoError(t, s.replicas.find(otherKey).scanSizes(t.Context(), func([]byte, int) {}))
+	c.expectValue(otherKey, "other")
+	require.Empty(t, results)
+
+	resume()
+	require.True(t, <-results)
+	require.True(t, <-results)
+	c.expectValue(slowKey, "slow")
 }
 
 func TestLargeEntryIsCommittedInPartsAndResumed(t *testing.T) {

@@ -19,8 +19,15 @@ func TestFailoverDoesNotWaitForASlowApplier(t *testing.T) {
 			c.put(makeKey(0), "old")
 			pause, resumeApplier := context.WithCancel(t.Context())
 			defer resumeApplier()
-			slowNode := c.stores[slowIndex].node
-			go func() { _ = slowNode.RunOnApplier(func() error { <-pause.Done(); return nil }) }()
+			slowReplica := c.stores[slowIndex].replicas.find(makeKey(0))
+			go func() {
+				_ = slowReplica.store.node.RunOnApplier(func() error {
+					slowReplica.applyMu.Lock()
+					defer slowReplica.applyMu.Unlock()
+					<-pause.Done()
+					return nil
+				})
+			}()
 			for number := range 64 {
 				c.put(makeKey(1+number), strings.Repeat("x", 64<<10))
 			}

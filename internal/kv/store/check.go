@@ -34,7 +34,7 @@ func (r *replica) startChecksum(checksumID uint64) {
 	if r.findChecksum(checksumID) != nil {
 		return // The request was repeated; every replica answers for its first entry.
 	}
-	opened, task := r.openViewOnApplier(), &checksumTask{id: checksumID}
+	opened, task := r.openViewLocked(), &checksumTask{id: checksumID}
 	r.mu.Lock()
 	r.checksums = append(r.checksums[max(0, len(r.checksums)+1-maxChecksumTasks):], task)
 	r.mu.Unlock()

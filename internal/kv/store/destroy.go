@@ -176,6 +176,8 @@ func (r *replica) isStillNeeded(request destroyRequest) bool {
 
 func (r *replica) putDeletion(batch *pebble.Batch, newer *protocol.Descriptor) error {
 	r.store.logger.Info("destroying replica", "partition", r.id, "replica", r.replicaID)
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
 	r.stop()
 	r.isDestroyed = true
 	// The span of a merged partition may have been split by entries that are not in its log. But a

@@ -291,6 +291,8 @@ func (r *replica) applyMerge(entry *multiraft.Entry) error {
 	}
 	merged := state.Partition.CloneVT()
 	merged.End, merged.Generation = state.MergeRight.End, max(merged.Generation, state.MergeRight.Generation)+1
+	right.applyMu.Lock()
+	defer right.applyMu.Unlock()
 	right.stop()
 	right.isDestroyed = true
 	err := r.commitState(entry, &protocol.ReplicaState{Partition: merged}, func() (err error) {

@@ -88,6 +88,8 @@ func (e *exports) pinReplicas(backupID uint64) error {
 	// Any other span may be under an excise that has begun, and Pebble panics if a new snapshot covers that.
 	var spans []pebble.KeyRange
 	for _, r := range replicas {
+		r.applyMu.Lock()
+		defer r.applyMu.Unlock() // After the snapshot.
 		if r.stopped.Load() {
 			continue
 		}

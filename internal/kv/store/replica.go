@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/hotspot"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -47,6 +48,9 @@ type replica struct {
 	// a snapshot. It then only reserves its span.
 	stopped atomic.Bool // Written under mu.
 
+	// applyMu is held while entries are applied, and by whoever needs the replica between two
+	// entries. Only the applier, which is acquired first, may hold that of several replicas.
+	applyMu wait.Mutex
 	// commitMu is held exclusively from the evaluation of entries until their batch
 	// is committed. It is acquired before mu.
 	commitMu sync.RWMutex
@@ -137,7 +141,8 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 		}
 	}
 	r = &replica{
-		store: s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,
+		applyMu: wait.NewMutex(),
+		store:   s, id: partition.PartitionId, replicaID: applied.ReplicaId, start: partition.Start,
 		appliedKey: getRecordKey(partition.PartitionId, kindApplied), machine: machine, appliedTerm: applied.Term,
 		changeIndex: cmp.Or(applied.ChangeIndex, applied.Index), partialWriteCount: int(applied.PartialWriteCount),
 	}
@@ -149,6 +154,8 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r.duplicates.start(applied.Index)
 	r.sizeBytes.Store(applied.SizeBytes)
 	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
+	r.applyMu.Lock() // The group may have entries to apply before AddGroup returns.
+	defer r.applyMu.Unlock()
 	if r.group, err = s.node.AddGroup(config); err != nil {
 		return nil, err
 	}

@@ -70,10 +70,14 @@ func (i *snapshotInstaller) checkSpan(partition *protocol.Descriptor, index uint
 }
 
 // waitForSpan waits until checkSpan accepts, and then runs onFree, if set, in the
-// same turn of the applier.
+// same turn of the applier. The partition's replica applies nothing in between.
 func (i *snapshotInstaller) waitForSpan(ctx context.Context, partition *protocol.Descriptor, index uint64, onFree func()) error {
 	for start := time.Now(); ; {
 		err := i.store.node.RunOnApplier(func() error {
+			if r := i.store.replicas.get(partition.PartitionId); r != nil {
+				r.applyMu.Lock()
+				defer r.applyMu.Unlock()
+			}
 			err := i.checkSpan(partition, index)
 			if err == nil && onFree != nil {
 				onFree()

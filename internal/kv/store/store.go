@@ -10,8 +10,8 @@
 // deletion and no ingest.
 //
 // Partitions apply their writes in parallel. The set of replicas and their descriptors
-// change only "on the applier": in a control entry or in Node.RunOnApplier, each of which
-// excludes all other applying.
+// change only "on the applier": in a control entry or in Node.RunOnApplier. Those exclude
+// each other, but only the writes of the replicas whose applyMu they hold.
 package store
 
 import (

@@ -18,21 +18,20 @@ type view struct {
 	snapshot *pebble.EventuallyFileOnlySnapshot
 }
 
-func (r *replica) openView() (opened view, err error) {
-	err = r.store.node.RunOnApplier(func() error {
-		if r.stopped.Load() {
-			return fmt.Errorf("the replica of partition %d has stopped", r.id)
-		}
-		if r.partialWriteCount > 0 {
-			return fmt.Errorf("the replica of partition %d has yet to finish an entry", r.id)
-		}
-		opened = r.openViewOnApplier()
-		return nil
-	})
-	return opened, err
+func (r *replica) openView() (view, error) {
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
+	if r.stopped.Load() {
+		return view{}, fmt.Errorf("the replica of partition %d has stopped", r.id)
+	}
+	if r.partialWriteCount > 0 {
+		return view{}, fmt.Errorf("the replica of partition %d has yet to finish an entry", r.id)
+	}
+	return r.openViewLocked(), nil
 }
 
-func (r *replica) openViewOnApplier() view {
+// openViewLocked requires applyMu.
+func (r *replica) openViewLocked() view {
 	state := r.state.Load()
 	snapshot := r.store.db.NewEventuallyFileOnlySnapshot(getReplicatedSpans(state.Partition))
 	r.mu.RLock()

@@ -19,13 +19,11 @@ type writeRun struct {
 func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
 	run.replica = r
 	count, err := run.prepare(entries)
-	r.store.node.RunShared(func() {
-		count = r.applyUnlessStopped(&entries[0], func() (int, error) {
-			if err != nil {
-				return 0, err
-			}
-			return run.commit(entries[:count])
-		})
+	count = r.applyUnlessStopped(&entries[0], func() (int, error) {
+		if err != nil {
+			return 0, err
+		}
+		return run.commit(entries[:count])
 	})
 	responses := run.responses
 	for index := range count {
