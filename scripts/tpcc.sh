@@ -18,7 +18,7 @@ run_sql "DROP DATABASE IF EXISTS tpcc; CREATE DATABASE tpcc;
 		h_date DATETIME, h_amount DECIMAL(6, 2), h_data VARCHAR(24), h_id BIGINT NOT NULL AUTO_INCREMENT,
 		PRIMARY KEY (h_w_id, h_id), KEY (h_id), KEY (h_c_w_id))"
 
-# On hotsplit, the empty tables are created again, partitioned by warehouse in one table group.
+# On hotsplit, the empty tables are created again, partitioned by warehouse in one table group, with local indexes.
 if [[ $(run_sql "SELECT VERSION()") == *hotsplit* ]]; then
 	csv_directory=$(mktemp -d)
 	run_tpcc prepare --no-check --output-type csv --tables warehouse --output-dir "$csv_directory" >/dev/null
@@ -28,7 +28,7 @@ if [[ $(run_sql "SELECT VERSION()") == *hotsplit* ]]; then
 		placement="TABLEGROUP = tpcc"
 		[[ $table != item ]] || placement="PARTITIONS 1"
 		definition=$(run_sql "SHOW CREATE TABLE tpcc.$table" |
-			sed -E "s/^$table\s+//; s/(PARTITION BY KEY \([^,)]*).*/\1) $placement/")
+			sed -E "s/^$table\s+//; s/GLOBAL/LOCAL/; s/(PARTITION BY KEY \([^,)]*).*/\1) $placement/")
 		run_sql "USE tpcc; DROP TABLE $table; $definition"
 	done
 fi
