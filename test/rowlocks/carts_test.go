@@ -73,6 +73,11 @@ func TestCartsOfHotItemsSellOutExactly(t *testing.T) {
 			}
 		})
 	}
+	for range 5 { // A snapshot of all rows has to interrupt the batches.
+		var total float64
+		assert.NoError(t, db.QueryRow("SELECT SUM(quantity + sold) FROM stock").Scan(&total))
+		assert.EqualValues(t, itemCount*initialQuantity, total)
+	}
 	clients.Wait()
 	for id := range itemCount {
 		require.Equal(t, soldCounts[id].Load(), readSoldCount(id))

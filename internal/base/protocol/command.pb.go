@@ -759,9 +759,12 @@ type TransactionStep struct {
 	PreparedSpans []*KeySpan `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
 	// For FORGET: the ids of further transactions. The partition must own all of prepared_spans,
 	// which then hold their primary keys. Requires cluster version 2.
-	MoreIds       [][]byte `protobuf:"bytes,4,rep,name=more_ids,json=moreIds,proto3" json:"more_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoreIds [][]byte `protobuf:"bytes,4,rep,name=more_ids,json=moreIds,proto3" json:"more_ids,omitempty"`
+	// For PREPARE: locks the ranges without reading them, also over prepared writes, which a steady supply
+	// would otherwise never let it do. The digests are zero. Requires cluster version 2.
+	OnlyLocksRanges bool `protobuf:"varint,5,opt,name=only_locks_ranges,json=onlyLocksRanges,proto3" json:"only_locks_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionStep) Reset() {
@@ -820,6 +823,13 @@ func (x *TransactionStep) GetMoreIds() [][]byte {
 		return x.MoreIds
 	}
 	return nil
+}
+
+func (x *TransactionStep) GetOnlyLocksRanges() bool {
+	if x != nil {
+		return x.OnlyLocksRanges
+	}
+	return false
 }
 
 // IndexStep processes one page of an index backfill or a purge, from the
@@ -2353,12 +2363,13 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xeb\x02\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\x97\x03\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
 	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12\x19\n" +
-	"\bmore_ids\x18\x04 \x03(\fR\amoreIds\"\x8c\x01\n" +
+	"\bmore_ids\x18\x04 \x03(\fR\amoreIds\x12*\n" +
+	"\x11only_locks_ranges\x18\x05 \x01(\bR\x0fonlyLocksRanges\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +

@@ -234,6 +234,7 @@ func (m *TransactionStep) CloneVT() *TransactionStep {
 	r := new(TransactionStep)
 	r.Action = m.Action
 	r.Transaction = m.Transaction.CloneVT()
+	r.OnlyLocksRanges = m.OnlyLocksRanges
 	if rhs := m.PreparedSpans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -1036,6 +1037,9 @@ func (this *TransactionStep) EqualVT(that *TransactionStep) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.OnlyLocksRanges != that.OnlyLocksRanges {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2366,6 +2370,16 @@ func (m *TransactionStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyLocksRanges {
+		i--
+		if m.OnlyLocksRanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.MoreIds) > 0 {
 		for iNdEx := len(m.MoreIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -4060,6 +4074,9 @@ func (m *TransactionStep) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OnlyLocksRanges {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5994,6 +6011,26 @@ func (m *TransactionStep) UnmarshalVT(dAtA []byte) error {
 			m.MoreIds = append(m.MoreIds, make([]byte, postIndex-iNdEx))
 			copy(m.MoreIds[len(m.MoreIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyLocksRanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyLocksRanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10746,6 +10783,26 @@ func (m *TransactionStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MoreIds = append(m.MoreIds, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyLocksRanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyLocksRanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

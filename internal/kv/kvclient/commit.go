@@ -68,12 +68,13 @@ func (r *refusedPart) Error() string { return r.response.Failure.Message }
 
 // commitAttempt is one try at a commit, under one transaction id.
 type commitAttempt struct {
-	client  *Client
-	buffers *commitBuffers // For the primary's request and response. Only run needs it.
-	locks   *lockSet       // May be nil.
-	schemas schemaSet
-	work    workload
-	result  Result
+	client          *Client
+	buffers         *commitBuffers // For the primary's request and response. Only run needs it.
+	locks           *lockSet       // May be nil.
+	schemas         schemaSet
+	work            workload
+	result          Result
+	onlyLocksRanges bool // See protocol.TransactionStep.
 
 	blockedKey        []byte                   // The first key of the part that a lock blocked in the previous attempt, or nil.
 	transaction       *protocol.TransactionRef // Nil until a part is prepared.
@@ -203,7 +204,9 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 // prepareParts prepares parts in parallel, dividing those that span partitions.
 func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result error) {
 	client, schemas, locks, shared := a.client, a.schemas, a.locks, *op
-	step := &protocol.TransactionStep{Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction}
+	step := &protocol.TransactionStep{
+		Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction, OnlyLocksRanges: a.onlyLocksRanges,
+	}
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	_ = runUntilError(len(parts), func(index int) error {
 		own := shared

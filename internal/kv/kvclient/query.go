@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -197,6 +198,7 @@ func (a *commitAttempt) acquireReadLocks(op *operation) error {
 	if err != nil {
 		return err
 	}
+	a.onlyLocksRanges = a.client.GetClusterVersion() >= clusterversion.V2
 	for a.begin(entry); ; {
 		err := a.prepareParts(op, []*workload{&a.work})
 		refused, isRefused := errors.AsType[*refusedPart](err)

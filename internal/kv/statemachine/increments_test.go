@@ -196,3 +196,19 @@ func TestPreparedIncrementsShareOnlyEqualConstants(t *testing.T) {
 	require.EqualValues(t, 2, f.decodeAmount(rows))
 	require.Contains(t, string(rows), "early")
 }
+
+func TestRangeLockOfQueryEndsBatch(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	f.write(newRequest(newInsert(f.orders, 1, 1, 0)))
+	update, scan := f.newCommutingUpdate(boundedIncrement{1, 0, 100}), f.newSellerScan(1, protocol.ScanOrder_ORDER_STORAGE, 0)
+	f.prepare(1, update)
+	step := newStep(protocol.TransactionStep_PREPARE, 2, update.Key)
+	step.OnlyLocksRanges = true
+	require.Nil(t, f.write(&protocol.WriteRequest{
+		RangeChecks: []*protocol.RangeCheck{{Selection: scan.Scan.Selection}}, Command: &protocol.WriteRequest_Step{Step: step},
+	}).Failure)
+	require.Equal(t, protocol.FailureCode_LOCKED, f.sendStep(protocol.TransactionStep_PREPARE, 3, newRequest(update)))
+	require.Equal(t, protocol.FailureCode_LOCKED, f.read(scan).Failure.GetCode())
+	f.sendStep(protocol.TransactionStep_RESOLVE_COMMITTED, 1, &protocol.WriteRequest{})
+	require.EqualValues(t, 1, f.decodeAmount(f.read(scan).Rows))
+}

@@ -40,6 +40,13 @@ func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol
 	}
 	keyBudget := maxValidatedKeys
 	for _, check := range request.RangeChecks {
+		if a.current.isPreparing && request.GetStep().OnlyLocksRanges {
+			if _, err := a.current.state.getSchemaForSelection(check.Selection); err != nil {
+				return err
+			}
+			response.RangeDigests = append(response.RangeDigests, &protocol.Digest{})
+			continue
+		}
 		page, err := a.computeRangeDigest(check.Selection, keyBudget)
 		if err != nil {
 			return err
