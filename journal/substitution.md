@@ -26,3 +26,9 @@ random runs made 882 substitutions and passed.
 
 The price: one of two voters that has a learner needs the controllers after a reboot. The controller group has no third party, so it
 does not substitute.
+
+## A substitute that removed itself
+
+The promise check found two faults. Manual moves and merges named no learners, so they deleted the demoted store, and nothing could substitute.
+And one of them ran during a substitution: the leader and the learner committed the learner's removal, the learner deleted its log, and one old
+disk then left the partition waiting for a generation that no log had. A substitution now neither starts with such an entry in the log nor admits one.

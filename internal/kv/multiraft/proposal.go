@@ -37,7 +37,7 @@ func (g *Group) Propose(proposal *Proposal) bool {
 	n := g.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !g.status.Load().Leading || (g.substitution.learnerID != 0 && proposal.Control.GetMembership() == nil) {
+	if !g.status.Load().Leading || !g.substitution.admitsProposal(proposal) {
 		return false
 	}
 	if len(g.pending) == 0 {

@@ -52,10 +52,27 @@ func (g *Group) hasLiveQuorum() bool {
 	return g.substitution.learnerID != 0 || hasQuorum(g.members, (*member).isLive)
 }
 
+// findReplaceableVoter is findAbsentVoter, except for a learner that the log removes. It would commit
+// that entry and then delete its copy, which leaves only one.
+func (g *Group) findReplaceableVoter(learnerID uint64) *member {
+	if slices.ContainsFunc(g.pendingPartitions, func(pending *protocol.Descriptor) bool {
+		return pending.FindReplica(learnerID) == nil
+	}) {
+		return nil
+	}
+	return findAbsentVoter(g.members, g.replicaID, learnerID)
+}
+
+// admitsProposal refuses, during a substitution, all but the membership changes that keep the learner.
+func (s *substitution) admitsProposal(proposal *Proposal) bool {
+	membership := proposal.Control.GetMembership()
+	return s.learnerID == 0 || membership != nil && membership.FindReplica(s.learnerID) != nil
+}
+
 // setSubstitute starts or keeps the substitution by learnerID if its conditions hold, and otherwise ends it.
 func (g *Group) setSubstitute(learnerID uint64) {
 	g.substitution.learnerID, g.substitution.absentID = 0, 0
-	if absent := findAbsentVoter(g.members, g.replicaID, learnerID); absent != nil {
+	if absent := g.findReplaceableVoter(learnerID); absent != nil {
 		g.substitution.learnerID, g.substitution.absentID = learnerID, absent.ReplicaId
 	}
 	g.markDirty()
@@ -70,7 +87,7 @@ func (g *Group) tickSubstitution(now time.Time) bool {
 		return false
 	}
 	index := slices.IndexFunc(g.members, func(m *member) bool {
-		return findAbsentVoter(g.members, g.replicaID, m.ReplicaId) != nil
+		return g.findReplaceableVoter(m.ReplicaId) != nil
 	})
 	if index >= 0 && now.Sub(g.substitution.lastRequest) >= probeInterval {
 		g.substitution.lastRequest = now

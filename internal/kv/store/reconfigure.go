@@ -72,7 +72,10 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 			}
 		} else {
 			step := reconfigureStep{replica: r, target: target, partition: partition}
-			step.commitIndex, step.members = r.group.PollProgress(target.Urgent)
+			if status.SubstituteID != 0 { // No other step can restore the quorum.
+				step.target = newSettledTarget(partition, status.SubstituteID)
+			}
+			step.commitIndex, step.members = r.group.PollProgress(step.target.Urgent)
 			progress = step.listProgress()
 			// The copy of a hot piece follows the transfer to its interim leader, and must not wait for a dead one.
 			isTransferBlocked = target.Urgent && isAtTarget(partition, target) &&
@@ -81,7 +84,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 				})
 			step.holdIfCongested()
 			next, isDone := step.choose()
-			if isDone {
+			if isDone && step.target == target {
 				r.endHold()
 				r.catchUp = nil
 				return true, nil, nil

@@ -58,10 +58,16 @@ func (s *Store) resumeOperations() (isMerging bool) {
 // finishMembershipChange ends a joint configuration whose requester has gone away, and promotes
 // a learner that substitutes for an absent voter.
 func (r *replica) finishMembershipChange(ctx context.Context) {
-	next := r.getPartition().CloneVT()
+	partition := r.getPartition()
+	r.reconfigure(ctx, partition.Generation, newSettledTarget(partition, r.group.GetStatus().SubstituteID))
+}
+
+// newSettledTarget returns the end of partition's joint configuration, in which substituteID votes too.
+func newSettledTarget(partition *protocol.Descriptor, substituteID uint64) *protocol.Reconfigure {
+	next := partition.CloneVT()
 	leaveJoint(next)
-	if substitute := next.FindReplica(r.group.GetStatus().SubstituteID); substitute != nil {
+	if substitute := next.FindReplica(substituteID); substitute != nil {
 		substitute.Role = protocol.ReplicaRole_ROLE_VOTER
 	}
-	r.reconfigure(ctx, next.Generation, &protocol.Reconfigure{Replicas: next.Replicas, Urgent: true})
+	return &protocol.Reconfigure{Replicas: next.Replicas, Urgent: true}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,27 @@ func TestManualChangesKeepTheDemotedStore(t *testing.T) {
 		defer s.getStore(2).cutPower()()
 		restore()
 		requireWithin("a write after the return", restartTimeout, s.writeWatchedRow)
+	})
+}
+
+// A substitute that committed its own removal would delete its log, and leave that entry on one disk.
+func TestSubstituteNeverCommitsItsRemoval(t *testing.T) {
+	runWithControllers(t, 4, shortenDeadTimeout, func(s *scenario) {
+		s.getStore(3).kill()
+		leader := s.waitForVoters(2)
+		time.Sleep(time.Second)
+		leaderID := uint64(slices.Index(s.stores, leader) + 1)
+		s.getStore(3 - leaderID).kill()
+		// At first the leader still appends the removal to its log. Later it does so only with a substitute.
+		time.Sleep(chooseOne(0, 2*time.Second))
+		stop := runInBackground(func() { _ = s.tryAdminister(s.parentID, s.newReconfiguration(leaderID, 3-leaderID)) })
+		defer stop()
+		time.Sleep(time.Second)
+		s.getStore(3).start()
+		time.Sleep(3 * time.Second)
+		if route, _ := leader.getLocalRoute(s.parentID); route.Partition.FindReplicaOnStore(3) == nil {
+			failf("%s has applied %v without the other voter", leader.name, route.Partition)
+		}
 	})
 }
 
