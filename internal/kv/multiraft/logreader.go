@@ -22,10 +22,13 @@ import (
 // Each consumer, which is the local applier or one peer, has a pageQueue. Its groups take
 // turns, and its window bounds the pages that it has not finished. So a backlog of any size
 // and in any number of groups costs bounded memory, and delays a current entry by at most
-// one window. See journal/catch-up.md.
+// one window. A peer's backlog that delays no request has a second queue, which is paced.
+// See journal/catch-up.md.
 const (
 	logReaderCount = 4
 	maxPageBytes   = maxApplyBytes
+	// pacedPageBytes of scattered entries take well under a millisecond of CPU time to read.
+	pacedPageBytes = 32 << 10
 	// sendWindowBytes allows 130 MB/s to a peer that takes 30 ms to acknowledge.
 	sendWindowBytes  = maxInflightBytes
 	applyWindowBytes = 4 * maxPageBytes
@@ -38,12 +41,15 @@ type logReader struct {
 	wakeup  chan struct{}
 	applier pageQueue
 	queues  []*pageQueue // Those that have groups or pages, next turn first.
+	// grownBytes were appended to the log since the last takePage.
+	grownBytes int
 }
 
 type pageQueue struct {
-	peer   *peer // Nil for the applier.
-	groups []*Group
-	pages  []*page // Being read or consumed.
+	peer      *peer // Nil for the applier.
+	groups    []*Group
+	pages     []*page    // Being read or consumed.
+	dutyCycle *dutyCycle // Nil if the queue is not paced.
 }
 
 // page is the entries [low, high) of a group.
@@ -70,9 +76,20 @@ func (g *Group) queuePages() {
 	g.storage.hasMissed, g.storage.hasApplierMissed = false, false
 	for _, m := range g.members {
 		if m.peer != nil {
-			reader.addGroup(&m.peer.pages, g)
+			reader.addGroup(g.choosePageQueue(m), g)
 		}
 	}
+}
+
+// choosePageQueue returns the paced queue if the group commits without follower, and is not moving to it.
+func (g *Group) choosePageQueue(follower *member) *pageQueue {
+	isCommitting := g.hardState.Commit+1 >= g.storage.getCacheStart() &&
+		hasQuorum(g.members, func(m *member) bool { return m != follower && m.isLive() })
+	isMoveTarget := follower.hasStartedPull && !follower.IsOldVoter()
+	if isCommitting && !isMoveTarget && g.raw.BasicStatus().LeadTransferee != follower.ReplicaId {
+		return &follower.peer.pacedPages
+	}
+	return &follower.peer.pages
 }
 
 func (r *logReader) addGroup(queue *pageQueue, g *Group) {
@@ -80,6 +97,7 @@ func (r *logReader) addGroup(queue *pageQueue, g *Group) {
 		return
 	}
 	if len(queue.groups) == 0 && !slices.Contains(r.queues, queue) {
+		r.distributeCredit() // The queue gets none for the time before it had a backlog.
 		r.queues = append(r.queues, queue)
 	}
 	g.storage.queues, queue.groups = append(g.storage.queues, queue), append(queue.groups, g)
@@ -88,10 +106,12 @@ func (r *logReader) addGroup(queue *pageQueue, g *Group) {
 
 // wakeIfWaiting must be called when the consumer of queue may have finished a page.
 func (r *logReader) wakeIfWaiting(queue *pageQueue) {
-	if len(queue.groups) > 0 {
+	if len(queue.groups) > 0 && !queue.isPaused() {
 		wait.Notify(r.wakeup)
 	}
 }
+
+func (q *pageQueue) isPaused() bool { return q.dutyCycle != nil && !q.dutyCycle.canRead(time.Now()) }
 
 // findFollower returns the replica of a leading group on the queue's peer, or nil.
 func (q *pageQueue) findFollower(g *Group) (follower *member, progress tracker.Progress) {
@@ -134,6 +154,9 @@ func (p *page) isFinished() bool {
 
 // takePage returns the next page to read, or nil if there is none or the window is full.
 func (q *pageQueue) takePage() *page {
+	if q.isPaused() {
+		return nil
+	}
 	freeBytes := sendWindowBytes
 	if q.peer == nil {
 		freeBytes = applyWindowBytes
@@ -154,6 +177,9 @@ func (q *pageQueue) takePage() *page {
 		p := &page{queue: q, group: g, low: low, high: g.storage.getCacheStart(), byteCount: maxPageBytes}
 		if q.peer == nil {
 			p.high = min(p.high, g.hardState.Commit+1)
+		} else if q.dutyCycle != nil {
+			p.byteCount = pacedPageBytes
+			q.dutyCycle.startRead(time.Now())
 		}
 		q.pages = append(q.pages, p)
 		return p
@@ -161,7 +187,17 @@ func (q *pageQueue) takePage() *page {
 	return nil
 }
 
+func (r *logReader) distributeCredit() {
+	for _, queue := range r.queues {
+		if queue.dutyCycle != nil {
+			queue.dutyCycle.recordLogGrowth(r.grownBytes)
+		}
+	}
+	r.grownBytes = 0
+}
+
 func (r *logReader) takePage() *page {
+	r.distributeCredit()
 	for range len(r.queues) {
 		queue := r.queues[0]
 		p := queue.takePage()
@@ -184,7 +220,7 @@ func (n *Node) runLogReader() {
 		case <-n.logReader.wakeup:
 		}
 		for p := n.exchangePage(nil, nil, nil); p != nil; {
-			entries, err := n.config.Log.ReadEntries(p.group.id, p.low, p.high, maxPageBytes)
+			entries, err := n.config.Log.ReadEntries(p.group.id, p.low, p.high, uint64(p.byteCount))
 			p = n.exchangePage(p, entries, err)
 		}
 	}
@@ -206,6 +242,11 @@ func (n *Node) exchangePage(p *page, entries []*raftpb.Entry, err error) *page {
 		p.readTime, p.byteCount = time.Now(), 0
 		for _, entry := range entries {
 			p.byteCount += len(entry.Data)
+		}
+		if cycle := p.queue.dutyCycle; cycle != nil {
+			if pause := cycle.finishRead(p.readTime, p.byteCount); pause > 0 {
+				time.AfterFunc(pause, func() { wait.Notify(n.logReader.wakeup) })
+			}
 		}
 		if p.group.removed || !p.offerEntries(entries) {
 			p.queue.pages = slices.DeleteFunc(p.queue.pages, func(other *page) bool { return other == p })
@@ -229,9 +270,9 @@ func (p *page) offerEntries(entries []*raftpb.Entry) (isTaken bool) {
 	if p.queue.peer == nil {
 		return g.storage.isPageUsed
 	}
-	_, progress := p.queue.findFollower(g)
+	follower, progress := p.queue.findFollower(g)
 	if progress.Next > p.low {
-		g.node.logReader.addGroup(p.queue, g) // The next page need not wait for the acknowledgement.
+		g.node.logReader.addGroup(g.choosePageQueue(follower), g) // The next page need not wait for the acknowledgement.
 	}
 	return progress.Next > p.low
 }

@@ -46,7 +46,8 @@ type peer struct {
 	lineage peerLineage
 	dirty   bool
 	output  protocol.RaftBatch
-	pages   pageQueue
+	// pacedPages serves the replicas that no commit or move waits for.
+	pages, pacedPages pageQueue
 
 	performance peerPerformance
 	confirms    confirmQueue // Guarded by readConfirmer.mu.
@@ -58,7 +59,7 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 	if p == nil {
 		now := time.Now()
 		p = &peer{storeID: storeID, address: address, live: true, lastHeard: now, lastHealthy: now, lastRequired: now}
-		p.pages.peer, n.peers[storeID] = p, p
+		p.pages, p.pacedPages, n.peers[storeID] = pageQueue{peer: p}, pageQueue{peer: p, dutyCycle: &dutyCycle{}}, p
 	}
 	return p
 }
@@ -183,6 +184,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	p.lastHeard = now
 	n.measureBatch(p, batch, now)
 	n.logReader.wakeIfWaiting(&p.pages)
+	n.logReader.wakeIfWaiting(&p.pacedPages)
 	if batch.HeartbeatsRequired {
 		p.lastRequired = now
 	}

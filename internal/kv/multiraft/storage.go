@@ -90,6 +90,7 @@ func (s *storage) append(entries []*raftpb.Entry) {
 			s.lastTerm, s.lastTermIndex = entry.GetTerm(), entry.GetIndex()
 		}
 		s.addCacheBytes(len(entry.Data))
+		s.group.node.logReader.grownBytes += len(entry.Data)
 	}
 	s.cache = append(s.cache, entries...)
 	s.lastIndex = entries[len(entries)-1].GetIndex()
