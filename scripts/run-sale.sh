@@ -56,7 +56,7 @@ move_partitions() {
 run_backup() {
 	wait_for_load
 	sleep "$BACKUP_SECOND"
-	taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" backup --dir "$data" "$directory/backup" >"$directory/backup.log" 2>&1 || true
+	taskset -c "${GENERATOR_CPUS:-8-15}" nice -n 19 "$hotsplit" backup --dir "$data" "$directory/backup" >"$directory/backup.log" 2>&1 || true
 	rm -rf "$directory/backup"
 }
 

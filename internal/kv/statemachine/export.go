@@ -14,6 +14,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
+const maxExportPageBytes = 1 << 20
+
 // DescribeTransactions returns what a backup needs to decide the prepared transactions, or nil.
 func (s *State) DescribeTransactions() *protocol.PartitionTransactions {
 	if len(s.prepared)+len(s.records) == 0 {
@@ -48,8 +50,10 @@ func (s *State) PlanExport(partition *protocol.Descriptor) ExportPlan {
 }
 
 // ReadPage returns the next rows of the requested tables, as they are once the
-// committed transactions are resolved.
-func (p ExportPlan) ReadPage(snapshot pebble.Reader, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
+// committed transactions are resolved. It calls onKey for each key that it visits.
+func (p ExportPlan) ReadPage(
+	snapshot pebble.Reader, request *protocol.ExportRequest, onKey func(),
+) (*protocol.ExportResponse, error) {
 	if !p.partition.ContainsKey(request.Start) || p.partition.Layout == nil ||
 		bytes.Compare(request.Start, request.End) >= 0 || bytes.Compare(request.End, p.partition.End) > 0 {
 		return nil, newInvalidRequest("span [%x, %x) is not inside partition %d", request.Start, request.End, p.partition.PartitionId)
@@ -71,12 +75,16 @@ func (p ExportPlan) ReadPage(snapshot pebble.Reader, request *protocol.ExportReq
 			row.Key = iterator.Key()
 			row.Value, err = getValue(iterator)
 		}
-		if byteCount >= 4*maxPageBytes {
+		if byteCount >= maxExportPageBytes {
 			response.ResumeKey = bytes.Clone(row.Key)
 			break
 		}
+		onKey()
 		byteCount += len(row.Key) + len(row.Value)
 		if id, _ := rowcodec.GetIndexID(p.partition.Layout, row.Key); row.Value != nil && slices.Contains(request.TableIds, id) {
+			if len(response.Rows) > maxExportPageBytes/32 { // Growing in steps would allocate five pages.
+				response.Rows = slices.Grow(response.Rows, max(0, maxExportPageBytes*9/8-len(response.Rows)))
+			}
 			response.Rows = protocol.AppendPackedRow(response.Rows, row)
 		}
 		if valid && bytes.Equal(row.Key, iterator.Key()) {

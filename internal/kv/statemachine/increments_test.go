@@ -108,7 +108,7 @@ func (m *incrementModel) requireExportedAmount(f *fixture, random *rand.Rand) {
 			expected, request.CommittedIds = expected+m.prepared[id[0]].delta, append(request.CommittedIds, id)
 		}
 	}
-	response, err := f.state.PlanExport(f.partition).ReadPage(f.db, request)
+	response, err := f.state.PlanExport(f.partition).ReadPage(f.db, request, func() {})
 	require.NoError(f, err)
 	require.Equal(f, expected, f.decodeAmount(response.Rows))
 }

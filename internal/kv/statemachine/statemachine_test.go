@@ -106,7 +106,7 @@ func TestExportIncludesOnlyCommittedPreparedWrites(t *testing.T) {
 	expected[string(inserted.Key)] = 1
 	actual := map[string]int{}
 	for string(request.Start) != string(request.End) {
-		response, err := f.state.PlanExport(f.partition).ReadPage(f.db, request)
+		response, err := f.state.PlanExport(f.partition).ReadPage(f.db, request, func() {})
 		require.NoError(t, err)
 		pairs, err := DecodeRawPairs(&protocol.ReadResponse{Rows: response.Rows})
 		require.NoError(t, err)

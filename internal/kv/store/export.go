@@ -25,6 +25,7 @@ type exports struct {
 	replicas *replicaSet
 	node     *multiraft.Node
 	pause    writePause
+	pacer    exportPacer
 
 	mu   sync.Mutex
 	pins map[uint64]*pin // By backup id. Guarded by mu.
@@ -91,14 +92,16 @@ func (e *exports) closePins(isSelected func(backupID uint64, p *pin) bool) {
 	}
 }
 
-func (e *exports) serveExport(_ context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
+func (e *exports) serveExport(ctx context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
 	if request.IsFinished {
 		e.closePins(func(id uint64, _ *pin) bool { return id == request.BackupId })
 	}
 	if found := e.acquirePin(request.BackupId); found != nil {
 		defer found.release()
 		if plan, isPinned := found.plans[request.PartitionId]; isPinned {
-			return plan.ReadPage(found.snapshot, request)
+			defer e.pacer.startPage()(ctx)
+			burst := e.engine.newBurst()
+			return plan.ReadPage(found.snapshot, request, burst.countKey)
 		}
 	}
 	if request.PartitionId != 0 {

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestExportsArePacedOnlyWhileRequestsArrive(t *testing.T) {
+	const pageCount, pageDuration = 10, time.Millisecond
+	for _, test := range []struct {
+		cpuCount, readerCount int
+		requestsPerPage       uint64
+		expected              time.Duration
+	}{
+		{cpuCount: 1, readerCount: 8, expected: 10 * time.Millisecond},
+		{cpuCount: 1, readerCount: 1, requestsPerPage: 1, expected: 80 * time.Millisecond},
+		{cpuCount: 4, readerCount: 8, requestsPerPage: 1, expected: 160 * time.Millisecond},
+		{cpuCount: 16, readerCount: 1, requestsPerPage: 1, expected: 10 * time.Millisecond},
+		{cpuCount: 1, readerCount: 1000, requestsPerPage: 1, expected: pageCount * (maxExportDelay + pageDuration)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer, start := exportPacer{requestCount: new(atomic.Uint64), cpuCount: test.cpuCount}, time.Now()
+			var readers sync.WaitGroup
+			for range test.readerCount {
+				readers.Go(func() {
+					for range pageCount {
+						endPage := pacer.startPage()
+						time.Sleep(pageDuration)
+						pacer.requestCount.Add(test.requestsPerPage)
+						endPage(t.Context())
+					}
+				})
+			}
+			readers.Wait()
+			require.Equal(t, test.expected, time.Since(start), "%+v", test)
+		})
+	}
+}
