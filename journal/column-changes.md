@@ -16,3 +16,12 @@ An index key has a marker byte only for a nullable column. A column that becomes
 indexed column would need its indexes rebuilt, and is refused.
 
 Each stored decimal has its own scale, so a larger scale would need a conversion in every read. It is refused.
+
+## What the frameworks' migrations needed
+
+| Statement | From | Change |
+|---|---|---|
+| `CHECK (c >= 0)` on an unsigned column | Django's admin application | Accepted, because the type enforces it |
+| `ADD COLUMN ... UNIQUE` | Django | Two steps |
+| An indexed column becomes nullable | Both, for an optional reference | New columns outside the primary key always have the marker byte. Rebuilding instead would need two encodings of one column at once |
+| `DROP COLUMN` of a longer index | Rails, to revert a polymorphic reference | The index is built without the column, then swapped in |
