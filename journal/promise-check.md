@@ -251,3 +251,78 @@ None of the runs at 12de930 takes a disk back to the cluster's first moments, wh
 
 By reading, c304517 leaves a liveness gap, which was not reproduced. A group remembers one sender that its descriptor does not name. If a second
 replaces the leader there before that leader is declared dead, the follower may still ignore pre-votes.
+
+## The changes since `f897b38`
+
+A model that wrote no product code checked these with a launcher, a proxy, clients and a checker that share no code with the project, and were not kept.
+
+### Method
+
+About 110 clients record each operation. Every row carries the id of its writer, and every write records the version that it replaces, so the
+final scan gives each row's chain of versions and the outcome of each 1180. The checker joins the chains, the reads, the rows that a query did
+not return, and real time in one graph, which must have no cycle. Splits, merges, moves, backups and the rebuild of a global index repeat throughout.
+
+| Promise | Clients and check |
+|---|---|
+| Acknowledged writes are saved; refused ones are not applied; none twice or in part | All writes against the chains |
+| Single reads are linearizable, also in one round trip | Point reads, with routers' packets delayed so that they ask a follower themselves; a paused leader resumes beside one router |
+| Each row is in one partition | Scans; inserts of existing keys; `hotsplit check` |
+| Transactions are strictly serializable, whatever locks are lost | Plain, shared, exclusive and pipelined reads before writes; bookings after an empty range; read-only transactions |
+| Stock is exact | Decrements until sold out, and transfers by two increments, against their ledgers; no false "sold out" |
+| A query or list shows one instant | Lists of 1 to 120 rows by key, index and filter, and later pages, while the newest rows change singly and in pairs |
+| A global index agrees with its table, and is unique | 24 rows compete for 40 values; reads by index are in the graph |
+| A backup is one instant | Three backups of each run are restored, and enter the graph as reads |
+| An old or empty disk catches up first | The same checks, with disks from seconds ago, from the start, from a sole voter and from `f897b38`, with and without the marker, also while the only other current replica is cut off |
+| Two stores of three serve | A query of all partitions after a restart in an outage, and after a substitution |
+| One failure delays a request by at most 2 s | The longest read, write and list during each fault, judged only on quiet CPUs |
+
+Not covered: power loss, clock jumps, damaged or full disks, leases, TLS, the latency gates, and whether related rows share a partition. The data was on tmpfs,
+so runs marked "prefetch" used a build in which the disk always counts as active.
+
+| Planted bug | Reported as |
+|---|---|
+| The router accepts any term report | 1 stale read |
+| The marker accepts an older log | 732 lost writes, and more |
+| A sole voter asks no witness | Updates that miss their rows; wrong stock |
+| The commit does not validate locked rows | 1 lost write |
+| A backfill does not validate its rows | 7 stale reads; the index differs |
+| A list ignores changed rows | **Nothing in two runs.** All pieces answered within a millisecond, too little for a two-phase commit. With 1% of the routers' packets delayed by up to 50 ms: 9 cycles. Later runs have such delays |
+
+### Violations
+
+| Violation at `3689c94` | Cause |
+|---|---|
+| **One old disk left a partition without a leader for good**, with all nodes up, and through a restart of all | Under a substitution, the leader and the learner committed the removal of that learner, which deleted its log. The leader's disk was then rolled back, and the witness demanded a generation that no log had |
+| A demoted store returned as another failed, and 10 of 40 partitions stayed unavailable | A manual merge or move during the outage dropped the learner |
+| Lists delay writers | By design, after 250 ms of changing rows. On quiet CPUs without faults, with 1 ms each way: 4 holds in 3,015 lists at about 470 writes/s, and 118 in 3,023 at about 3,500. The longest write took 0.20 s |
+
+Reading found no further gap in restart markers, term reports, list rounds, the caches and prefetch, batched increments, global indexes, relayed copies or backup pins.
+It found two exceptions to serializability that only `sql.md` or the code stated, after error 1062 and under `SKIP LOCKED`.
+
+### Runs
+
+Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 110 on 32.
+
+| Commit | Setup | Faults | Operations | Outcome |
+|---|---|---|---|---|
+| `3689c94` | 5 stores, 25 kinds of fault | 30 | 147,458 | Passed |
+| | 3 stores; substitutions, a last survivor | 7 | Not checked | **The first two violations** |
+| | Replication factor raised from 1; disks from before | 7 | 39,560 | Passed |
+| | Upgrade from `f897b38` with faults between its steps | 5 and the upgrade | 61,511 | No wrong answer. One write and three lists failed during graceful restarts, on starved CPUs |
+| | 8 stores on 4 CPUs; 7 steps of 700 clients on a new seller, with 28 held moves and a fault at the first hold | 7 | 184,576 | No wrong answer. Lists failed, and took up to 3.8 s, in steps in which writes took 0.94 s |
+| `4fb0133` | 3 stores; substitutions, a last survivor | 6 | 53,180 | Passed |
+| | Only lists and their writers; prefetch | 17 | 38,505 | Passed |
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| `TestRandomFaultsDuringSubstitutions` ends with the operator's `forget` | Within the documented limit: only after a lost disk and 30 s. With `store forget` removed, 30 of 30 seeds still pass, so it hides nothing there. The test missed both violations above |
+| `TestMoveEndsAlthoughTheLeaderReceivesReportsLate` reports a saturated CPU and has a limit of 15 s | Stricter. The CPU keeps the leader from handing over. With the fix reverted the moves take 85 s, and it fails |
+| `TestSlowLearnerThrottlesWritesUntilItCatchesUp` has larger memtables | As strict; it fails without the throttle |
+| The simulated operator acts only after a reboot; two tests of `forget` cut the power instead of killing | Stricter; as strict |
+| The race run skips four bulk tests, and has ten times the timeout in `kvclient` | No loss: `f897b38` had no race run, and the default run is unchanged |
+| Three SQL cases name `LOCAL` or expect `GLOBAL` | As strict; they keep testing error 1503 |
+| `TestDamageToASealedTailIsReported`; the chaos proxy's socket lookup; `TestLocalFaults` runs every listed fault | Stricter; as strict; stricter |
+
+Each of the first four bugs of [safety-scripts.md](safety-scripts.md), planted alone, still fails the tests named there.
