@@ -8,7 +8,7 @@
 # SERVER                       binary of the cluster (default: bin/hotsplit)
 # DATA_DIRECTORY               directory of the cluster, which is then kept (default: a temporary one)
 # SQL_PORT                     start of 200 free ports (default: 9000)
-# SETTINGS                     flags of "hotsplit settings" that apply from the start of the load
+# SIZE_SPLIT_SECONDS           how long, from the start of the load, partitions are limited to 32 MiB
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
 # EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
@@ -36,9 +36,15 @@ wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.05;
 
 enable_splits() {
 	wait_for_load
-	local flags
-	read -r -a flags <<<"--auto-split ${SETTINGS:-}"
-	"$hotsplit" settings --dir "$data" "${flags[@]}" >/dev/null
+	"$hotsplit" settings --dir "$data" --auto-split >/dev/null
+}
+
+force_size_splits() {
+	wait_for_load
+	sleep 1 # Changes of the settings must not overlap.
+	"$hotsplit" settings --dir "$data" --max-partition-size 32MiB >/dev/null
+	sleep "$SIZE_SPLIT_SECONDS"
+	"$hotsplit" settings --dir "$data" --max-partition-size 1GiB >/dev/null
 }
 
 move_partitions() {
@@ -133,6 +139,7 @@ if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
 	enable_splits &
 fi
 [ -z "${STEP_SECOND:-}" ] || sample_balance &
+[ -z "${SIZE_SPLIT_SECONDS:-}" ] || force_size_splits &
 [ -z "${BACKUP_SECOND:-}" ] || run_backup &
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
