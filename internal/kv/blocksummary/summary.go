@@ -23,6 +23,7 @@ package blocksummary
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -64,15 +65,15 @@ func locateBit(hash uint64, probeIndex, byteCount int) (byteIndex int, mask byte
 	return int(bit / 8), 1 << (bit % 8)
 }
 
-// mayContainKey returns false only if the block of summary does not have key or, if isPrefix
-// is set, any key that starts with it.
-func mayContainKey(summary, key []byte, isPrefix bool) bool {
+// mayContainKey returns false only if the block of summary does not have key, nor a larger key
+// with the same first sharedLength bytes.
+func mayContainKey(summary, key []byte, sharedLength int) bool {
 	if len(summary) <= summaryHeaderBytes {
 		return true
 	}
 	format, body := keyFormat{int(summary[0]), int(summary[1])}, summary[summaryHeaderBytes:]
 	switch {
-	case isPrefix && len(key) < format.vectorLength+rowcodec.IndexIDLength:
+	case sharedLength < format.vectorLength+rowcodec.IndexIDLength:
 		return true
 	case summary[0] == vectorFilterMarker:
 		return mayContainVector(body, format.hashVector(key))
@@ -128,19 +129,21 @@ func (property) Name() string { return propertyName }
 // SyntheticSuffixIntersects implements pebble.BlockPropertyFilter.
 func (property) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }
 
-// Filter is a pebble.BlockPropertyFilter that skips the blocks which have neither Key nor a key that
-// starts with Prefix.
+// Filter is a pebble.BlockPropertyFilter that skips the blocks which have neither Key nor a key from
+// Start on with the same first SharedLength bytes as Start.
 //
 // An iterator with a Filter is right only about those keys. It needs an upper bound just after them, or it
 // would read the next block that is not skipped. The fields may change together with that bound: a seek then
 // starts afresh, and no table or index block was skipped, since their summaries are empty.
 type Filter struct {
 	property
-	Key    []byte
-	Prefix []byte // Nil matches no key.
+	Key          []byte
+	Start        []byte // Nil matches no key.
+	SharedLength int
 }
 
 // Intersects implements pebble.BlockPropertyFilter.
 func (f *Filter) Intersects(summary []byte) (bool, error) {
-	return mayContainKey(summary, f.Key, false) || f.Prefix != nil && mayContainKey(summary, f.Prefix, true), nil
+	return mayContainKey(summary, f.Key, math.MaxInt) ||
+		f.Start != nil && mayContainKey(summary, f.Start, f.SharedLength), nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,7 +36,7 @@ func TestEncodingIsStable(t *testing.T) {
 		"GGGGanother!ATT":           {false, true},
 		"GGGGanother!ATTTTord":      {false, false},
 	} {
-		require.Equal(t, expected, [2]bool{mayContainKey(summary, []byte(key), false), mayContainKey(summary, []byte(key), true)}, key)
+		require.Equal(t, expected, [2]bool{mayContainKey(summary, []byte(key), math.MaxInt), mayContainKey(summary, []byte(key), len(key))}, key)
 	}
 
 	var keys [][]byte
@@ -44,8 +45,8 @@ func TestEncodingIsStable(t *testing.T) {
 	}
 	summary = summarizeKeys(t, 2, keys...)
 	require.Equal(t, "ff0d223b2c824401a8a301210e07d05d7d7304", hex.EncodeToString(summary))
-	require.True(t, mayContainKey(summary, []byte("GGGGseller07ATTTTorder"), true))
-	require.False(t, mayContainKey(summary, []byte("GGGGseller07BTTTTorder"), true))
+	require.True(t, mayContainKey(summary, []byte("GGGGseller07ATTTTorder"), 17))
+	require.False(t, mayContainKey(summary, []byte("GGGGseller07BTTTTorder"), 17))
 }
 
 func FuzzSummaryExcludesNoKeyOfItsBlock(f *testing.F) {
@@ -54,11 +55,12 @@ func FuzzSummaryExcludesNoKeyOfItsBlock(f *testing.F) {
 		keys := bytes.Split(data, []byte{','})
 		summary := summarizeKeys(t, 1+int(columnCount%hashvector.MaxColumnCount), keys...)
 		for _, key := range keys {
-			require.True(t, mayContainKey(summary, key, false), "key %x", key)
+			require.True(t, mayContainKey(summary, key, math.MaxInt), "key %x", key)
 			for length := range len(key) + 1 {
-				require.True(t, mayContainKey(summary, key[:length], true), "prefix %x", key[:length])
+				require.True(t, mayContainKey(summary, key[:length], length), "prefix %x", key[:length])
+				require.True(t, mayContainKey(summary, key[:length], length/2), "start %x", key[:length])
 			}
-			mayContainKey(data, key, false) // A malformed summary must not panic.
+			mayContainKey(data, key, math.MaxInt) // A malformed summary must not panic.
 		}
 	})
 }

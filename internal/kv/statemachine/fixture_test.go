@@ -79,7 +79,7 @@ func (f *fixture) read(request *protocol.ReadRequest) *protocol.ReadResponse {
 	if response != nil {
 		return response
 	}
-	iterator, err := NewSeeker(f.db).NewIterator(request)
+	iterator, err := NewSeeker(f.db).NewIterator(&plan)
 	if err == nil {
 		defer iterator.Close()
 		response, err = plan.Execute(iterator)

@@ -39,13 +39,39 @@ func getCeilingPrefix(layout *protocol.KeyLayout, key []byte) []byte {
 }
 
 // isAboveCeiling reports whether a cached ceiling proves that no key starts with key.
-func (c *cachedRows) isAboveCeiling(key []byte) (isAbove bool) {
+func (c *cachedRows) isAboveCeiling(key []byte) bool {
+	_, isAbove := c.checkCeiling(key)
+	return isAbove
+}
+
+// checkCeiling is like isAboveCeiling, and also returns the miss of a ceiling that is not cached.
+func (c *cachedRows) checkCeiling(key []byte) (miss CacheMiss, isAbove bool) {
 	if prefix := getCeilingPrefix(c.layout, key); prefix != nil && c.cache != nil {
-		c.cache.get(c.epoch.Load()|ceilingEpochBit, prefix, func(ceiling []byte) {
+		miss, _ = c.cache.get(c.epoch.Load()|ceilingEpochBit, prefix, func(ceiling []byte) {
 			isAbove = bytes.Compare(key[len(prefix):], ceiling) > 0
 		})
 	}
-	return isAbove
+	return miss, isAbove
+}
+
+// getProbeScope returns the prefix of the keys that probePrefix may visit.
+func (p *ReadPlan) getProbeScope() []byte {
+	if p.ceilingMiss.key != nil {
+		return p.ceilingMiss.key
+	}
+	return p.request.ProbedPrefix
+}
+
+// probePrefix reports whether no key starts with ProbedPrefix. If the same seek shows that no larger key
+// follows either, ProbedPrefix becomes a ceiling, and the rows that are inserted under it need no seeks.
+func (p *ReadPlan) probePrefix(iterator *pebble.Iterator) (isEmpty bool, err error) {
+	prefix, scope := p.request.ProbedPrefix, p.getProbeScope()
+	iterator.SetBounds(prefix, hashvector.GetPrefixEnd(scope))
+	state := iterator.SeekGEWithLimit(prefix, hashvector.GetPrefixEnd(prefix))
+	if err = iterator.Error(); err == nil && state == pebble.IterExhausted && p.ceilingMiss.key != nil {
+		p.ceilingMiss.insert(prefix[len(scope):])
+	}
+	return state != pebble.IterValid || !bytes.HasPrefix(iterator.Key(), prefix), err
 }
 
 func (c *cachedRows) raiseCeiling(key []byte) uncommittedWrite {

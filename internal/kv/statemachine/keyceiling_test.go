@@ -61,6 +61,21 @@ func TestProbedPrefixIsAnsweredFromMemoryOnlyAboveTheCeiling(t *testing.T) {
 	require.Nil(t, response)
 }
 
+func TestProbeFindsCeilingOnlyAboveAllKeys(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		f, rows, _ := newCeilingFixture(t)
+		if f.write(newRequest(rows[1])); isFlushed {
+			require.NoError(t, f.db.Flush())
+		}
+		for index, row := range rows[:3] {
+			request := newPointRead(rows[0].Key)
+			request.ProbedPrefix = row.Key
+			require.Equal(t, index != 1, f.read(request).IsPrefixEmpty)
+			require.Equal(t, index == 2, f.state.rows.isAboveCeiling(rows[3].Key))
+		}
+	}
+}
+
 func TestOnlyFrequentAbsencesLoadACeiling(t *testing.T) {
 	cache := NewRowCache(1 << 20)
 	const frequent, other = 1 << 32, 2 << 32 // They share a counter.

@@ -23,15 +23,16 @@ type ReadPlan struct {
 	// OnScannedKey, if the caller sets it, is called for each key that a scan visits.
 	OnScannedKey func()
 
-	partition *protocol.Descriptor
-	request   *protocol.ReadRequest
-	schema    *rowcodec.Schema       // Nil for raw keys.
-	selection *protocol.Selection    // The part of a scan that the partition owns.
-	ordered   *orderedScan           // Nil unless the request is an ordered scan.
-	list      *listPlan              // Nil unless the request is a ListStep.
-	cursor    *protocol.ChangeCursor // Nil unless the request tracks changes.
-	changes   *changePlan            // Nil unless the request is a ChangeCheck.
-	cacheMiss CacheMiss              // Receives the row of a point read of one key.
+	partition   *protocol.Descriptor
+	request     *protocol.ReadRequest
+	schema      *rowcodec.Schema       // Nil for raw keys.
+	selection   *protocol.Selection    // The part of a scan that the partition owns.
+	ordered     *orderedScan           // Nil unless the request is an ordered scan.
+	list        *listPlan              // Nil unless the request is a ListStep.
+	cursor      *protocol.ChangeCursor // Nil unless the request tracks changes.
+	changes     *changePlan            // Nil unless the request is a ChangeCheck.
+	cacheMiss   CacheMiss              // Receives the row of a point read of one key.
+	ceilingMiss CacheMiss              // Receives the ceiling that probePrefix finds.
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
@@ -96,11 +97,14 @@ func (s *State) planPointRead(plan *ReadPlan) (response *protocol.ReadResponse) 
 		response, isAbsent = &protocol.ReadResponse{ChangeCursor: plan.cursor}, value == nil
 		appendRow(response, value)
 	})
-	if isAbsent && prefix != nil {
-		if response.IsPrefixEmpty = s.rows.isAboveCeiling(prefix); !response.IsPrefixEmpty {
-			return nil
-		}
+	if prefix == nil || response != nil && !isAbsent {
+		return response
 	}
+	var isEmpty bool
+	if plan.ceilingMiss, isEmpty = s.rows.checkCeiling(prefix); response == nil || !isEmpty {
+		return nil
+	}
+	response.IsPrefixEmpty = true
 	return response
 }
 
@@ -163,8 +167,7 @@ func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadRes
 		return &protocol.ReadResponse{IsUnchanged: !isChanged}, err
 	case scan == nil:
 		if response, err = p.readKeys(iterator); err == nil && p.request.ProbedPrefix != nil {
-			iterator.SetBounds(p.request.ProbedPrefix, hashvector.GetPrefixEnd(p.request.ProbedPrefix))
-			response.IsPrefixEmpty, err = !iterator.First(), iterator.Error()
+			response.IsPrefixEmpty, err = p.probePrefix(iterator)
 		}
 	case p.list != nil:
 		response, err = p.list.readStorage(iterator, p.OnScannedKey)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -133,9 +134,15 @@ func TestCacheAndPrefetchChangeNoResult(t *testing.T) {
 				finishRead = nil
 			case draw < 60 && finishRead == nil && reference.partition.ContainsKey(row.Key):
 				// The read executes, and tries to fill the cache, after later writes.
-				expected := reference.read(newPointRead(row.Key))
-				plan, response := accelerated.state.PlanRead(accelerated.partition, newPointRead(row.Key))
-				iterator, err := accelerated.db.NewIter(nil)
+				request := newPointRead(row.Key)
+				if draw%2 == 0 {
+					scope := getCeilingPrefix(reference.partition.Layout, row.Key)
+					other := newInsert(reference.orders, 0, int64(draw%40), 0)
+					request.ProbedPrefix = slices.Concat(scope, other.Key[len(scope):])
+				}
+				expected := reference.read(request)
+				plan, response := accelerated.state.PlanRead(accelerated.partition, request)
+				iterator, err := NewSeeker(accelerated.db).NewIterator(&plan)
 				require.NoError(t, err)
 				finishRead = func() {
 					if response == nil {

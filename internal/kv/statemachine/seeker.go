@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
 )
 
@@ -23,12 +22,15 @@ type Seeker struct {
 // NewSeeker returns a Seeker for db, which must use the default comparer.
 func NewSeeker(db *pebble.DB) *Seeker { return &Seeker{db: db} }
 
-// NewIterator returns the iterator with which a ReadPlan executes request.
-func (s *Seeker) NewIterator(request *protocol.ReadRequest) (*pebble.Iterator, error) {
+// NewIterator returns the iterator with which plan executes.
+func (s *Seeker) NewIterator(plan *ReadPlan) (*pebble.Iterator, error) {
+	request := plan.request
 	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 {
 		return s.db.NewIter(nil)
 	}
-	return s.newFilteredIterator(&blocksummary.Filter{Key: request.Key, Prefix: request.ProbedPrefix})
+	return s.newFilteredIterator(&blocksummary.Filter{
+		Key: request.Key, Start: request.ProbedPrefix, SharedLength: len(plan.getProbeScope()),
+	})
 }
 
 // newFilteredIterator returns an iterator that is bounded for a seek of filter.Key.

@@ -190,7 +190,7 @@ func (q *read) planAndUnlock() (plan statemachine.ReadPlan, iterator *pebble.Ite
 	if r.committingIndex != 0 && r.machine.MayReadLastRun(&q.request) {
 		return plan, nil, nil, errReplicaBusy
 	}
-	iterator, err = r.store.seeker.NewIterator(&q.request)
+	iterator, err = r.store.seeker.NewIterator(&plan)
 	return plan, iterator, nil, err
 }
 
