@@ -13,7 +13,8 @@ went to the disk on the goroutine of a connection. A run was bounded by the size
 2. **A pool of apply workers.** A partition has at most one worker. It loads what is still missing before it takes any lock.
 3. **One rule sizes the pools** for apply, prefetch and point reads: one worker, one more for each 300 µs of backlog up to the CPUs, and one more for each
    disk read in progress. `preadv2` with `RWF_NOWAIT` tells a disk read from a copy out of the page cache.
-4. **Control entries exclude all other applying,** as they did with one goroutine, so no split, merge or snapshot logic had to change.
+4. **Control entries exclude each other, and only the writes of the replicas that they touch.** At first they excluded all applying, as with one goroutine. A split then
+   waited for a run that read the disk for a unique index, and every later run waited behind the split (`TestSlowEvaluationDelaysNoOtherPartition`).
 5. **A run commits after 2 MiB of rows,** and keeps only the last version of each. One entry can update hundreds of large rows, so the applied state can
    also count the writes of the next entry. The replica stays locked until the entry ends, and only a restart sees that state.
 
@@ -54,6 +55,6 @@ could no longer be pipelined without speculative state. The disk is at a fifth o
 
 ## What is left
 
-- A control entry or a snapshot waits for the runs that are evaluating, and new runs wait behind it. Most disk reads precede evaluation, but not those for a
-  unique index, a range validation or a backfill. A slow one of these then delays all writes of the store.
+- A backup's pin needs all replicas of a store between two entries, so it waits for the slowest run. Writes are paused then anyway.
+- Splits, merges and membership changes of one store run one at a time, and a partition's writes wait for its own.
 - One partition is applied by one worker. A hot one uses more cores only through its prefetch, or after a split.
