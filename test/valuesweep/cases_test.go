@@ -127,6 +127,7 @@ func (s *sweep) sweepNestedExpressions(t *testing.T) {
 	contexts := []string{
 		"CONCAT(@)", "(@) + 1", "(@) / 7", "(@) = {a}", "(@) < {a}", "IFNULL(@, {a})", "NOT (@)", "JSON_ARRAY(@)",
 		"CAST((@) AS SIGNED)", "CAST((@) AS DECIMAL(30,8))", "DATE(@)", "MAX(@)", "SUM(@)", "UPPER(@) = LOWER('A')",
+		"CAST((@) AS UNSIGNED)", "ROUND(@, 1)", "(@) BETWEEN {a} AND {a}", "(@) IN ({a}, {a})", "IF(id, @, 0)",
 	}
 	for _, template := range readTemplates(t, "testdata/templates.txt") {
 		if inexactFunctionPattern.MatchString(template) {

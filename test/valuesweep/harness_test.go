@@ -3,7 +3,7 @@
 //
 // A case passes if hotsplit gives MySQL's result, or fails where MySQL fails. It
 // may also refuse a case that is not ordinary, and testdata/excluded.txt lists
-// the faults of MySQL that it need not copy.
+// the cases in which MySQL contradicts itself.
 // Each case runs with and without the plan cache.
 package valuesweep
 
@@ -55,7 +55,7 @@ func TestValuesMatchMySQL(t *testing.T) {
 	s := &sweep{referenceDSN: address + "/sweep", hotsplitDSN: hotsplit.FormatDSN(0, "sweep"), samples: readSamples(t)}
 	s.generalSamples = slices.DeleteFunc(slices.Clone(s.samples), func(s sample) bool { return !s.isGeneral() })
 	s.tables = groupByType(s.generalSamples)
-	s.excludedPattern = regexp.MustCompile(strings.Join(readLines(t, "testdata/excluded.txt"), "|"))
+	s.excludedPattern = compileExclusions(t)
 	reference := testmysql.Open(t, address+"/")
 	testmysql.LoadTimeZone(t, reference, "America/New_York")
 	testmysql.LoadTimeZone(t, reference, "UTC")
@@ -64,6 +64,7 @@ func TestValuesMatchMySQL(t *testing.T) {
 	for _, dsn := range []string{s.referenceDSN, s.hotsplitDSN} {
 		testmysql.Execute(t, testmysql.Open(t, dsn), listSetupStatements(s.samples, s.tables)...)
 	}
+	t.Run("exclusions", s.checkEvidence)
 	t.Run("expressions", s.sweepExpressions)
 	t.Run("nested", s.sweepNestedExpressions)
 	t.Run("queries", s.sweepQueries)
@@ -82,16 +83,22 @@ type worker struct {
 	reference, cached, engine *sql.Conn
 }
 
+func (s *sweep) newWorker(t *testing.T) *worker {
+	w := &worker{
+		sweep: s, t: t,
+		reference: connect(t, s.referenceDSN), cached: connect(t, s.hotsplitDSN), engine: connect(t, s.hotsplitDSN),
+	}
+	w.execute(w.reference, "SET default_collation_for_utf8mb4 = utf8mb4_general_ci")
+	w.execute(w.engine, "SET hotsplit_plan_cache = OFF")
+	return w
+}
+
 // runCases calls checkCase count times in a parallel subtest.
 func (s *sweep) runCases(t *testing.T, name string, count int, checkCase func(*worker)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		w := &worker{
-			sweep: s, t: t, Rand: rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(name))))),
-			reference: connect(t, s.referenceDSN), cached: connect(t, s.hotsplitDSN), engine: connect(t, s.hotsplitDSN),
-		}
-		w.execute(w.reference, "SET default_collation_for_utf8mb4 = utf8mb4_general_ci")
-		w.execute(w.engine, "SET hotsplit_plan_cache = OFF")
+		w := s.newWorker(t)
+		w.Rand = rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
 		for _, w.timeZone = range timeZones {
 			for _, connection := range []*sql.Conn{w.reference, w.cached, w.engine} {
 				w.execute(connection, "SET time_zone = '"+w.timeZone+"'")
@@ -155,6 +162,13 @@ func (o outcome) String() string {
 		return fmt.Sprintf("error %d %.70q", o.err.Number, o.err.Message)
 	}
 	return fmt.Sprintf("%.200q", strings.Join(o.values, "|"))
+}
+
+func (o outcome) equals(other outcome) bool {
+	if o.err != nil || other.err != nil {
+		return o.err != nil && other.err != nil
+	}
+	return slices.Equal(o.values, other.values)
 }
 
 func (w *worker) run(connection *sql.Conn, current statement, verification string) outcome {
@@ -226,15 +240,20 @@ func (w *worker) check(c testCase) {
 	w.checkedCount.Add(1)
 	c.addEquivalents(w.respellISODateTimes)
 	expected := w.run(w.reference, c.statement, c.verification)
-	for _, connection := range []*sql.Conn{w.engine, w.cached} {
-		actual := w.run(connection, c.statement, c.verification)
+	outcomes := []outcome{w.run(w.engine, c.statement, c.verification), w.run(w.cached, c.statement, c.verification)}
+	// The engine can also refuse while it prepares, when it takes all parameters for NULL.
+	if (outcomes[0].err == nil) != (outcomes[1].err == nil) && len(c.parameters) == 0 {
+		w.failedCount.Add(1)
+		w.t.Errorf("%s %#v gives %s, but with a cached plan %s", c.text, c.parameters, outcomes[0], outcomes[1])
+	}
+	for index, actual := range outcomes {
 		switch {
 		case c.matches(actual, expected):
 		case slices.ContainsFunc(c.equivalents, func(equivalent statement) bool {
 			return c.matches(actual, w.run(w.reference, equivalent, c.verification))
 		}):
 		case actual.err != nil && slices.Contains(refusalCodes, actual.err.Number) && !c.isOrdinary:
-			if connection == w.engine {
+			if index == 0 {
 				w.refusedCount.Add(1)
 			}
 		case w.excludedPattern.MatchString(c.getLiteralText()):
@@ -244,7 +263,7 @@ func (w *worker) check(c testCase) {
 		default:
 			w.failedCount.Add(1)
 			w.t.Errorf("%s %#v (zone %s, cached %t) gives %s, expected %s",
-				c.text, c.parameters, w.timeZone, connection == w.cached, actual, expected)
+				c.text, c.parameters, w.timeZone, index > 0, actual, expected)
 			return
 		}
 	}

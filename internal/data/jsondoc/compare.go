@@ -16,7 +16,7 @@ type decimal struct {
 
 func parseDecimal(spelling string) decimal {
 	result := decimal{sign: 1}
-	if spelling[0] == '-' {
+	if strings.HasPrefix(spelling, "-") {
 		result.sign, spelling = -1, spelling[1:]
 	}
 	if index := strings.IndexAny(spelling, "eE"); index >= 0 {

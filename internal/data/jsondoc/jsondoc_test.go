@@ -11,12 +11,16 @@ func FuzzDocument(f *testing.F) {
 	for _, path := range []string{"$.a[3].b", "$**[0]", `$."k k"`, "$.a[last-1 to last]", "$[0].a[0][0]"} {
 		f.Add(`{"a": [1.50, {"b": "\u00e9"}, null], "k k": true, "a2": -1e3}`, path)
 	}
+	f.Add("[1.50\t, 7\t\t\t, \"10:20:30.000000\"\t\t\t\t\t, \"\"\t\t\t\t\t]", "$[2]")
 	f.Fuzz(func(t *testing.T, text, pathText string) {
 		document, err := Parse(text, nil)
 		if err != nil {
 			return
 		}
-		again, err := Parse(document.FormatIndented(), nil)
+		if indented, err := Decode(document.FormatIndented()); err != nil || indented.String() != document.String() {
+			t.Fatalf("%q changes to %s when indented: %v", text, &indented, err)
+		}
+		again, err := Decode(document.Encode())
 		if err != nil || Compare(document, again) != 0 ||
 			!bytes.Equal(document.AppendHashKey(nil), again.AppendHashKey(nil)) ||
 			!document.Contains(&again, func() bool { return false }) {

@@ -133,6 +133,9 @@ func (s *Session) getUserVariable(name string) rowcodec.Value {
 }
 
 func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
+	if value.IsJSON() {
+		value = rowcodec.NewString(value.String()) // A variable holds a document as text.
+	}
 	name = normalizeVariableName(name)
 	byteCount := len(value.Text())
 	for otherName, other := range s.userVariables {

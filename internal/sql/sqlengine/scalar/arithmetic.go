@@ -51,7 +51,7 @@ var arithmeticOperations = map[string]struct {
 }{
 	ast.PlusStr: {expression.Add, rowcodec.Add}, ast.MinusStr: {expression.Subtract, rowcodec.Subtract},
 	ast.MultStr: {expression.Multiply, rowcodec.Multiply}, ast.DivStr: {0, divideUnrounded},
-	ast.IntDivStr: {0, rowcodec.IntegerDivide}, ast.ModStr: {0, rowcodec.Modulo},
+	ast.IntDivStr: {0, rowcodec.IntegerDivide}, ast.ModStr: {0, computeRemainder},
 }
 
 func getArithmeticType(operatorText string, left, right Type) Type {
@@ -116,13 +116,13 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 	switch {
 	case resultType.Kind == rowcodec.KindDouble && resultType.Scale > 0:
 		return result
-	case operatorText == ast.DivStr || hasExtraDigits ||
+	case operatorText == ast.DivStr || operatorText == ast.ModStr || hasExtraDigits ||
 		resultType.Scale == rowcodec.MaxDecimalScale:
 		return newRoundedIf(resultType.Kind == rowcodec.KindDecimal, result)
 	case resultType.Kind == rowcodec.KindDecimal:
 		// An operand from IF can have fewer digits than its type.
 		rounded := newUnaryFunction(resultType, result, resultType.Cast)
-		rounded.Operands, result = operands, rounded
+		rounded.Operands, rounded.uncast, result = operands, result, rounded
 	}
 	return result.withOperator(operation.operator)
 }
@@ -176,6 +176,15 @@ func divideUnrounded(left, right Value) (Value, error) {
 		)
 	}
 	return quotient, nil
+}
+
+// computeRemainder, like divideUnrounded, drops the fractional digits of a dividend that is zero.
+func computeRemainder(left, right Value) (Value, error) {
+	remainder, err := rowcodec.Modulo(left, right)
+	if remainder.Kind() == rowcodec.KindDecimal && !left.IsTrue() {
+		remainder = remainder.Rescale(0)
+	}
+	return remainder, err
 }
 
 func getPowerOfTen(exponent int) *big.Int {

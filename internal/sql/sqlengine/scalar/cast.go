@@ -19,11 +19,11 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 	length, scale := parseLength(node.Type.Length, -1), parseLength(node.Type.Scale, 0)
 	switch strings.ToLower(node.Type.Type) {
 	case "signed":
-		return newUnaryFunction(integerType, c.toBits(operand), func(value Value) (Value, error) {
+		return newUnaryFunction(integerType, c.toBits(dropBranchValue(operand)), func(value Value) (Value, error) {
 			return rowcodec.NewInt(value.Int()), nil
 		})
 	case "unsigned":
-		return c.newUnsignedCast(operand)
+		return c.newUnsignedCast(dropBranchValue(operand))
 	case "double", "real":
 		return c.newFloatingCast(operand, doubleType)
 	case "float":
@@ -67,6 +67,14 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 		return c.newJSONCast(operand)
 	}
 	return c.failUnsupported(node)
+}
+
+// dropBranchValue makes a cast to an integer parse the text of a string, whatever value that was made from.
+func dropBranchValue(operand *Expression) *Expression {
+	if operand.uncast == nil || operand.uncast == operand.integer || !operand.Kind.IsString() {
+		return operand
+	}
+	return newUnaryFunction(operand.Type, operand, operand.Cast)
 }
 
 // newUnsignedCast differs from toBits in that a decimal can exceed math.MaxInt64.
@@ -119,6 +127,10 @@ func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Exp
 	return newUnaryFunction(resultType, c.toDecimal(operand), func(value Value) (Value, error) {
 		if decimal, err := resultType.Cast(value); err == nil && decimal.CountDigits() <= precision {
 			return decimal, nil
+		}
+		if operand.Kind.IsString() && value.CountDigits() >= rowcodec.MaxDecimalPrecision {
+			// MySQL clips the number or takes it for 0, depending on its exponent.
+			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range in a string")
 		}
 		return newLargestDecimal(value, precision, scale),
 			c.warn(sqlerror.OutOfRange, "Out of range value for DECIMAL(%d,%d): '%.70s'", precision, scale, value)

@@ -39,7 +39,7 @@ func getStringType(types ...Type) (result Type, ok bool) {
 			collation, coercibility, ok = other.Collation, other.coercibility, other.coercibility != coercibilityConflict
 		case other.coercibility == coercibility && other.Collation != collation:
 			order := cmp.Compare(getCollationRank(other.Collation), getCollationRank(collation))
-			if ok = (ok || order > 0) && order != 0 && coercibility < coercibilityConflict; order > 0 {
+			if ok = ok && order != 0 && coercibility < coercibilityConflict; order > 0 {
 				collation = other.Collation
 			}
 		}

@@ -112,17 +112,16 @@ func convertJSONToRank(value Value) (Value, error) {
 }
 
 // convertJSONForBigint is convertJSONToRank for a BIGINT column, for which MySQL reads
-// a constant that is not a number as an integer.
+// a constant that is not a number as an integer, unless rounding and truncating it differ.
 func (e *Environment) convertJSONForBigint(value Value) (Value, error) {
 	if getJSONNode(value).Kind == jsondoc.Number {
 		return convertJSONToRank(value)
 	}
-	content, err := e.unwrapJSON(value)
-	if err == nil {
-		_, err = e.readNumber(content)
+	integer, err := e.readInteger(value)
+	if content := value.GetJSONScalar(); err != nil || math.Round(content.ToDouble()) == integer.ToDouble() {
+		return integer, err
 	}
-	number, _ := content.ToDecimal()
-	return number.Rescale(0), err
+	return convertJSONToRank(value)
 }
 
 var errTemporalJSONComparison = syntax.NewUnsupportedError(
@@ -180,9 +179,7 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 	}
 	converted, status := read(value, c.Location)
 	_, isPlain := column.getColumn().ConvertComparand(value)
-	_, rangeErr := column.getColumn().ConvertInput(converted, c.Location, 1)
 	switch {
-	case status == temporal.Valid && rangeErr != nil:
 	case value.Kind().HasDate() || column.Kind == rowcodec.KindDate && status == temporal.Valid:
 		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
 	case status == temporal.Valid && (isPlain || column.Kind == rowcodec.KindDateTime || value.Kind().IsInteger()):

@@ -25,15 +25,24 @@ func newTypeSet(operands []*Expression) (set typeSet) {
 
 func (s typeSet) hasTemporal() bool { return s.hasDate || s.hasTime }
 
-// errMixedList refuses the lists in which the type that MySQL compares in depends on the values and on the plan.
-var errMixedList = syntax.NewUnsupportedError(
-	"this mix of numbers with dates or times in IN, CASE or BETWEEN; CAST the operands to one type")
+// refuseMixedList fails for a list that MySQL compares in a type that depends on its plan,
+// unless all candidates are constants that are valid for the column operands[0].
+func (c Compiler) refuseMixedList(operands []*Expression) {
+	subject := operands[0]
+	if !subject.isColumn() || !subject.isTemporal() || slices.ContainsFunc(operands[1:], func(candidate *Expression) bool {
+		_, isValid := subject.getColumn().ConvertComparand(c.getConstantValue(candidate))
+		return !candidate.isKnown() || !isValid
+	}) {
+		c.Fail(syntax.NewUnsupportedError(
+			"this mix of numbers with dates or times in IN, CASE or BETWEEN; CAST the operands to one type"))
+	}
+}
 
 // checkListTypes fails unless operands[0] can be compared with all other operands of IN or CASE.
 func (c Compiler) checkListTypes(operands []*Expression) {
 	subject, candidates := operands[0], newTypeSet(operands[1:])
 	if candidates.hasNumber && (candidates.hasTemporal() || candidates.hasString && subject.isTemporal()) {
-		c.Fail(errMixedList)
+		c.refuseMixedList(operands)
 	}
 	if !subject.Kind.IsNumber() {
 		c.checkCollations(operands)
@@ -76,6 +85,19 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 	}
 }
 
+// convertRowOperands applies convertListOperands to each pair of two rows of several values.
+func (c Compiler) convertRowOperands(left, right []*Expression) (convertedLeft, convertedRight []*Expression) {
+	if len(left) == 1 {
+		return left, right
+	}
+	for index := range left {
+		pair := []*Expression{left[index], right[index]}
+		c.convertListOperands(pair)
+		convertedLeft, convertedRight = append(convertedLeft, pair[0]), append(convertedRight, pair[1])
+	}
+	return convertedLeft, convertedRight
+}
+
 // convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
 func (c Compiler) convertRangeOperands(operands []*Expression) {
 	for index, operand := range operands {
@@ -92,7 +114,7 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	case types.hasJSON && (keepsColumn || types.hasDate):
 		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
 	case types.hasNumber && (types.hasTemporal() && types.hasString || types.hasDate && types.hasTime):
-		c.Fail(errMixedList)
+		c.refuseMixedList(operands)
 	case !types.hasNumber:
 		c.checkCollations(operands)
 	}

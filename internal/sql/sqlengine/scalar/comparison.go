@@ -138,14 +138,6 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 		return c.failColumnCount(len(left))
 	case len(left) == 1:
 		return c.NewComparison(operator, left[0], right[0])
-	}
-	left, right = slices.Clone(left), slices.Clone(right)
-	for index := range left {
-		pair := []*Expression{left[index], right[index]}
-		c.convertListOperands(pair)
-		left[index], right[index] = pair[0], pair[1]
-	}
-	switch {
 	case operator == expression.NotEqual:
 		return newNot(c.newRowComparison(expression.Equal, left, right))
 	case operator == expression.Equal || operator == expression.NullSafeEqual:
@@ -159,6 +151,7 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 	if satisfies(operator, 1) {
 		strictOperator = expression.Greater
 	}
+	left, right = c.convertRowOperands(left, right)
 	return newWithSharedOperands(slices.Concat(left, right), func(operands []*Expression) *Expression {
 		left, right := operands[:len(left)], operands[len(left):]
 		last := len(left) - 1
@@ -172,6 +165,11 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
+	if lower := arguments[1]; arguments[0].IsJSON && lower.isKnown() && arguments[2].isKnown() &&
+		c.getConstantValue(lower) == c.getConstantValue(arguments[2]) {
+		// Only for equal bounds does MySQL compare by the rules of JSON.
+		return c.NewComparison(expression.Equal, arguments[0], lower)
+	}
 	c.convertRangeOperands(arguments)
 	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
 		return newLogical(expression.And,
@@ -203,7 +201,8 @@ func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
 	result := newWithSharedOperands(left, func(operands []*Expression) *Expression {
 		equalities := make([]*Expression, len(candidates))
 		for index, candidate := range candidates {
-			equalities[index] = c.newRowComparison(expression.Equal, operands, candidate)
+			subject, candidate := c.convertRowOperands(operands, candidate)
+			equalities[index] = c.newRowComparison(expression.Equal, subject, candidate)
 		}
 		return newLogical(expression.Or, equalities...)
 	})

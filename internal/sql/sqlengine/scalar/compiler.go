@@ -170,9 +170,6 @@ func (c Compiler) failColumnCount(expectedCount int) *Expression {
 
 // newLiteral returns a constant that has the session's collation if it is a string.
 func (c Compiler) newLiteral(value Value) *Expression {
-	if value.IsJSON() {
-		value = rowcodec.NewString(value.Text()) // A variable holds a document as text.
-	}
 	literal := NewConstant(value)
 	if value.Kind() == rowcodec.KindString {
 		literal.Collation = c.Collation

@@ -49,6 +49,8 @@ func (c Compiler) newChoice(
 			}
 		} else if resultType.Kind.HasDate() {
 			converted[index] = c.toDateTime(branch)
+		} else if resultType.isFloating() {
+			converted[index] = unrounded[index]
 		}
 	}
 	operands := slices.Concat(conditions, converted)
@@ -176,10 +178,7 @@ func newCoalesce(c Compiler, arguments []*Expression) *Expression {
 		}
 		return value, err
 	})
-	switch {
-	case result.Kind == rowcodec.KindDateTime:
-		result.uncast.Type = doubleType // Only arithmetic sees the operand's own type.
-	case result.Kind != rowcodec.KindDecimal:
+	if result.Kind != rowcodec.KindDecimal {
 		result.uncast = nil
 	}
 	return result.withOperator(expression.Coalesce)
@@ -216,8 +215,10 @@ func newExtreme(direction int) callBuilder {
 		case slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.IsJSON }):
 			return c.Fail(syntax.NewUnsupportedError("JSON in LEAST or GREATEST; CAST it to a number or a string"))
 		case resultType.Kind.IsString() && len(dates) > 0:
-			text := c.newTextBranch(newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...))))
-			text.integer = newRefusal(text, "LEAST or GREATEST of a date and a string as an integer")
+			date := newExtreme(direction)(c, c.requireDates(arguments, MergeTypes(dates...)))
+			text := c.toText(date)
+			text.uncast = newRefusal(date, "LEAST or GREATEST of a date and a string as a number")
+			text.integer = text.uncast
 			return text
 		case resultType.Kind.IsString():
 			for index, argument := range arguments {

@@ -56,7 +56,7 @@ func (c Compiler) convertIntervalCount(
 	case intervalUnits["microsecond"]:
 		return c.toInteger(count), unit, temporal.MaxScale
 	case intervalUnits["second"]:
-		if scale = temporal.MaxScale; count.getNumericType().Kind.IsExact() {
+		if scale = temporal.MaxScale; count.getNumericType().Kind.IsExact() || count.Kind == rowcodec.KindNull {
 			scale = min(count.Scale, scale)
 		}
 		return newUnaryFunction(integerType, c.toDecimal(count), func(seconds Value) (Value, error) {

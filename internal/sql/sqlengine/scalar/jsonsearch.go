@@ -63,7 +63,9 @@ func newJSONContainsPath(_ Compiler, arguments []*Expression) *Expression {
 func newJSONSearch(c Compiler, arguments []*Expression) *Expression {
 	defaults := []*Expression{NewNull(), NewConstant(rowcodec.NewString("$"))}
 	arguments = slices.Concat(arguments, defaults[min(len(arguments)-3, len(defaults)):])
-	cache, matcher := pathCache{}, characterMatcher{c.Environment, c.getResultType(arguments[0], arguments[2]).Collation}
+	// The strings of a document have the claim of a literal, even if it is a column.
+	content := &Expression{Type: newStringType(arguments[0].Collation, coercibilityLiteral)}
+	cache, matcher := pathCache{}, characterMatcher{c.Environment, c.getResultType(content, arguments[2]).Collation}
 	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		isAll, ok, err := parseQuantifier(values[0])
 		if !ok || values[1].IsNull() {

@@ -87,7 +87,7 @@ func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 
 func newFromUnixTime(c Compiler, arguments []*Expression) *Expression {
 	resultType := fullDateTimeType
-	if arguments[0].Kind.IsExact() {
+	if arguments[0].Kind.IsExact() || arguments[0].Kind == rowcodec.KindNull {
 		resultType.Scale = min(arguments[0].Scale, temporal.MaxScale)
 	}
 	result := newUnaryFunction(resultType, c.toDecimal(arguments[0]), func(seconds Value) (Value, error) {

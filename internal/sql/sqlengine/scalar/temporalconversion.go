@@ -64,6 +64,8 @@ func (c Compiler) inferScale(operand *Expression, read func(Value, *time.Locatio
 		if value := c.getConstantValue(operand); !value.IsNull() {
 			if converted, status := read(value, c.Location); status.HasValue() {
 				return converted.Scale()
+			} else if status == temporal.Incomplete {
+				return 0
 			}
 		}
 	}

@@ -286,7 +286,6 @@ func newElement(c Compiler, arguments []*Expression) *Expression {
 	elements := slices.Clone(arguments)
 	resultType := c.unifyStrings(arguments[1:])
 	result := newUnaryFunction(resultType, newFunction(resultType, arguments, selectElement), resultType.Cast)
-	result.uncast = newFunction(doubleType, elements, selectElement)
-	result.integer = result.uncast
+	result.uncast = newFunction(resultType, elements, selectElement)
 	return result
 }

@@ -109,7 +109,7 @@ func MergeTypes(types ...Type) Type {
 			continue
 		}
 		isJSON = isJSON && other.IsJSON
-		isFloat, isFloating = isFloat && other.mergesToFloat(), isFloating || other.isFloating()
+		isFloat, isFloating = isFloat && other.mergesToFloat(isFloating), isFloating || other.isFloating()
 		if result.Kind == rowcodec.KindNull || other.location == nil {
 			result.location = other.location
 		}
@@ -141,8 +141,6 @@ func (e *Environment) MergeColumnTypes(left, right Type) Type {
 		case result.Kind.IsString() && side.Kind == rowcodec.KindFloat,
 			result.Kind == rowcodec.KindBytes && side.Collation != nil && side.Collation.CharacterSet == "latin1":
 			e.Fail(syntax.NewUnsupportedError("FLOAT with a string, or latin1 with binary, in one result column"))
-		case result.Kind == rowcodec.KindFloat && side.Kind.IsInteger() && left.Kind != rowcodec.KindFloat:
-			result = doubleType
 		}
 	}
 	return result
@@ -163,9 +161,11 @@ func mergeKinds(merged, other rowcodec.Kind) rowcodec.Kind {
 	return rowcodec.KindString
 }
 
-// mergesToFloat reports whether MySQL merges t and FLOAT to FLOAT. It does so for every integer but an INT column.
-func (t Type) mergesToFloat() bool {
-	return t.Kind == rowcodec.KindFloat || t.Kind.IsInteger() && !t.hasColumnKind(protocol.TypeKind_TYPE_INT)
+// mergesToFloat reports whether MySQL merges t and FLOAT to FLOAT. For a 64-bit integer, it does only if followsFloat.
+func (t Type) mergesToFloat(followsFloat bool) bool {
+	isWide := t.Schema == nil || t.hasColumnKind(protocol.TypeKind_TYPE_BIGINT)
+	return t.Kind == rowcodec.KindFloat ||
+		t.Kind.IsInteger() && !t.hasColumnKind(protocol.TypeKind_TYPE_INT) && (followsFloat || !isWide)
 }
 
 // hasColumnKind reports whether t is that of a stored column of one of kinds.
