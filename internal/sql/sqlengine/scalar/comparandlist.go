@@ -31,7 +31,7 @@ func (c Compiler) refuseMixedList(operands []*Expression) {
 	subject := operands[0]
 	if !subject.isColumn() || !subject.isTemporal() || slices.ContainsFunc(operands[1:], func(candidate *Expression) bool {
 		_, isValid := subject.getColumn().ConvertComparand(c.getConstantValue(candidate))
-		return !candidate.isKnown() || !isValid
+		return !candidate.isKnown() || !isValid && (subject.Kind != rowcodec.KindTime || !candidate.Kind.IsInteger())
 	}) {
 		c.Fail(syntax.NewUnsupportedError(
 			"this mix of numbers with dates or times in IN, CASE or BETWEEN; CAST the operands to one type"))
