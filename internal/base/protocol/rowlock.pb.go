@@ -94,6 +94,8 @@ const (
 	LockRequest_UNLOCK LockRequest_Action = 4
 	// Lets the next owner lock the key while this one prepares a commit that writes row.
 	LockRequest_PASS_ON LockRequest_Action = 5
+	// RENEW for the locks of many owners. One that is lost is not granted again.
+	LockRequest_EXTEND LockRequest_Action = 6
 )
 
 // Enum value maps for LockRequest_Action.
@@ -105,6 +107,7 @@ var (
 		3: "WITHDRAW",
 		4: "UNLOCK",
 		5: "PASS_ON",
+		6: "EXTEND",
 	}
 	LockRequest_Action_value = map[string]int32{
 		"ACQUIRE":  0,
@@ -113,6 +116,7 @@ var (
 		"WITHDRAW": 3,
 		"UNLOCK":   4,
 		"PASS_ON":  5,
+		"EXTEND":   6,
 	}
 )
 
@@ -190,7 +194,7 @@ func (x LockClaim_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LockClaim_State.Descriptor instead.
 func (LockClaim_State) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{6, 0}
+	return file_rowlock_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // ColumnIncrement is a sum of amounts that are added to one column, in units of its last digit.
@@ -295,7 +299,9 @@ type LockRequest struct {
 	// The store also answers a waiter once LockOutcome.awaited_owners differs from this.
 	KnownAwaitedOwners []uint64 `protobuf:"fixed64,15,rep,packed,name=known_awaited_owners,json=knownAwaitedOwners,proto3" json:"known_awaited_owners,omitempty"`
 	// For PASS_ON.
-	Row           []byte `protobuf:"bytes,16,opt,name=row,proto3" json:"row,omitempty"`
+	Row []byte `protobuf:"bytes,16,opt,name=row,proto3" json:"row,omitempty"`
+	// For EXTEND: one for each key.
+	Extensions    []*LockExtension `protobuf:"bytes,17,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +448,66 @@ func (x *LockRequest) GetRow() []byte {
 	return nil
 }
 
+func (x *LockRequest) GetExtensions() []*LockExtension {
+	if x != nil {
+		return x.Extensions
+	}
+	return nil
+}
+
+// LockExtension holds the fields of a RENEW that differ between owners.
+type LockExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Wait          *LockWait              `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockExtension) Reset() {
+	*x = LockExtension{}
+	mi := &file_rowlock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockExtension) ProtoMessage() {}
+
+func (x *LockExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockExtension.ProtoReflect.Descriptor instead.
+func (*LockExtension) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LockExtension) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *LockExtension) GetWait() *LockWait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 // LockWait describes a waiting owner to those that wait for it.
 type LockWait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +519,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_rowlock_proto_msgTypes[2]
+	mi := &file_rowlock_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +531,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[2]
+	mi := &file_rowlock_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +544,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockWait) GetAwaitedOwners() []uint64 {
@@ -512,7 +578,7 @@ type LockOutcome struct {
 
 func (x *LockOutcome) Reset() {
 	*x = LockOutcome{}
-	mi := &file_rowlock_proto_msgTypes[3]
+	mi := &file_rowlock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +590,7 @@ func (x *LockOutcome) String() string {
 func (*LockOutcome) ProtoMessage() {}
 
 func (x *LockOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[3]
+	mi := &file_rowlock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +603,7 @@ func (x *LockOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOutcome.ProtoReflect.Descriptor instead.
 func (*LockOutcome) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LockOutcome) GetIsGranted() bool {
@@ -601,7 +667,7 @@ type LockResponse struct {
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The number of keys that were handled.
 	KeyCount uint32 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	// For ACQUIRE: one for each of them.
+	// For ACQUIRE and EXTEND: one for each of them.
 	Outcomes []*LockOutcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// LockRequest.prefix is locked, and no row has it.
 	IsPrefixEmpty bool `protobuf:"varint,4,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
@@ -612,7 +678,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_rowlock_proto_msgTypes[4]
+	mi := &file_rowlock_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +690,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[4]
+	mi := &file_rowlock_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +703,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockResponse) GetFailure() *Failure {
@@ -686,7 +752,7 @@ type TakeLocksRequest struct {
 
 func (x *TakeLocksRequest) Reset() {
 	*x = TakeLocksRequest{}
-	mi := &file_rowlock_proto_msgTypes[5]
+	mi := &file_rowlock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +764,7 @@ func (x *TakeLocksRequest) String() string {
 func (*TakeLocksRequest) ProtoMessage() {}
 
 func (x *TakeLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[5]
+	mi := &file_rowlock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +777,7 @@ func (x *TakeLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLocksRequest.ProtoReflect.Descriptor instead.
 func (*TakeLocksRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TakeLocksRequest) GetStart() []byte {
@@ -745,7 +811,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_rowlock_proto_msgTypes[6]
+	mi := &file_rowlock_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +823,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[6]
+	mi := &file_rowlock_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +836,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockClaim) GetState() LockClaim_State {
@@ -832,7 +898,7 @@ type TakeLocksResponse struct {
 
 func (x *TakeLocksResponse) Reset() {
 	*x = TakeLocksResponse{}
-	mi := &file_rowlock_proto_msgTypes[7]
+	mi := &file_rowlock_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +910,7 @@ func (x *TakeLocksResponse) String() string {
 func (*TakeLocksResponse) ProtoMessage() {}
 
 func (x *TakeLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[7]
+	mi := &file_rowlock_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +923,7 @@ func (x *TakeLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLocksResponse.ProtoReflect.Descriptor instead.
 func (*TakeLocksResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeLocksResponse) GetClaims() []*LockClaim {
@@ -876,7 +942,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xc7\x05\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\x8c\x06\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -896,7 +962,10 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x06prefix\x18\r \x01(\fR\x06prefix\x12&\n" +
 	"\x04wait\x18\x0e \x01(\v2\x12.hotsplit.LockWaitR\x04wait\x120\n" +
 	"\x14known_awaited_owners\x18\x0f \x03(\x06R\x12knownAwaitedOwners\x12\x10\n" +
-	"\x03row\x18\x10 \x01(\fR\x03row\"T\n" +
+	"\x03row\x18\x10 \x01(\fR\x03row\x127\n" +
+	"\n" +
+	"extensions\x18\x11 \x03(\v2\x17.hotsplit.LockExtensionR\n" +
+	"extensions\"`\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +
@@ -904,7 +973,12 @@ const file_rowlock_proto_rawDesc = "" +
 	"\bWITHDRAW\x10\x03\x12\n" +
 	"\n" +
 	"\x06UNLOCK\x10\x04\x12\v\n" +
-	"\aPASS_ON\x10\x05\"1\n" +
+	"\aPASS_ON\x10\x05\x12\n" +
+	"\n" +
+	"\x06EXTEND\x10\x06\"M\n" +
+	"\rLockExtension\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12&\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.hotsplit.LockWaitR\x04wait\"1\n" +
 	"\bLockWait\x12%\n" +
 	"\x0eawaited_owners\x18\x01 \x03(\x06R\rawaitedOwners\"\xb3\x02\n" +
 	"\vLockOutcome\x12\x1d\n" +
@@ -969,38 +1043,41 @@ func file_rowlock_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rowlock_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rowlock_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rowlock_proto_goTypes = []any{
 	(LockMode)(0),             // 0: hotsplit.LockMode
 	(LockRequest_Action)(0),   // 1: hotsplit.LockRequest.Action
 	(LockClaim_State)(0),      // 2: hotsplit.LockClaim.State
 	(*ColumnIncrement)(nil),   // 3: hotsplit.ColumnIncrement
 	(*LockRequest)(nil),       // 4: hotsplit.LockRequest
-	(*LockWait)(nil),          // 5: hotsplit.LockWait
-	(*LockOutcome)(nil),       // 6: hotsplit.LockOutcome
-	(*LockResponse)(nil),      // 7: hotsplit.LockResponse
-	(*TakeLocksRequest)(nil),  // 8: hotsplit.TakeLocksRequest
-	(*LockClaim)(nil),         // 9: hotsplit.LockClaim
-	(*TakeLocksResponse)(nil), // 10: hotsplit.TakeLocksResponse
-	(*Failure)(nil),           // 11: hotsplit.Failure
+	(*LockExtension)(nil),     // 5: hotsplit.LockExtension
+	(*LockWait)(nil),          // 6: hotsplit.LockWait
+	(*LockOutcome)(nil),       // 7: hotsplit.LockOutcome
+	(*LockResponse)(nil),      // 8: hotsplit.LockResponse
+	(*TakeLocksRequest)(nil),  // 9: hotsplit.TakeLocksRequest
+	(*LockClaim)(nil),         // 10: hotsplit.LockClaim
+	(*TakeLocksResponse)(nil), // 11: hotsplit.TakeLocksResponse
+	(*Failure)(nil),           // 12: hotsplit.Failure
 }
 var file_rowlock_proto_depIdxs = []int32{
 	1,  // 0: hotsplit.LockRequest.action:type_name -> hotsplit.LockRequest.Action
 	0,  // 1: hotsplit.LockRequest.mode:type_name -> hotsplit.LockMode
 	3,  // 2: hotsplit.LockRequest.increments:type_name -> hotsplit.ColumnIncrement
-	5,  // 3: hotsplit.LockRequest.wait:type_name -> hotsplit.LockWait
-	3,  // 4: hotsplit.LockOutcome.other_increments:type_name -> hotsplit.ColumnIncrement
-	11, // 5: hotsplit.LockResponse.failure:type_name -> hotsplit.Failure
-	6,  // 6: hotsplit.LockResponse.outcomes:type_name -> hotsplit.LockOutcome
-	2,  // 7: hotsplit.LockClaim.state:type_name -> hotsplit.LockClaim.State
-	0,  // 8: hotsplit.LockClaim.mode:type_name -> hotsplit.LockMode
-	3,  // 9: hotsplit.LockClaim.increments:type_name -> hotsplit.ColumnIncrement
-	9,  // 10: hotsplit.TakeLocksResponse.claims:type_name -> hotsplit.LockClaim
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 3: hotsplit.LockRequest.wait:type_name -> hotsplit.LockWait
+	5,  // 4: hotsplit.LockRequest.extensions:type_name -> hotsplit.LockExtension
+	6,  // 5: hotsplit.LockExtension.wait:type_name -> hotsplit.LockWait
+	3,  // 6: hotsplit.LockOutcome.other_increments:type_name -> hotsplit.ColumnIncrement
+	12, // 7: hotsplit.LockResponse.failure:type_name -> hotsplit.Failure
+	7,  // 8: hotsplit.LockResponse.outcomes:type_name -> hotsplit.LockOutcome
+	2,  // 9: hotsplit.LockClaim.state:type_name -> hotsplit.LockClaim.State
+	0,  // 10: hotsplit.LockClaim.mode:type_name -> hotsplit.LockMode
+	3,  // 11: hotsplit.LockClaim.increments:type_name -> hotsplit.ColumnIncrement
+	10, // 12: hotsplit.TakeLocksResponse.claims:type_name -> hotsplit.LockClaim
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }
@@ -1015,7 +1092,7 @@ func file_rowlock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_proto_rawDesc), len(file_rowlock_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,12 +28,14 @@ func TestExactIncrementsEqualTheirAssignments(t *testing.T) {
 	} {
 		for _, operator := range []Operator{Add, Subtract} {
 			sum := NewCall(operator, NewColumn(test.columnIndex), NewConstant(parseLiteral(test.amount)))
-			assignments, err := CompileAssignments(nil, schema, []Assignment{{test.columnIndex, sum}}, nil, time.Unix(1e9, 0))
+			assignments, err := CompileAssignments(
+				nil, schema, []Assignment{{test.columnIndex, sum}}, nil, time.Unix(1e9, 0))
 			require.NoError(t, err, "%+v", test)
 			var e Evaluator
 			analysis := e.AnalyzeAssignments(schema, assignments)
 			if require.Equal(t, test.isExact, analysis.IsExact, "%+v", test); test.isExact {
-				require.Equal(t, e.UpdateRow(schema, nil, assignments, row), e.ApplyIncrements(schema, row, analysis.Increments))
+				require.Equal(t, e.UpdateRow(schema, nil, assignments, row),
+					e.ApplyIncrements(schema, row, analysis.Increments))
 			}
 		}
 	}

@@ -108,7 +108,9 @@ type Client struct {
 	lists         *listScheduler
 	childTables   childTables
 	readBackHints readBackHints
-	forgotten     forgetQueue
+
+	resolvedTransactions batchCollector[*protocol.TransactionRef]
+	dueRenewals          batchCollector[*lockSet]
 
 	readBuffers   objectPool[readBuffers]
 	commitBuffers objectPool[commitBuffers]

@@ -4,23 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
 // forgetDelay is how long commit records are collected for one deletion. One log entry
 // for each record would delay the next commit on a hot row by a log write.
 const forgetDelay = 50 * time.Millisecond
-
-// forgetQueue holds the committed transactions whose prepared spans are all resolved.
-type forgetQueue struct {
-	mu           sync.Mutex
-	transactions []*protocol.TransactionRef // Guarded by mu.
-}
 
 // forgetTransaction deletes a commit record soon. The first caller of an interval
 // deletes those of the others too, and gets their error.
@@ -28,18 +20,10 @@ func (c *Client) forgetTransaction(transaction *protocol.TransactionRef) error {
 	if c.GetClusterVersion() < clusterversion.V2 {
 		return c.deleteRecords([]*protocol.TransactionRef{transaction})
 	}
-	q := &c.forgotten
-	q.mu.Lock()
-	q.transactions = append(q.transactions, transaction)
-	isFirst := len(q.transactions) == 1
-	if q.mu.Unlock(); !isFirst {
+	transactions := c.resolvedTransactions.addItem(c.background, transaction, forgetDelay)
+	if transactions == nil {
 		return nil
 	}
-	_ = wait.Sleep(c.background, forgetDelay)
-	q.mu.Lock()
-	transactions := q.transactions
-	q.transactions = nil
-	q.mu.Unlock()
 	slices.SortFunc(transactions, func(left, right *protocol.TransactionRef) int {
 		return bytes.Compare(left.PrimaryKey, right.PrimaryKey)
 	})

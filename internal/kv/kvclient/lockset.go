@@ -18,8 +18,6 @@ import (
 const (
 	// MaxLockCount limits the locks of a transaction. Its further rows are only validated.
 	MaxLockCount = 10_000
-	// renewalInterval lets a lock survive two lost renewals.
-	renewalInterval = rowlock.Lease / 4
 	// releaseTimeout bounds the wait for a release, which then continues in the background.
 	releaseTimeout = 50 * time.Millisecond
 )
@@ -104,59 +102,6 @@ func (s *lockSet) setLock(key []byte, lock heldLock) {
 	}
 }
 
-// publishWait tells the waiters for the owner's locks what it waits for, or nothing if wait is nil.
-func (s *lockSet) publishWait(wait *protocol.LockWait) {
-	if s.renewal != nil && !s.wait.EqualVT(wait) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.wait = wait
-		s.renewal.Reset(0)
-	}
-}
-
-// renewLocks runs on the timer's goroutine. It also restores the locks that a leader has lost.
-func (s *lockSet) renewLocks() {
-	s.mu.Lock()
-	if s.isReleased || s.client.background.Err() != nil {
-		s.mu.Unlock()
-		return
-	}
-	requests := s.buildRenewals()
-	s.renewal.Reset(renewalInterval)
-	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(s.client.background, 2*renewalInterval)
-	defer cancel()
-	_ = runUntilError(len(requests), func(index int) error {
-		_, _ = s.client.sendLockRequest(ctx, requests[index]) // The next renewal tries again.
-		return nil
-	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.hasRenewed.Store(true)
-	// The renewal may have arrived after a release.
-	s.startRelease(func(key []byte) bool { return s.isReleased || s.isCommitted(key) })
-}
-
-func (s *lockSet) buildRenewals() (requests []*protocol.LockRequest) {
-	for index := range s.locks.Writes {
-		key, lock := s.locks.Writes[index].Key, s.locks.Writes[index].Annotation
-		if !lock.isHeld || s.isCommitted(key) {
-			continue
-		}
-		position := slices.IndexFunc(
-			requests,
-			func(request *protocol.LockRequest) bool { return request.Mode == lock.mode },
-		)
-		if position < 0 || lock.mode == rowlock.Increment {
-			position, requests = len(requests), append(requests, &protocol.LockRequest{
-				Action: protocol.LockRequest_RENEW, Owner: s.owner, Mode: lock.mode, Increments: lock.increments, Wait: s.wait,
-			})
-		}
-		requests[position].Keys = append(requests[position].Keys, key)
-	}
-	return requests
-}
-
 // keySpan is the half-open span [start, end).
 type keySpan struct{ start, end string }
 
@@ -223,7 +168,8 @@ func (s *lockSet) startRelease(isSelected func(key []byte) bool) <-chan struct{}
 }
 
 // sendLockRequest sorts the keys of request and sends them to their partitions in parallel.
-// For an acquisition, it returns their outcomes in that order.
+// The keys of an extension must be sorted already. For that and for an acquisition,
+// it returns their outcomes in that order.
 func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequest) ([]*protocol.LockOutcome, error) {
 	keys := request.Keys
 	slices.SortFunc(keys, bytes.Compare)
@@ -232,12 +178,15 @@ func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequ
 		return nil, err
 	}
 	outcomes := make([]*protocol.LockOutcome, len(keys))
-	request.Keys = nil
+	extensions := request.Extensions
+	request.Keys, request.Extensions = nil, nil
 	defer func() { request.Keys = keys }()
 	return outcomes, runUntilError(len(starts)-1, func(index int) error {
 		part := request.CloneVT()
 		for start, end := starts[index], starts[index+1]; start < end; {
-			part.Keys = keys[start:end]
+			if part.Keys = keys[start:end]; extensions != nil {
+				part.Extensions = extensions[start:end]
+			}
 			response, err := c.exchangeLockRequest(c.newOperation(ctx), part)
 			if err != nil {
 				return err

@@ -68,6 +68,8 @@ func (s *script) runCommand(words []string) string {
 		output = formatOutcome(s.table.Acquire(parseRequest(number, arguments), []byte(arguments[0]), s.now))
 	case "renew":
 		s.table.Renew(parseRequest(number, arguments), []byte(arguments[0]), s.now)
+	case "extend":
+		output = []string{fmt.Sprint(s.table.Extend(number, []byte(arguments[0]), nil, s.now))}
 	case "withdraw":
 		s.table.Withdraw(number)
 	case "unlock":

@@ -165,7 +165,7 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 	}
 	// Invariant: only a grant or Renew extends a lease. A lock that its router does not know
 	// publishes no wait, so it would hide a deadlock for as long as polls renewed it.
-	held.expiry = requested.expiry
+	held.expiry = max(held.expiry, requested.expiry)
 	return e.describeGrant(held)
 }
 
@@ -209,16 +209,25 @@ func (t *Table) Renew(request *protocol.LockRequest, key []byte, now time.Durati
 		}
 		e.addHolder(held)
 	}
-	isNewWait := request.Wait != nil && !request.Wait.EqualVT(held.wait)
-	if held.expiry, held.wait = now+Lease, request.Wait; !isNewWait {
-		return
+	t.Extend(o.id, key, request.Wait, now)
+}
+
+// Extend renews the owner's lock on key and publishes its wait, which may be nil. It reports whether there is one.
+func (t *Table) Extend(ownerID uint64, key []byte, wait *protocol.LockWait, now time.Duration) (isHeld bool) {
+	held := t.findLock(ownerID, key)
+	if held == nil {
+		return false
 	}
-	for _, waiter := range e.waiters {
-		if waiter.hasOtherLocks {
-			t.woken = append(t.woken, waiter.owner.id)
+	isNewWait := wait != nil && !wait.EqualVT(held.wait)
+	if held.expiry, held.wait = now+Lease, wait; isNewWait {
+		for _, waiter := range held.entry.waiters {
+			if waiter.hasOtherLocks {
+				t.woken = append(t.woken, waiter.owner.id)
+			}
 		}
+		t.grantWaiters(held.entry)
 	}
-	t.grantWaiters(e)
+	return true
 }
 
 // Withdraw removes the owner from the queue in which it waits.

@@ -38,7 +38,6 @@ type Applier struct {
 	writeSet    writeSet
 	evaluator   mutation.Evaluator
 	expressions expression.Evaluator
-	batch       incrementBatch // A buffer of findBatch.
 	current     evaluation
 }
 

@@ -80,7 +80,8 @@ func (s *State) visitPreparedWrites(visit func(change)) {
 	for _, fragment := range s.prepared {
 		for _, prepared := range fragment.Writes {
 			visit(change{
-				key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted, isIncremented: prepared.Increment != nil,
+				key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted,
+				isIncremented: prepared.Increment != nil,
 			})
 		}
 	}

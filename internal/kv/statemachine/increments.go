@@ -9,7 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// incrementBatch is the prepared increments of one row. See docs/transactions.md.
+// incrementBatch is the prepared increments of one row, sorted by transaction id. See docs/transactions.md.
 //
 // Invariant: every member's update changes the row, whichever other members commit before it.
 // admitsUpdate maintains that. Otherwise committed decrements could take a stock below zero.
@@ -23,23 +23,25 @@ type batchMember struct {
 	fragment *protocol.PreparedFragment
 }
 
-// appendBatch appends the prepared increments of the row at key.
-func (s *State) appendBatch(batch incrementBatch, key []byte) incrementBatch {
-	if s.locks.mayLockKey(key) {
-		for _, fragment := range s.prepared {
-			if write := findWrite(fragment, key); write.GetIncrement() != nil {
-				batch = append(batch, batchMember{write, fragment})
-			}
-		}
-	}
-	return batch
-}
+// findBatch returns the prepared increments of the row at key. It is valid until the next change of a fragment.
+func (f *lockFilter) findBatch(key []byte) incrementBatch { return f.batches[string(key)] }
 
-// findBatch returns a batch that is valid until the next call.
-func (a *Applier) findBatch(key []byte) incrementBatch {
-	clear(a.batch)
-	a.batch = a.current.state.appendBatch(a.batch[:0], key)
-	return a.batch
+// countMember adds member to its batch, or removes it if delta is negative.
+func (f *lockFilter) countMember(member batchMember, delta int) {
+	batch := f.findBatch(member.Key)
+	index, _ := slices.BinarySearchFunc(batch, member, func(left, right batchMember) int {
+		return bytes.Compare(left.fragment.Transaction.Id, right.fragment.Transaction.Id)
+	})
+	switch {
+	case f.batches == nil:
+		f.batches = map[string]incrementBatch{string(member.Key): {member}}
+	case delta > 0:
+		f.batches[string(member.Key)] = slices.Insert(batch, index, member)
+	case len(batch) > 1:
+		f.batches[string(member.Key)] = slices.Delete(batch, index, index+1)
+	default:
+		delete(f.batches, string(member.Key))
+	}
 }
 
 // findCarrier returns the member that has the committed row, or else the one that should get it.
@@ -74,7 +76,8 @@ func (b incrementBatch) admitsUpdate(e *expression.Evaluator, schema *rowcodec.S
 	sums := protocol.AddIncrements(nil, update.Increments, 1)
 	for _, member := range b {
 		other := member.Increment.Update
-		if other.TableVersion != update.TableVersion || !protocol.HaveEqualConstants(other.Increments, update.Increments) ||
+		if other.TableVersion != update.TableVersion ||
+			!protocol.HaveEqualConstants(other.Increments, update.Increments) ||
 			changesColumns(schema, update, rowcodec.ColumnSet(other.ReadColumns)) {
 			return false
 		}
@@ -92,7 +95,7 @@ func (b incrementBatch) admitsUpdate(e *expression.Evaluator, schema *rowcodec.S
 
 // readCheckedRow returns the row of check. Prepared increments of other columns do not block it.
 func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowCheck) ([]byte, error) {
-	batch := a.findBatch(check.Key)
+	batch := a.current.state.locks.findBatch(check.Key)
 	if len(batch) == 0 || slices.ContainsFunc(batch, func(member batchMember) bool {
 		return changesColumns(schema, member.Increment.Update, ^rowcodec.ColumnSet(check.UnusedColumns))
 	}) {
@@ -107,11 +110,14 @@ func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowChe
 // evaluateIncrement adds update to a.current.increments, and changes neither the rows nor the State.
 // It returns false if update is to be evaluated like any other.
 func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mutation) (isAdded bool, err error) {
-	e, key, batch := &a.current, update.Key, a.findBatch(update.Key)
+	e, key, batch := &a.current, update.Key, a.current.state.locks.findBatch(update.Key)
 	if len(batch) == 0 && !e.isPreparing {
 		return false, nil
-	} else if err := e.checkLocks(key, excludesIncrement); err != nil {
-		return false, err
+	}
+	if e.state.locks.mayExceed(key, len(batch)) {
+		if err := e.checkLocks(key, excludesIncrement); err != nil {
+			return false, err
+		}
 	}
 	stored, startedAt := []byte(nil), e.timestamp
 	if len(batch) > 0 {
@@ -140,7 +146,7 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 	if len(row) == 0 && !isCommitted {
 		return
 	}
-	state, batch := a.current.state, a.findBatch(write.Key)
+	state, batch := a.current.state, a.current.state.locks.findBatch(write.Key)
 	if len(row) == 0 {
 		if row = write.Value; len(batch) > 0 {
 			row = batch.getCommittedRow()
@@ -153,11 +159,11 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 		a.writeSet.Add(write.Key, row, int64(len(row)-len(write.Value)))
 		return
 	}
-	carrier := batch.findCarrier().fragment.CloneVT() // An ExportPlan may share the original.
-	findWrite(carrier, write.Key).Increment.CommittedRow = row
-	index, _ := state.findFragment(carrier.Transaction.Id)
-	state.prepared[index] = carrier
-	a.metadata.set(state, kindPrepared, carrier.Transaction.Id, encodeMessage(carrier))
+	// An ExportPlan may share the original fragment.
+	carrier := batch.findCarrier()
+	updated := carrier.fragment.CloneVT()
+	updated.Writes[slices.Index(carrier.fragment.Writes, carrier.PreparedWrite)].Increment.CommittedRow = row
+	a.putFragment(state, updated)
 }
 
 // applyIncrement returns row after a committed update. Schema changes only widen a column, so the

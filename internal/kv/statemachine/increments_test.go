@@ -177,8 +177,8 @@ func TestPreparedIncrementsShareOnlyEqualConstants(t *testing.T) {
 	for id, text := range []string{"early", "early", "late"} {
 		m, constant := f.newCommutingUpdate(boundedIncrement{1, 0, 100}), expression.NewConstant(rowcodec.NewString(text))
 		var err error
-		m.Assignments, err = expression.CompileAssignments(
-			m.Assignments, f.orders, []expression.Assignment{{ColumnIndex: noteColumn, Value: constant}}, nil, time.Time{})
+		m.Assignments, err = expression.CompileAssignments(m.Assignments, f.orders,
+			[]expression.Assignment{{ColumnIndex: noteColumn, Value: constant}}, nil, time.Time{})
 		require.NoError(t, err)
 		m.Increments = new(expression.Evaluator).AnalyzeAssignments(f.orders, m.Assignments).Increments
 		code := f.sendStep(protocol.TransactionStep_PREPARE, byte(id), newRequest(m))
@@ -200,12 +200,14 @@ func TestPreparedIncrementsShareOnlyEqualConstants(t *testing.T) {
 func TestRangeLockOfQueryEndsBatch(t *testing.T) {
 	f := newFixture(t, smallMemTable)
 	f.write(newRequest(newInsert(f.orders, 1, 1, 0)))
-	update, scan := f.newCommutingUpdate(boundedIncrement{1, 0, 100}), f.newSellerScan(1, protocol.ScanOrder_ORDER_STORAGE, 0)
+	update := f.newCommutingUpdate(boundedIncrement{1, 0, 100})
+	scan := f.newSellerScan(1, protocol.ScanOrder_ORDER_STORAGE, 0)
 	f.prepare(1, update)
 	step := newStep(protocol.TransactionStep_PREPARE, 2, update.Key)
 	step.OnlyLocksRanges = true
 	require.Nil(t, f.write(&protocol.WriteRequest{
-		RangeChecks: []*protocol.RangeCheck{{Selection: scan.Scan.Selection}}, Command: &protocol.WriteRequest_Step{Step: step},
+		RangeChecks: []*protocol.RangeCheck{{Selection: scan.Scan.Selection}},
+		Command:     &protocol.WriteRequest_Step{Step: step},
 	}).Failure)
 	require.Equal(t, protocol.FailureCode_LOCKED, f.sendStep(protocol.TransactionStep_PREPARE, 3, newRequest(update)))
 	require.Equal(t, protocol.FailureCode_LOCKED, f.read(scan).Failure.GetCode())

@@ -19,6 +19,7 @@ import (
 type lockFilter struct {
 	keyCounts  map[uint64]int // The number of locks, by the hash of their key.
 	rangeCount int
+	batches    map[string]incrementBatch // By key.
 }
 
 // countFragment adds delta, 1 or -1, for each lock of fragment.
@@ -33,21 +34,23 @@ func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta in
 		}
 	}
 	for _, prepared := range fragment.Writes {
-		countKey(prepared.Key)
+		if countKey(prepared.Key); prepared.Increment != nil {
+			f.countMember(batchMember{prepared, fragment}, delta)
+		}
 	}
 	for _, key := range fragment.ReadKeys {
 		countKey(key)
 	}
 	if f.rangeCount += delta * len(fragment.ReadRanges); len(f.keyCounts) == 0 {
-		f.keyCounts = nil // A map never shrinks.
+		f.keyCounts, f.batches = nil, nil // A map never shrinks.
 	}
 }
 
-func (f *lockFilter) mayLock(key []byte) bool { return f.rangeCount > 0 || f.mayLockKey(key) }
+func (f *lockFilter) mayLock(key []byte) bool { return f.mayExceed(key, 0) }
 
-// mayLockKey ignores the locks on ranges.
-func (f *lockFilter) mayLockKey(key []byte) bool {
-	return f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > 0
+// mayExceed reports whether key may have more than lockCount locks.
+func (f *lockFilter) mayExceed(key []byte, lockCount int) bool {
+	return f.rangeCount > 0 || f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > lockCount
 }
 
 func compareWrites(left, right *protocol.PreparedWrite) int {

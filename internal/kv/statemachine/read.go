@@ -62,7 +62,7 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		plan.cursor = s.changes.getCursor()
 	}
 	if err == nil && request.IgnoresIncrements {
-		if batch := s.appendBatch(nil, request.Key); len(batch) > 0 {
+		if batch := s.locks.findBatch(request.Key); len(batch) > 0 {
 			response := &protocol.ReadResponse{}
 			appendRow(response, batch.getCommittedRow())
 			return plan, response

@@ -204,8 +204,17 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 	slices.SortStableFunc(fragment.Writes, compareWrites)
 	slices.SortFunc(fragment.ReadKeys, bytes.Compare)
 	fragment.ReadKeys = slices.CompactFunc(fragment.ReadKeys, bytes.Equal)
-	index, _ := state.findFragment(fragment.Transaction.Id)
-	state.prepared = slices.Insert(state.prepared, index, fragment)
+	a.putFragment(state, fragment)
+}
+
+// putFragment replaces any fragment of the same transaction.
+func (a *Applier) putFragment(state *State, fragment *protocol.PreparedFragment) {
+	if index, found := state.findFragment(fragment.Transaction.Id); found {
+		state.locks.countFragment(state.prepared[index], -1)
+		state.prepared[index] = fragment
+	} else {
+		state.prepared = slices.Insert(state.prepared, index, fragment)
+	}
 	state.locks.countFragment(fragment, 1)
 	a.metadata.set(state, kindPrepared, fragment.Transaction.Id, encodeMessage(fragment))
 }

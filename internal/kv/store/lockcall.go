@@ -21,6 +21,8 @@ type lockCall struct {
 	confirmation multiraft.Read
 	pollTimer    *time.Timer // Set once the call is in rowLocks.polls.
 	rows         read
+	// startTime starts the lease. The end of a poll does not show that the router is alive.
+	startTime time.Duration
 }
 
 func (s *Store) handleLock(call transport.Call) {
@@ -32,6 +34,9 @@ func (s *Store) handleLock(call transport.Call) {
 	case len(c.request.Keys) == 0 || len(c.request.Keys) > 1 && c.request.PollTimeoutMs > 0:
 		c.refuse(protocol.NewFailure(protocol.FailureCode_INVALID_REQUEST,
 			"the lock request has %d keys and a poll timeout of %d ms", len(c.request.Keys), c.request.PollTimeoutMs))
+	case c.request.Action == protocol.LockRequest_EXTEND && len(c.request.Extensions) != len(c.request.Keys):
+		c.refuse(protocol.NewFailure(protocol.FailureCode_INVALID_REQUEST,
+			"the lock request has %d keys and %d extensions", len(c.request.Keys), len(c.request.Extensions)))
 	default:
 		c.start()
 	}
@@ -57,6 +62,7 @@ func (c *lockCall) Reject() { c.refuse(c.replica.newRefusal(false)) }
 // Confirm implements multiraft.ReadOwner.
 func (c *lockCall) Confirm(uint64) {
 	l, action := &c.store.rowLocks, c.request.Action
+	c.startTime = time.Since(c.store.start)
 	l.mu.Lock()
 	// The router has given up any earlier poll, which would otherwise join the queue again.
 	if abandoned, isPolling := l.polls[c.request.Owner].(*lockCall); isPolling && action != protocol.LockRequest_RENEW {
@@ -106,7 +112,7 @@ func (c *lockCall) waitAndUnlock() {
 // applyToTable fills c.response, except for the rows. The caller holds rowLocks.mu, so no
 // lock is granted after this store has exported the partition's locks to a new leader.
 func (c *lockCall) applyToTable() (failure *protocol.Failure) {
-	table, request, now := c.store.rowLocks.table, &c.request, time.Since(c.store.start)
+	table, request, now := c.store.rowLocks.table, &c.request, c.startTime
 	if c.pollTimer != nil { // The partition may have split.
 		c.replica = c.store.replicas.find(request.Keys[0])
 	}
@@ -120,7 +126,7 @@ func (c *lockCall) applyToTable() (failure *protocol.Failure) {
 		return failure
 	}
 	c.response.KeyCount, c.response.Outcomes = 0, nil
-	for _, key := range request.Keys {
+	for index, key := range request.Keys {
 		if !partition.ContainsKey(key) {
 			break
 		}
@@ -129,6 +135,9 @@ func (c *lockCall) applyToTable() (failure *protocol.Failure) {
 			c.response.Outcomes = append(c.response.Outcomes, table.Acquire(request, key, now))
 		case protocol.LockRequest_RENEW:
 			table.Renew(request, key, now)
+		case protocol.LockRequest_EXTEND:
+			isHeld := table.Extend(request.Extensions[index].Owner, key, request.Extensions[index].Wait, now)
+			c.response.Outcomes = append(c.response.Outcomes, &protocol.LockOutcome{IsGranted: isHeld})
 		case protocol.LockRequest_UNLOCK:
 			table.Unlock(request.Owner, key)
 		case protocol.LockRequest_PASS_ON:
