@@ -53,7 +53,8 @@ type connection struct {
 	unwritten         []byte     // The rest of an inline write, which precedes queue.
 	spare             []byte     // An empty buffer for the next queue.
 	queuedFrameCount  int
-	singleFrameWrites int // Consecutive writes of one frame.
+	singleFrameWrites int           // Consecutive writes of one frame.
+	drained           chan struct{} // Nil until the first backlog; see Call.GetBacklogSignal.
 }
 
 func (c *connection) initialize(ctx context.Context, maxQueueBytes int) {
@@ -108,6 +109,7 @@ func (c *connection) takeQueueLocked() []byte {
 	frames := c.queue
 	c.queue, c.spare = c.spare, nil
 	c.writeCount++
+	c.signalDrainedLocked()
 	if c.singleFrameWrites++; c.queuedFrameCount > 1 {
 		c.singleFrameWrites = 0
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,8 @@ type gates struct {
 type queues struct {
 	writes, reads, scans admission.Queue
 	holdTime             time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
+	// largeRepliesUntil counts from lifecycle.start; see deferIfBacklogged.
+	largeRepliesUntil atomic.Int64
 }
 
 func newGates(cpuCount int, memoryBytes int64) gates {

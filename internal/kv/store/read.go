@@ -38,6 +38,7 @@ type read struct {
 	lockCall       *lockCall                   // Replaces call for the read of locked rows.
 	// scannedKeyCount is the number of keys that a scan has visited in the tables.
 	scannedKeyCount int
+	backlogDeadline time.Duration // From lifecycle.start. Zero until the read is deferred.
 }
 
 // Read executes request like the network handler.
@@ -149,6 +150,9 @@ func (q *read) waitForApply() bool {
 // complete answers the request with the results of planAndUnlock.
 func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
+		if q.deferIfBacklogged(iterator) {
+			return
+		}
 		if q.request.Scan != nil {
 			burst := q.store.newBurst()
 			plan.OnScannedKey = func() {
@@ -212,7 +216,9 @@ func (q *read) finish(response *protocol.ReadResponse) {
 func (q *read) reply(response *protocol.ReadResponse) {
 	if r := q.replica; r != nil {
 		q.release()
-		r.recordRead(&q.request, q.scannedKeyCount, response.SizeVT())
+		byteCount := response.SizeVT()
+		r.recordRead(&q.request, q.scannedKeyCount, byteCount)
+		q.recordReplySize(byteCount)
 	}
 	q.store.metrics.readCount.Add(1)
 	if q.lockCall != nil {

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+func TestLargeReadsWaitForTheirConnection(t *testing.T) {
+	const requestCount, valueBytes = 200, 512 << 10
+	c, key := startTestCluster(t, 1, 1, func(config *Config) { config.CPUCount = 1 }), makeKey(0)
+	c.put(key, strings.Repeat("x", valueBytes))
+	s, _ := c.findLeader(key)
+	pool := transport.NewPool(transport.TCP{})
+	defer pool.Close()
+	// The client reads no reply until the test receives from payloads.
+	payloads, initialCount := make(chan []byte), s.metrics.readCount.Load()
+	for range requestCount {
+		pool.CallAsync(c.addresses[0], protocol.MethodRead, statemachine.NewRawScan(key, makeKey(1)),
+			func(payload []byte, _ error) { payloads <- payload })
+	}
+	c.waitUntil("the store has answered", func() bool { return s.metrics.readCount.Load()-initialCount >= requestCount })
+	countByCode := map[protocol.FailureCode]int{}
+	for range requestCount {
+		var response protocol.ReadResponse
+		if payload := <-payloads; len(payload) > 0 && response.UnmarshalVT(payload) == nil {
+			countByCode[response.Failure.GetCode()]++
+		}
+	}
+	servedCount := countByCode[protocol.FailureCode_FAILURE_UNSPECIFIED]
+	require.Positive(t, servedCount)
+	require.Less(t, servedCount, requestCount/2)
+	require.Equal(t, requestCount-servedCount, countByCode[protocol.FailureCode_OVERLOADED])
+}
