@@ -12,10 +12,11 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
 const (
-	heartbeatInterval = 200 * time.Millisecond
+	heartbeatInterval = slowness.Period
 	// peerTimeout is how long a silent store counts as live.
 	peerTimeout = 800 * time.Millisecond
 	// unreachableTimeout replaces peerTimeout once connections to a store fail, or the

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -61,7 +62,9 @@ func (n *Node) measureBatch(p *peer, batch *protocol.RaftBatch, now time.Time) {
 		state.timestamp, state.arrivalTime, state.isEchoDue = batch.Timestamp, now, true
 	}
 	if batch.EchoedTimestamp != 0 {
-		state.RoundTrip = max(state.RoundTrip, now.Sub(n.ticks.startTime)-time.Duration(batch.EchoedTimestamp))
+		roundTrip := now.Sub(n.ticks.startTime) - time.Duration(batch.EchoedTimestamp)
+		state.RoundTrip = max(state.RoundTrip, roundTrip)
+		state.MinRoundTrip = min(cmp.Or(state.MinRoundTrip, roundTrip), roundTrip)
 	}
 	if report := batch.Performance; report != nil {
 		state.Report = slowness.Report{
@@ -149,7 +152,7 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 			observation.Peers = append(observation.Peers, p.performance.Peer)
 			observation.RedirectCount += p.performance.receivedRedirects
 		}
-		p.performance.RoundTrip, p.performance.receivedRedirects = 0, 0
+		p.performance.RoundTrip, p.performance.MinRoundTrip, p.performance.receivedRedirects = 0, 0, 0
 	}
 	return observation
 }

@@ -36,7 +36,7 @@ func (n *Node) getHeartbeatDelay() time.Duration {
 }
 
 func (n *Node) runTicker() {
-	heartbeatTimer := time.NewTimer(0)
+	heartbeatTimer, heartbeatTime := time.NewTimer(0), time.Now()
 	defer heartbeatTimer.Stop()
 	for {
 		select {
@@ -50,8 +50,10 @@ func (n *Node) runTicker() {
 			if !n.ticks.isRequested.Load() {
 				n.tick()
 			}
+			n.performance.timerDelay = max(n.performance.timerDelay, time.Since(heartbeatTime))
 			n.sendHeartbeats()
-			heartbeatTimer.Reset(n.getHeartbeatDelay())
+			heartbeatTime = time.Now().Add(n.getHeartbeatDelay())
+			heartbeatTimer.Reset(time.Until(heartbeatTime))
 		}
 	}
 }

@@ -7,11 +7,15 @@
 package slowness
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
 	"time"
 )
+
+// Period is the intended interval between observations.
+const Period = 200 * time.Millisecond
 
 const (
 	// A delay is an outlier if it exceeds outlierFactor times the peers' median by minDelay.
@@ -25,6 +29,9 @@ const (
 	minSeverePeriods = 4
 	// Redirects have no such noise, and the requests behind them fail after 1.9 s.
 	minUnreachablePeriods = 4
+	// A starved store observes late, so an observation counts for the periods that it covers.
+	// The limit keeps a single pause from counting as a sustained symptom.
+	maxPeriodsPerObservation = 2
 	// saturatedUtilization is the CPU utilization from which requests queue for the CPU.
 	saturatedUtilization = 0.85
 
@@ -45,7 +52,8 @@ type Report struct {
 type Peer struct {
 	Report Report
 	// RoundTrip is the longest one, including the waits for a CPU at both ends.
-	RoundTrip time.Duration
+	RoundTrip    time.Duration
+	MinRoundTrip time.Duration
 }
 
 // Observation holds the measurements of one period.
@@ -69,6 +77,7 @@ type Detector struct {
 
 	current, previous Report
 	reason            string
+	observationTime   time.Time
 	symptomTime       time.Time
 	holdTime          time.Duration
 	awaitsRequest     bool // No router has reached the store since it was found unreachable.
@@ -99,10 +108,16 @@ func (d *Detector) Observe(o Observation) {
 	// A saturated store that gets more CPU time than its peers is hot, not starved. Its load
 	// would saturate the next leader too; only the planner's splits and moves help.
 	isHot := o.CPUUtilization >= saturatedUtilization && d.GetReport().CPUCores > peerCores
+	// Load cannot explain that every round trip is long while timers are not late.
+	minRoundTrip, _ := findMedians(o.Peers, func(p Peer) time.Duration { return p.MinRoundTrip })
+	isOwnFault := !isHot || isOutlier(minRoundTrip-severeDelay, max(peerRoundTrip, o.TimerDelay/outlierFactor))
+	isLate, isSevere := isOutlier(roundTrip, peerRoundTrip), isOutlier(roundTrip-severeDelay, peerRoundTrip)
 
-	isSevere := recordSymptom(&d.severeHistory, minSeverePeriods, !isHot && isOutlier(roundTrip-severeDelay, peerRoundTrip))
-	if recordSymptom(&d.roundTripHistory, minBadPeriods, !isHot && isOutlier(roundTrip, peerRoundTrip)) || isSevere {
-		d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
+	for range d.countPeriods(o.Now) {
+		isSustained := recordSymptom(&d.roundTripHistory, minBadPeriods, isOwnFault && isLate)
+		if recordSymptom(&d.severeHistory, minSeverePeriods, isOwnFault && isSevere) || isSustained {
+			d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
+		}
 	}
 	// A write that spans a wait for the CPU says nothing about the disk.
 	isDiskSlow := isOutlier(o.LogWrite, peerLogWrite) && (o.TimerDelay <= 0 || isOutlier(o.LogWrite, o.TimerDelay))
@@ -120,6 +135,13 @@ func (d *Detector) Observe(o Observation) {
 	if quietTime := o.Now.Sub(d.symptomTime); quietTime > d.holdTime && (!d.awaitsRequest || quietTime > maxHoldTime) {
 		d.reason, d.awaitsRequest = "", false
 	}
+}
+
+// countPeriods returns how many periods the observation at now covers.
+func (d *Detector) countPeriods(now time.Time) int {
+	elapsed := now.Sub(cmp.Or(d.observationTime, now))
+	d.observationTime = now
+	return min(max(int(elapsed.Round(Period)/Period), 1), maxPeriodsPerObservation)
 }
 
 func (d *Detector) markSlow(now time.Time, reason string) {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	period    = 200 * time.Millisecond
+	period    = Period
 	longDelay = 150 * time.Millisecond
 )
 
@@ -20,7 +20,7 @@ type fixture struct {
 // observeFor supplies the observations of a healthy store with four peers, as changed by edit.
 func (f *fixture) observeFor(duration time.Duration, edit func(*Observation)) {
 	for end := f.elapsed + duration; f.elapsed < end; f.elapsed += period {
-		peer := Peer{Report{time.Millisecond, time.Millisecond, 0.5}, time.Millisecond}
+		peer := Peer{Report: Report{time.Millisecond, time.Millisecond, 0.5}, RoundTrip: time.Millisecond}
 		o := Observation{
 			Now: time.Unix(0, 0).Add(f.elapsed), Peers: []Peer{peer, peer, peer, peer},
 			LogWrite: time.Millisecond, CPUCores: 0.5, CPUUtilization: 0.5, RequestCount: 100,
@@ -33,6 +33,13 @@ func (f *fixture) observeFor(duration time.Duration, edit func(*Observation)) {
 func delayRoundTrips(o *Observation) {
 	for index := range o.Peers {
 		o.Peers[index].RoundTrip = longDelay
+	}
+}
+
+func saturateWithLongRoundTrips(o *Observation, timerDelay time.Duration) {
+	o.CPUUtilization, o.CPUCores, o.TimerDelay = 1, 1, timerDelay
+	for index := range o.Peers {
+		o.Peers[index].RoundTrip, o.Peers[index].MinRoundTrip = longDelay, longDelay
 	}
 }
 
@@ -52,11 +59,13 @@ func TestVerdicts(t *testing.T) {
 				o.Peers[index].Report.RoundTrip = longDelay
 			}
 		}},
-		"unreachable":              {true, func(o *Observation) { o.RequestCount, o.RedirectCount = 0, 5 }},
-		"stale routers":            {false, func(o *Observation) { o.RedirectCount = o.RequestCount }},
-		"starved":                  {true, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 0.1 }},
-		"hot":                      {false, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 1 }},
-		"one of two peers is slow": {false, func(o *Observation) { o.Peers, o.Peers[0].RoundTrip = o.Peers[:2], longDelay }},
+		"unreachable":               {true, func(o *Observation) { o.RequestCount, o.RedirectCount = 0, 5 }},
+		"stale routers":             {false, func(o *Observation) { o.RedirectCount = o.RequestCount }},
+		"starved":                   {true, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 0.1 }},
+		"hot":                       {false, func(o *Observation) { delayRoundTrips(o); o.CPUUtilization, o.CPUCores = 1, 1 }},
+		"hot behind a slow network": {true, func(o *Observation) { saturateWithLongRoundTrips(o, 15*time.Millisecond) }},
+		"hot with a long run queue": {false, func(o *Observation) { saturateWithLongRoundTrips(o, longDelay/4) }},
+		"one of two peers is slow":  {false, func(o *Observation) { o.Peers, o.Peers[0].RoundTrip = o.Peers[:2], longDelay }},
 		"one slow write a second": {false, func(o *Observation) {
 			if o.Now.Nanosecond() == 0 {
 				o.LogWrite = longDelay
@@ -65,7 +74,7 @@ func TestVerdicts(t *testing.T) {
 		"all are slow": {false, func(o *Observation) {
 			o.LogWrite = longDelay
 			for index := range o.Peers {
-				o.Peers[index] = Peer{Report{longDelay / 2, longDelay / 2, 1}, longDelay}
+				o.Peers[index] = Peer{Report{longDelay / 2, longDelay / 2, 1}, longDelay, longDelay}
 			}
 		}},
 		"the peers that write are as slow": {false, func(o *Observation) {
@@ -91,6 +100,16 @@ func TestSevereDelayIsDetectedSooner(t *testing.T) {
 		require.Empty(t, f.GetReason(), delay)
 		f.observeFor(period, delayTimers)
 		require.NotEmpty(t, f.GetReason(), delay)
+	}
+}
+
+func TestTwoLateObservationsAreASymptomButOneIsNot(t *testing.T) {
+	var f fixture
+	f.observeFor(time.Second, changeNothing)
+	for _, isSlow := range []bool{false, true} {
+		f.elapsed += 5 * time.Second
+		f.observeFor(2*period, delayRoundTrips)
+		require.Equal(t, isSlow, f.GetReason() != "")
 	}
 }
 
