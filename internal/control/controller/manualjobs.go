@@ -219,7 +219,11 @@ func (j *manualJob) planMoveStep(record *protocol.JobRecord) (next *protocol.Ope
 				continue
 			}
 			voters := partition.ListVoterStoreIDs()
-			if !slices.Contains(voters, targetID) {
+			switch {
+			case slices.Contains(voters, targetID):
+			case len(listSubstitutes(partition, voters)) > 0: // The target replaces the demoted store.
+				voters = append(voters, targetID)
+			default:
 				voters[j.state.stores.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
 			}
 			return newMove(partition, voters, targetID), false
