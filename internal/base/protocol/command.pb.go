@@ -1680,6 +1680,8 @@ type ReadRequest struct {
 	Horizon  *LockHorizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Asks for a ChangeCursor in the response.
 	TracksChanges bool `protobuf:"varint,7,opt,name=tracks_changes,json=tracksChanges,proto3" json:"tracks_changes,omitempty"`
+	// With tracks_changes: the response has this cursor if the read would have returned the same there.
+	EarlierCursor *ChangeCursor `protobuf:"bytes,27,opt,name=earlier_cursor,json=earlierCursor,proto3" json:"earlier_cursor,omitempty"`
 	// Replaces the scan, which remains for stores that do not know this field.
 	ChangeCheck *ChangeCheck `protobuf:"bytes,8,opt,name=change_check,json=changeCheck,proto3" json:"change_check,omitempty"`
 	// Replaces the scan. Requires cluster version 2.
@@ -1773,6 +1775,13 @@ func (x *ReadRequest) GetTracksChanges() bool {
 	return false
 }
 
+func (x *ReadRequest) GetEarlierCursor() *ChangeCursor {
+	if x != nil {
+		return x.EarlierCursor
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetChangeCheck() *ChangeCheck {
 	if x != nil {
 		return x.ChangeCheck
@@ -1810,9 +1819,11 @@ func (x *ReadRequest) GetFollowerStoreId() uint64 {
 
 // ChangeCursor is a position in one replica's log of recently written keys.
 type ChangeCursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LogId         uint64                 `protobuf:"fixed64,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LogId    uint64                 `protobuf:"fixed64,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The number of schemas that the replica has installed since it was loaded.
+	SchemaCount   uint64 `protobuf:"varint,3,opt,name=schema_count,json=schemaCount,proto3" json:"schema_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1857,6 +1868,13 @@ func (x *ChangeCursor) GetLogId() uint64 {
 func (x *ChangeCursor) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetSchemaCount() uint64 {
+	if x != nil {
+		return x.SchemaCount
 	}
 	return 0
 }
@@ -2456,7 +2474,7 @@ const file_command_proto_rawDesc = "" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
 	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\x12\x1b\n" +
-	"\tis_sample\x18\x0f \x01(\bR\bisSample\"\xe1\x03\n" +
+	"\tis_sample\x18\x0f \x01(\bR\bisSample\"\xa0\x04\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2464,15 +2482,17 @@ const file_command_proto_rawDesc = "" +
 	"\tmore_keys\x18\x04 \x03(\fR\bmoreKeys\x12)\n" +
 	"\x04scan\x18\x05 \x01(\v2\x15.hotsplit.ScanRequestR\x04scan\x12/\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
-	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x128\n" +
+	"\x0etracks_changes\x18\a \x01(\bR\rtracksChanges\x12=\n" +
+	"\x0eearlier_cursor\x18\x1b \x01(\v2\x16.hotsplit.ChangeCursorR\rearlierCursor\x128\n" +
 	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\x12&\n" +
 	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\x12#\n" +
 	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12-\n" +
 	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12*\n" +
-	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\"A\n" +
+	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\"d\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"r\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
+	"\fschema_count\x18\x03 \x01(\x04R\vschemaCount\"r\n" +
 	"\vChangeCheck\x12.\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
@@ -2614,26 +2634,27 @@ var file_command_proto_depIdxs = []int32{
 	1,  // 28: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
 	18, // 29: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
 	14, // 30: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	21, // 31: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	31, // 32: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	20, // 33: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	5,  // 34: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	29, // 35: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	15, // 36: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 37: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	20, // 38: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	32, // 39: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	33, // 40: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 41: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	3,  // 42: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	9,  // 43: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	23, // 44: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 45: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	20, // 31: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	21, // 32: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	31, // 33: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	20, // 34: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	5,  // 35: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	29, // 36: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	15, // 37: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	6,  // 38: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	20, // 39: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	32, // 40: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	33, // 41: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 42: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	3,  // 43: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	9,  // 44: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	23, // 45: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	5,  // 46: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

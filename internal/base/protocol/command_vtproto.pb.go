@@ -565,6 +565,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Scan = m.Scan.CloneVT()
 	r.Horizon = m.Horizon.CloneVT()
 	r.TracksChanges = m.TracksChanges
+	r.EarlierCursor = m.EarlierCursor.CloneVT()
 	r.ChangeCheck = m.ChangeCheck.CloneVT()
 	r.List = m.List.CloneVT()
 	r.IgnoresIncrements = m.IgnoresIncrements
@@ -606,6 +607,7 @@ func (m *ChangeCursor) CloneVT() *ChangeCursor {
 	r := new(ChangeCursor)
 	r.LogId = m.LogId
 	r.Position = m.Position
+	r.SchemaCount = m.SchemaCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1637,6 +1639,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if this.IgnoresIncrements != that.IgnoresIncrements {
 		return false
 	}
+	if !this.EarlierCursor.EqualVT(that.EarlierCursor) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1657,6 +1662,9 @@ func (this *ChangeCursor) EqualVT(that *ChangeCursor) bool {
 		return false
 	}
 	if this.Position != that.Position {
+		return false
+	}
+	if this.SchemaCount != that.SchemaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3248,6 +3256,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierCursor != nil {
+		size, err := m.EarlierCursor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.IgnoresIncrements {
 		i--
 		if m.IgnoresIncrements {
@@ -3382,6 +3402,11 @@ func (m *ChangeCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SchemaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SchemaCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
@@ -4473,6 +4498,10 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.IgnoresIncrements {
 		n += 3
 	}
+	if m.EarlierCursor != nil {
+		l = m.EarlierCursor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4488,6 +4517,9 @@ func (m *ChangeCursor) SizeVT() (n int) {
 	}
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.SchemaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SchemaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8228,6 +8260,42 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresIncrements = bool(v != 0)
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCursor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierCursor == nil {
+				m.EarlierCursor = &ChangeCursor{}
+			}
+			if err := m.EarlierCursor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8304,6 +8372,25 @@ func (m *ChangeCursor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchemaCount", wireType)
+			}
+			m.SchemaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchemaCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12984,6 +13071,42 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresIncrements = bool(v != 0)
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCursor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierCursor == nil {
+				m.EarlierCursor = &ChangeCursor{}
+			}
+			if err := m.EarlierCursor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13060,6 +13183,25 @@ func (m *ChangeCursor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchemaCount", wireType)
+			}
+			m.SchemaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchemaCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

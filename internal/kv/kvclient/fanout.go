@@ -28,6 +28,7 @@ func (c *Client) readAll(
 	requests []*protocol.ReadRequest,
 	retry func(op operation, index int) (*protocol.ReadResponse, error),
 ) ([]*protocol.ReadResponse, error) {
+	findFirstRead(ctx).disprove()
 	start := time.Now()
 	responses := c.tryReads(ctx, requests)
 	spent := time.Since(start)

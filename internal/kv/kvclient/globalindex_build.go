@@ -70,6 +70,7 @@ func (c *Client) backfillBatch(ctx context.Context, schema *rowcodec.Schema, ind
 func (t *Transaction) fillEntries(
 	ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, rows []Row,
 ) (violation, err error) {
+	t.firstRead.disprove() // It has not read rows itself.
 	var rowKeys, keys, entries [][]byte
 	for _, row := range rows {
 		key, entry, err := schema.DeriveEntry(index, row.Value)

@@ -25,7 +25,7 @@ func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protoc
 	}
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
-	for {
+	for tracker := trackRequest(op.ctx, request); ; {
 		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodRead, key: request.Key, request: request, response: response}
 		err := e.run(&op)
@@ -33,6 +33,7 @@ func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protoc
 		case err != nil:
 		case response.RequiredReport != nil: // Only takeSuccess has the report. The next attempt needs none.
 		case response.Failure == nil:
+			tracker.checkResponse(request, response)
 			return response, nil
 		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING:
 			err = c.pushMissingSchema(&op, request.Key, response.Detail.GetTableId(), schemaSet{schema})

@@ -13,7 +13,7 @@ func (t *Transaction) SetReadOnly() {
 
 // trackReads returns the context for a read of t.
 func (t *Transaction) trackReads(ctx context.Context) context.Context {
-	if t.readOnlyReads == nil {
+	if ctx = t.firstRead.attach(ctx); t.readOnlyReads == nil {
 		return ctx
 	}
 	if findReadSet(ctx) != nil { // A context has only one set.

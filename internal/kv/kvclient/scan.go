@@ -135,7 +135,9 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 	}
 	if reads := findReadSet(ctx); reads != nil && !reads.isRetained && scan.Order == Descending {
 		s.list = &descendingList{reads: reads, schema: scan.Schema}
-		base.list = s.list
+		if base.list = s.list; transaction != nil {
+			transaction.firstRead.disprove() // The rounds of a list are shared with other sessions.
+		}
 	}
 	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
 	case scan.Order == Unordered:

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -36,6 +37,7 @@ type Transaction struct {
 
 	orderedRanges []*orderedRange
 	readOnlyReads *ReadSet // Nil unless SetReadOnly was called.
+	firstRead     firstRead
 
 	// The context of the Mutate call in progress, for transactionStorage.
 	ctx           context.Context
@@ -56,7 +58,9 @@ type Savepoint int
 func (c *Client) Begin() *Transaction {
 	buffers := c.commitBuffers.acquire()
 	buffers.evaluator.UniqueIndexesOnly, buffers.evaluator.MaintainsGlobalIndexes = true, true
-	return &Transaction{commitBuffers: buffers, client: c}
+	t := &Transaction{commitBuffers: buffers, client: c}
+	t.firstRead.isDisproven.Store(c.GetClusterVersion() < clusterversion.V2)
+	return t
 }
 
 // RunTransaction runs body in a transaction and commits it. After a conflict
@@ -138,7 +142,7 @@ func (t *Transaction) getColumns(
 		}
 		return rows[0], nil
 	}
-	value, err := t.client.Get(ctx, schema, key)
+	value, err := t.client.Get(t.trackReads(ctx), schema, key)
 	if err != nil {
 		return nil, err
 	}
@@ -269,6 +273,9 @@ func (t *Transaction) planCommit() (isNeeded bool, err error) {
 		t.planReplays()
 		t.dropOutdatedChecks()
 		t.work, t.isPlanned = t.buildWorkload(), true
+	}
+	if len(t.work.mutations) == 0 && t.isSerializedAtFirstRead() {
+		return false, nil
 	}
 	// A single linearizable read is its own serialization point.
 	return len(t.work.mutations) > 0 || len(t.work.rangeChecks) > 0 || len(t.work.rowChecks) > 1 ||

@@ -83,3 +83,29 @@ func isRowSelected(iterator *pebble.Iterator, schema *rowcodec.Schema, selection
 	entryKey, _ := schema.AppendIndexKey(nil, schema.FindIndex(getScannedID(selection)), row)
 	return selection.ContainsKey(entryKey), nil
 }
+
+// chooseCursor returns request.EarlierCursor if no later or prepared write affects the
+// read, and no table has been replaced since. Otherwise it returns the current cursor.
+func (s *State) chooseCursor(request *protocol.ReadRequest) *protocol.ChangeCursor {
+	if earlier := request.EarlierCursor; earlier != nil && earlier.SchemaCount == s.schemaCount &&
+		slices.IsSortedFunc(request.MoreKeys, bytes.Compare) {
+		isChanged := false
+		checkChange := func(changed change) { isChanged = isChanged || affectsRead(changed.key, request) }
+		s.visitPreparedWrites(checkChange)
+		if s.changes.visitChanges(earlier.LogId, earlier.Position, checkChange) && !isChanged {
+			return earlier
+		}
+	}
+	current := s.changes.getCursor()
+	current.SchemaCount = s.schemaCount
+	return current
+}
+
+// affectsRead requires sorted request.MoreKeys.
+func affectsRead(key []byte, request *protocol.ReadRequest) bool {
+	if request.Scan != nil {
+		return request.Scan.Selection == nil || affectsSelection(key, request.Scan.Selection)
+	}
+	_, found := slices.BinarySearchFunc(request.MoreKeys, key, bytes.Compare)
+	return found || bytes.Equal(key, request.Key)
+}

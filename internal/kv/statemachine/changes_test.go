@@ -70,3 +70,19 @@ func FuzzChangeCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestEarlierCursorEndsAtPreparedWriteOrNewSchema(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	request := f.newSellerScan(1, protocol.ScanOrder_ORDER_STORAGE, 0)
+	request.TracksChanges, request.Horizon = true, &protocol.LockHorizon{Generation: 1}
+	request.EarlierCursor = f.read(request).ChangeCursor
+	isUnchanged := func() bool { return f.read(request).ChangeCursor.EqualVT(request.EarlierCursor) }
+	f.write(newRequest(newInsert(f.orders, 2, 1, 0)))
+	require.True(t, isUnchanged())
+	f.prepare(1, newInsert(f.orders, 1, 1, 0))
+	require.False(t, isUnchanged())
+	f.sendStep(protocol.TransactionStep_RESOLVE_ABORTED, 1, &protocol.WriteRequest{})
+	require.True(t, isUnchanged())
+	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: newSchema(t, 22).Table}})
+	require.False(t, isUnchanged(), "TRUNCATE writes no key")
+}

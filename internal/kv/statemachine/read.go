@@ -59,7 +59,7 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		return plan, plan.changes.answerFromMemory()
 	}
 	if request.TracksChanges || request.List != nil {
-		plan.cursor = s.changes.getCursor()
+		plan.cursor = s.chooseCursor(request)
 	}
 	if err == nil && request.IgnoresIncrements {
 		if batch := s.locks.findBatch(request.Key); len(batch) > 0 {

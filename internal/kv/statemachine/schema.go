@@ -111,6 +111,7 @@ func (a *Applier) dropTable(tableID uint32, response *protocol.WriteResponse) er
 func (a *Applier) putTable(state *State, t table) {
 	if t.definition.Version > state.tables[t.definition.Id].definition.GetVersion() {
 		state.tables[t.definition.Id] = t
+		state.schemaCount++
 		a.metadata.set(state, kindTable, binary.BigEndian.AppendUint32(nil, t.definition.Id), encodeMessage(t.definition))
 	}
 }

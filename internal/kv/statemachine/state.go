@@ -45,10 +45,11 @@ type State struct {
 	prepared    []*protocol.PreparedFragment           // One for each transaction, sorted by id.
 	locks       lockFilter                             // Summarizes prepared.
 
-	barrier *protocol.BarrierState // Of the newest backup, or nil.
-	keys    *cachedKeys            // Replaced whenever the partition's span changes.
-	changes *changeLog             // Replaced whenever the partition's span changes.
-	rows    cachedRows
+	barrier     *protocol.BarrierState // Of the newest backup, or nil.
+	keys        *cachedKeys            // Replaced whenever the partition's span changes.
+	changes     *changeLog             // Replaced whenever the partition's span changes.
+	schemaCount uint64                 // See protocol.ChangeCursor.
+	rows        cachedRows
 	// lastRunKeys has the bit of each key that the last run wrote; see getRunKeyBit.
 	lastRunKeys [32]uint64
 }
