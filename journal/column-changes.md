@@ -25,3 +25,4 @@ Each stored decimal has its own scale, so a larger scale would need a conversion
 | `ADD COLUMN ... UNIQUE` | Django | Two steps |
 | An indexed column becomes nullable | Both, for an optional reference | New columns outside the primary key always have the marker byte. Rebuilding instead would need two encodings of one column at once |
 | `DROP COLUMN` of a longer index | Rails, to revert a polymorphic reference | The index is built without the column, then swapped in |
+| Any change of type; a `NOT NULL` date without a default | A history of migrations that is replayed on an empty database | As for `NOT NULL`: reject new values, search for an old one, then change. A search comes first too, so a refusal fails no write |

@@ -32,6 +32,26 @@ func TestNotNullNeverAdmitsAConcurrentNull(t *testing.T) {
 	}
 }
 
+func TestTypeChangeNeverAdmitsAConcurrentValue(t *testing.T) {
+	const roundCount = 10
+	f := startShop(t, cluster.Options{RouterCount: 2})
+	writer := f.OpenDatabase(1, "shop")
+	for round := range roundCount {
+		var insert errgroup.Group
+		insert.Go(func() error {
+			time.Sleep(time.Duration(round*round) * time.Millisecond)
+			return getError(writer.Exec("INSERT INTO orders (seller_id, order_id, total, note) VALUES (7, 1, 1, 'text')"))
+		})
+		if _, err := f.db.Exec("ALTER TABLE orders MODIFY note INT"); err != nil {
+			requireErrorCode(t, err, sqlerror.NotSupported)
+			requireNoError(t, insert.Wait())
+		} else if insert.Wait() == nil {
+			t.Fatalf("round %d: both the text and the integer type were accepted", round)
+		}
+		f.Execute(f.db, "DELETE FROM orders", "ALTER TABLE orders MODIFY note TEXT")
+	}
+}
+
 func TestChangedColumnsSurviveARestore(t *testing.T) {
 	f := startShop(t, cluster.Options{})
 	f.Execute(f.db, "CREATE TABLE t (id INT PRIMARY KEY, dropped TEXT, n TINYINT, e ENUM('a'), KEY (n))",

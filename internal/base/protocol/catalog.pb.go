@@ -233,9 +233,11 @@ type Column struct {
 	KeepsNullMarker bool `protobuf:"varint,11,opt,name=keeps_null_marker,json=keepsNullMarker,proto3" json:"keeps_null_marker,omitempty"`
 	// Marks the hidden last column of a table that was declared without a primary
 	// key. Requires cluster version 2.
-	IsRowId       bool `protobuf:"varint,12,opt,name=is_row_id,json=isRowId,proto3" json:"is_row_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRowId bool `protobuf:"varint,12,opt,name=is_row_id,json=isRowId,proto3" json:"is_row_id,omitempty"`
+	// Set while ALTER TABLE checks that the column is NULL in every row.
+	RejectsNewValues bool `protobuf:"varint,13,opt,name=rejects_new_values,json=rejectsNewValues,proto3" json:"rejects_new_values,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
@@ -348,6 +350,13 @@ func (x *Column) GetKeepsNullMarker() bool {
 func (x *Column) GetIsRowId() bool {
 	if x != nil {
 		return x.IsRowId
+	}
+	return false
+}
+
+func (x *Column) GetRejectsNewValues() bool {
+	if x != nil {
+		return x.RejectsNewValues
 	}
 	return false
 }
@@ -892,7 +901,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\x91\x03\n" +
+	"enumValues\"\xbf\x03\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -907,7 +916,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x11rejects_new_nulls\x18\n" +
 	" \x01(\bR\x0frejectsNewNulls\x12*\n" +
 	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\x12\x1a\n" +
-	"\tis_row_id\x18\f \x01(\bR\aisRowId\"\xa9\x01\n" +
+	"\tis_row_id\x18\f \x01(\bR\aisRowId\x12,\n" +
+	"\x12rejects_new_values\x18\r \x01(\bR\x10rejectsNewValues\"\xa9\x01\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

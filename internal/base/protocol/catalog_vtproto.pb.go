@@ -62,6 +62,7 @@ func (m *Column) CloneVT() *Column {
 	r.RejectsNewNulls = m.RejectsNewNulls
 	r.KeepsNullMarker = m.KeepsNullMarker
 	r.IsRowId = m.IsRowId
+	r.RejectsNewValues = m.RejectsNewValues
 	if rhs := m.MissingValue; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -347,6 +348,9 @@ func (this *Column) EqualVT(that *Column) bool {
 		return false
 	}
 	if this.IsRowId != that.IsRowId {
+		return false
+	}
+	if this.RejectsNewValues != that.RejectsNewValues {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -777,6 +781,16 @@ func (m *Column) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RejectsNewValues {
+		i--
+		if m.RejectsNewValues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsRowId {
 		i--
@@ -1497,6 +1511,9 @@ func (m *Column) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsRowId {
+		n += 2
+	}
+	if m.RejectsNewValues {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2258,6 +2275,26 @@ func (m *Column) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRowId = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsNewValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsNewValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4340,6 +4377,26 @@ func (m *Column) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRowId = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsNewValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsNewValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

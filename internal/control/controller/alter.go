@@ -127,9 +127,9 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 		if err := catalog.ValidateRedefinition(table, requested); err != nil {
 			return err
 		}
-		becomesNotNull := func(column *protocol.Column) bool { return column.RejectsNewNulls }
-		if u.state.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, becomesNotNull) {
-			return sqlerror.New(sqlerror.NotSupported, "Can't make a column NOT NULL until every node is upgraded")
+		isRestricted := func(column *protocol.Column) bool { return column.RejectsNewNulls || column.RejectsNewValues }
+		if u.state.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, isRestricted) {
+			return sqlerror.New(sqlerror.NotSupported, "Can't narrow a column or make it NOT NULL until every node is upgraded")
 		}
 		table.Comment, table.Columns, table.Indexes = requested.Comment, requested.Columns, requested.Indexes
 		record.Description = "alter table " + table.FormatName()

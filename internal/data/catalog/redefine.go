@@ -39,9 +39,11 @@ func findObstacle(table *protocol.Table, changed *protocol.Column) string {
 	isIndexed := slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool {
 		return slices.Contains(index.ColumnIds, changed.Id)
 	})
-	switch {
-	case !isWidening(current.Type, changed.Type):
-		return "a type can only be widened, with the same sign, scale and collation; add a column and copy the values"
+	switch isRetyped := !IsWidening(current.Type, changed.Type); {
+	case isRetyped && (current.AutoIncrement || slices.Contains(table.PartitionColumnIds, changed.Id)):
+		return "a partition or AUTO_INCREMENT column can only be widened, with the same sign, scale and collation"
+	case isRetyped && !current.RejectsNewValues:
+		return "its rows were not checked for values"
 	case len(current.Type.EnumValues) != len(changed.Type.EnumValues) &&
 		slices.Contains(table.PartitionColumnIds, changed.Id):
 		return "the ENUM values of a partition column are fixed"
@@ -49,14 +51,15 @@ func findObstacle(table *protocol.Table, changed *protocol.Column) string {
 		return "its indexes cannot hold NULL; drop them first and add them again afterwards"
 	case current.Nullable && !changed.Nullable && !current.RejectsNewNulls:
 		return "its rows were not checked for NULL"
-	case current.AutoIncrement != changed.AutoIncrement || !bytes.Equal(current.MissingValue, changed.MissingValue):
+	case current.AutoIncrement != changed.AutoIncrement ||
+		!isRetyped && !bytes.Equal(current.MissingValue, changed.MissingValue):
 		return "AUTO_INCREMENT and the value of older rows are fixed"
 	}
 	return ""
 }
 
-// isWidening reports whether every value of one type is a value of the other, with the same encoding.
-func isWidening(fromDefinition, toDefinition *protocol.ColumnType) bool {
+// IsWidening reports whether every value of one type is a value of the other, with the same encoding.
+func IsWidening(fromDefinition, toDefinition *protocol.ColumnType) bool {
 	from, fromErr := rowcodec.NewType(fromDefinition)
 	to, toErr := rowcodec.NewType(toDefinition)
 	switch {

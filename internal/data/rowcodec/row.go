@@ -122,6 +122,10 @@ func (s *Schema) AppendRow(buffer []byte, row []Value) ([]byte, error) {
 			return nil, sqlerror.New(sqlerror.Unknown, "encode a row of table %s: value '%s' was not converted for column %s",
 				s.Table.Name, formatForMessage(value), column.Name)
 		}
+		if column.rejectsValues && !value.IsNull() {
+			return nil, sqlerror.New(sqlerror.TableDefinitionChanged,
+				"the type of column '%s' is being changed; retry, or repeat that ALTER TABLE if it was interrupted", column.Name)
+		}
 		if column.id != nextID {
 			buffer = binary.AppendUvarint(append(buffer, columnIDTag), uint64(column.id))
 		}

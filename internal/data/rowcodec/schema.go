@@ -20,6 +20,7 @@ type Column struct {
 
 	id            uint32
 	hasNullMarker bool
+	rejectsValues bool
 	missingValue  Value
 }
 
@@ -97,6 +98,7 @@ func newColumn(definition *protocol.Column) (*Column, error) {
 	}
 	column := &Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable, id: definition.Id}
 	column.hasNullMarker = definition.Nullable || definition.KeepsNullMarker
+	column.rejectsValues = definition.RejectsNewValues
 	if len(definition.MissingValue) > 0 {
 		if _, ok := column.readValue(&column.missingValue, definition.MissingValue); !ok {
 			return nil, fmt.Errorf("missing value %x of column %s is not of type %s", definition.MissingValue, column.Name, column.GetName())

@@ -28,8 +28,14 @@ func (x *execution) alterTable(node *ast.AlterTable) error {
 	if err != nil {
 		return err
 	}
-	clauses, err := x.planClauses(schema.Table.CloneVT(), node.Statements)
+	trial := schema.Table.CloneVT()
+	clauses, err := x.planClauses(trial, node.Statements)
 	if err != nil {
+		return err
+	}
+	// A statement that the present rows prevent fails before it applies a clause or restricts any write.
+	_, checks := ddl.RestrictWrites(schema.Table, trial)
+	if err := x.checkRows(schema.Table, checks); err != nil {
 		return err
 	}
 	for appliedCount, clause := range clauses {
@@ -78,48 +84,54 @@ func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
 	if err != nil || request == nil {
 		return err
 	}
-	if intermediate, columnName := ddl.RejectNewNulls(original, request.GetUpdateTable()); intermediate != nil {
-		return x.setNotNull(original, intermediate, table, columnName)
+	if restricted, checks := ddl.RestrictWrites(original, table); checks != nil {
+		return x.updateAfterChecks(original, restricted, table, checks)
 	}
 	return x.changeSchema(request, false, 0)
 }
 
-// setNotNull stops new NULLs with intermediate, searches the rows for an old one, and then installs
-// final or restores original. The controller refuses both if the table has changed meanwhile.
-func (x *execution) setNotNull(original, intermediate, final *protocol.Table, columnName string) error {
+// updateAfterChecks installs restricted, checks the rows, and then installs final or restores original.
+// The controller refuses both if the table has changed meanwhile.
+func (x *execution) updateAfterChecks(original, restricted, final *protocol.Table, checks []ddl.RowCheck) error {
 	updateTable := func(ctx context.Context, table *protocol.Table) error {
 		operation := &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: table}
 		return x.engine.watcher.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: operation})
 	}
 	defer func() { x.snapshot = x.engine.watcher.Get() }()
-	if err := updateTable(x.ctx, intermediate); err != nil {
+	if err := updateTable(x.ctx, restricted); err != nil {
 		return err
 	}
 	original.Version++
 	final.Version++
-	err := x.retryWithNewerCatalog(func() error { return x.checkNoNulls(original, columnName) })
+	err := x.checkRows(original, checks)
 	if err == nil {
 		return updateTable(x.ctx, final)
 	}
 	for _, column := range original.Columns {
-		column.RejectsNewNulls = column.RejectsNewNulls && column.Name != columnName // Left by an interrupted ALTER.
+		column.RejectsNewNulls, column.RejectsNewValues = false, false // Left by an interrupted ALTER.
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(x.ctx), controllerTimeout)
 	defer cancel()
 	return cmp.Or(updateTable(ctx, original), err)
 }
 
-func (x *execution) checkNoNulls(table *protocol.Table, columnName string) error {
-	parsed, err := syntax.Parse(fmt.Sprintf("SELECT 1 FROM %s.%s WHERE %s IS NULL LIMIT 1",
-		syntax.QuoteName(table.Database), syntax.QuoteName(table.Name), syntax.QuoteName(columnName)), syntax.Mode{})
-	if err != nil {
-		return err
+func (x *execution) checkRows(table *protocol.Table, checks []ddl.RowCheck) error {
+	for _, check := range checks {
+		parsed, err := syntax.Parse(fmt.Sprintf("SELECT 1 FROM %s.%s WHERE %s LIMIT 1",
+			syntax.QuoteName(table.Database), syntax.QuoteName(table.Name), check.Condition), syntax.Mode{})
+		if err != nil {
+			return err
+		}
+		err = x.retryWithNewerCatalog(func() error {
+			relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.SelectStatement))
+			if err != nil {
+				return err
+			}
+			return relation.Run(func([]rowcodec.Value) error { return check.Err })
+		})
+		if err != nil {
+			return err
+		}
 	}
-	relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.SelectStatement))
-	if err != nil {
-		return err
-	}
-	return relation.Run(func([]rowcodec.Value) error {
-		return sqlerror.New(sqlerror.InvalidNull, "Invalid use of NULL value: column '%s' has one", columnName)
-	})
+	return nil
 }

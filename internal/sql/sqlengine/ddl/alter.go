@@ -117,7 +117,7 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 		}
 		var hasZero bool
 		if value, hasZero = columnType.GetZeroValue(); !hasZero {
-			return sqlerror.New(sqlerror.InvalidDefault, "Column '%s' needs a DEFAULT or NULL for the existing rows", column.Name)
+			return newMissingDefaultError(column)
 		}
 	}
 	column.MissingValue = rowcodec.EncodeMissingValue(value)

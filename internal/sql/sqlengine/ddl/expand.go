@@ -3,6 +3,7 @@ package ddl
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -18,13 +19,31 @@ func ExpandClause(table *protocol.Table, clause *ast.DDL) (steps []*ast.DDL) {
 			steps = append(steps, removeIndexColumn(table, index, dropped.Id)...)
 		}
 	}
-	steps = append(steps, clause)
+	steps = append(steps, splitRequiredDate(clause)...)
 	if definition := clause.TableSpec; definition != nil && slices.ContainsFunc(definition.Columns, isDeclaredUnique) {
 		steps = append(steps, &ast.DDL{IndexSpec: &ast.IndexSpec{
 			Action: ast.CreateStr, Type: ast.UniqueStr, Fields: []*ast.IndexField{{Column: definition.Columns[0].Name}},
 		}})
 	}
 	return steps
+}
+
+// splitRequiredDate adds a NOT NULL date without a default as a nullable column first. There is no zero
+// date for existing rows, so the second clause succeeds only on an empty table, as in MySQL.
+func splitRequiredDate(clause *ast.DDL) []*ast.DDL {
+	if clause.ColumnAction != ast.AddStr {
+		return []*ast.DDL{clause}
+	}
+	nullable := *clause.TableSpec.Columns[0]
+	isDate := slices.Contains([]string{"date", "datetime", "timestamp"}, strings.ToLower(nullable.Type.Type))
+	if !isDate || !bool(nullable.Type.NotNull) || nullable.Type.Default != nil {
+		return []*ast.DDL{clause}
+	}
+	add, modify := *clause, *clause
+	nullable.Type.NotNull = false
+	add.TableSpec = &ast.TableSpec{Columns: []*ast.ColumnDefinition{&nullable}}
+	modify.ColumnAction, modify.Column = ast.ModifyStr, nullable.Name
+	return []*ast.DDL{&add, &modify}
 }
 
 func isDeclaredUnique(node *ast.ColumnDefinition) bool {

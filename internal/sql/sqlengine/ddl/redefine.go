@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -12,8 +11,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// redefineColumn accepts the changes that leave the stored values as they are. A column that
-// becomes NOT NULL needs a check of the rows first; see RejectNewNulls.
+// redefineColumn accepts the changes that leave the stored values as they are. Some need a check
+// of the rows first; see RestrictWrites.
 func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) error {
 	column := findColumn(table, clause.Column.String())
 	if column == nil {
@@ -31,15 +30,17 @@ func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) 
 	if err != nil {
 		return err
 	}
-	changed.Id, changed.MissingValue = column.Id, column.MissingValue
+	if changed.Id = column.Id; catalog.IsWidening(column.Type, changed.Type) {
+		changed.MissingValue = column.MissingValue
+	}
 	changed.Nullable = changed.Nullable && !slices.Contains(table.PrimaryKeyColumnIds, column.Id)
 	changed.KeepsNullMarker = !changed.Nullable && (column.Nullable || column.KeepsNullMarker)
 	original := table.CloneVT()
 	if err := replaceColumn(table, column, changed, clause.ColumnOrder); err != nil {
 		return err
 	}
-	checked, _ := RejectNewNulls(original, table)
-	return catalog.ValidateRedefinition(cmp.Or(checked, original), table)
+	restricted, _ := RestrictWrites(original, table)
+	return catalog.ValidateRedefinition(restricted, table)
 }
 
 // reserveNullMarkers spends one byte of each index key on each of the new columns, so that they can
@@ -62,20 +63,6 @@ func replaceColumn(table *protocol.Table, column, changed *protocol.Column, orde
 	}
 	table.Columns = slices.Insert(table.Columns, position, changed)
 	return nil
-}
-
-// RejectNewNulls returns nil unless a nullable column of current is NOT NULL in changed. It then
-// returns that column's name, and a copy of current in which writes cannot add a NULL to it.
-func RejectNewNulls(current, changed *protocol.Table) (intermediate *protocol.Table, columnName string) {
-	for index, column := range current.Columns {
-		becomesNotNull := func(other *protocol.Column) bool { return other.Id == column.Id && !other.Nullable }
-		if column.Nullable && slices.ContainsFunc(changed.GetColumns(), becomesNotNull) {
-			intermediate = current.CloneVT()
-			intermediate.Columns[index].RejectsNewNulls = true
-			return intermediate, column.Name
-		}
-	}
-	return nil, ""
 }
 
 func dropColumn(table *protocol.Table, name string) error {
