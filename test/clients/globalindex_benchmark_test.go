@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ import (
 
 // The benchmarks in this file run fixed workloads; use -benchtime 1x -v.
 
-var orderCount = flag.Int("orders", 2_000_000, "rows of BenchmarkLargeOrderTable; at least 1,000,000")
+var orderCount = flag.Int("orders", 2_000_000, "rows that the benchmarks load")
 
 // orderBenchmark is a cluster with a table group of orders and their items.
 type orderBenchmark struct {
@@ -129,23 +130,35 @@ func BenchmarkGlobalIndexCost(b *testing.B) {
 	}
 }
 
-func BenchmarkLargeOrderTable(b *testing.B) {
-	const batchRowCount, unlimited = 1000, 1 << 30
-	o, count := startOrderBenchmark(b), *orderCount
-	o.measure(b.Context(), "load", count/batchRowCount, 16, o.newInsertFormat(batchRowCount))
-	for _, statement := range []string{
-		"DO SLEEP(5)",
-		"CREATE UNIQUE INDEX by_payment ON orders (payment_ref)",
-		"CREATE INDEX by_buyer ON orders (buyer_id, created_at)",
-		"CREATE INDEX by_status ON orders (seller_id, status)",
-	} {
+var orderIndexes = []string{
+	"CREATE INDEX by_status ON orders (seller_id, status)",
+	"CREATE UNIQUE INDEX by_payment ON orders (payment_ref)",
+	"CREATE INDEX by_buyer ON orders (buyer_id, created_at)",
+}
+
+func (o *orderBenchmark) loadOrders() {
+	const batchRowCount = 1000
+	o.measure(o.b.Context(), "load", *orderCount/batchRowCount, 16, o.newInsertFormat(batchRowCount))
+}
+
+func BenchmarkCreateIndexUnderLoad(b *testing.B) {
+	o := startOrderBenchmark(b)
+	o.loadOrders()
+	for _, statement := range []string{"DO SLEEP(10)", orderIndexes[0], orderIndexes[1]} {
 		var checkouts sync.WaitGroup
 		ctx, cancel := context.WithCancel(b.Context())
-		checkouts.Go(func() { o.measure(ctx, "checkouts meanwhile", unlimited, 8, o.formatCheckout) })
+		checkouts.Go(func() { o.measure(ctx, "checkouts meanwhile", math.MaxInt, 8, o.formatCheckout) })
 		o.measureQuery(1, 0, statement)
 		cancel()
 		checkouts.Wait()
 	}
+}
+
+func BenchmarkLargeOrderTable(b *testing.B) {
+	o, count := startOrderBenchmark(b), *orderCount
+	o.Execute(o.db, orderIndexes[1:]...)
+	o.loadOrders()
+	time.Sleep(10 * time.Second) // For the compactions of the load.
 	const newest = " ORDER BY created_at DESC, order_id DESC LIMIT 20"
 	o.measureQuery(2000, count, "SELECT * FROM orders WHERE payment_ref = 'p?'")
 	o.measureQuery(2000, count, "UPDATE orders SET version = version + 1 WHERE payment_ref = 'p?'")

@@ -61,7 +61,7 @@ type observation struct {
 func newMonitor(state *clusterState, members *membership, upgrader *upgrader, hotValues *hotValueTable) *monitor {
 	return &monitor{
 		state: state, members: members, upgrader: upgrader, hotValues: hotValues,
-		routers: newRouterReports(), liveness: newLivenessTable(), unsaved: map[string]recordWrite{},
+		routers: state.routers, liveness: newLivenessTable(), unsaved: map[string]recordWrite{},
 	}
 }
 

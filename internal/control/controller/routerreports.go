@@ -3,6 +3,8 @@ package controller
 import (
 	"context"
 	"maps"
+	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,13 +14,20 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
 )
 
-const maxRouterAddressLength = 300
+const (
+	maxRouterAddressLength = 300
+	// statementRateDecayTime is the time constant of the moving average of the routers' statements.
+	statementRateDecayTime = 2 * time.Second
+)
 
 // routerReports collects the routers' reports between two samples.
 type routerReports struct {
 	mu         sync.Mutex
 	routers    map[string]routerState    // Guarded by mu. By address.
 	statements *protocol.StatementCounts // Guarded by mu.
+
+	statementRate float64   // Per second, at rateTime. Guarded by mu.
+	rateTime      time.Time // Guarded by mu.
 }
 
 type routerState struct {
@@ -50,8 +59,26 @@ func (r *routerReports) addReport(report *protocol.RouterReport) error {
 		state := routerState{report.BootId, report.Sequence, time.Now(), report.IsStopping}
 		r.routers[strings.Clone(report.Address)] = state
 		loadhistory.AddStatementCounts(r.statements, report.Statements)
+		r.decayStatementRate(state.reportTime)
+		for _, count := range slices.Concat(report.Statements.GetReads(), report.Statements.GetWrites()) {
+			r.statementRate += float64(count) / statementRateDecayTime.Seconds()
+		}
 	}
 	return nil
+}
+
+// decayStatementRate requires mu.
+func (r *routerReports) decayStatementRate(now time.Time) {
+	r.statementRate *= math.Exp(-now.Sub(r.rateTime).Seconds() / statementRateDecayTime.Seconds())
+	r.rateTime = now
+}
+
+// getStatementRate returns the recent statements per second of all routers.
+func (r *routerReports) getStatementRate() float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.decayStatementRate(time.Now())
+	return r.statementRate
 }
 
 // expectRouter adds a router that an earlier leader knew.

@@ -18,6 +18,7 @@ type clusterState struct {
 	*leaderTerm
 	rows     *kvclient.Client // Reaches user partitions.
 	watchers *watchHub
+	routers  *routerReports
 
 	updateLock    semaphore // Held by commitUpdate.
 	planRequests  signal
@@ -45,6 +46,7 @@ func newClusterState(term *leaderTerm) *clusterState {
 	s := &clusterState{
 		leaderTerm:     term,
 		watchers:       newWatchHub(term.clusterID, term.term, term.listControllerAddresses),
+		routers:        newRouterReports(),
 		updateLock:     make(semaphore, 1),
 		planRequests:   make(signal, 1),
 		flushRequests:  make(signal, 1),
@@ -60,7 +62,9 @@ func newClusterState(term *leaderTerm) *clusterState {
 		getCluster: func() *protocol.ClusterRecord { return s.cluster },
 	}
 	s.directory = newDirectory(s.watchers.queueRoute)
-	s.rows = kvclient.New(kvclient.Config{Pool: s.controller.pool, Directory: s, Now: s.controller.config.Now})
+	s.rows = kvclient.New(kvclient.Config{
+		Pool: s.controller.pool, Directory: s, Now: s.controller.config.Now, CountBackgroundSlots: s.countBackgroundSlots,
+	})
 	return s
 }
 

@@ -90,6 +90,9 @@ type Config struct {
 	Timeout time.Duration
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// CountBackgroundSlots returns how many steps of backfills and purges may be in progress
+	// or pausing. If it is nil or returns 0, they run at full speed.
+	CountBackgroundSlots func() int
 }
 
 // Client is the autocommit Executor. It is safe for concurrent use.
@@ -101,6 +104,7 @@ type Client struct {
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 	writeCount  atomic.Uint64 // Gives each write its sequence number.
 	slotIDPools [256]slotIDPool
+	pacer       stepPacer
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
@@ -169,6 +173,7 @@ func New(config Config) *Client {
 	c.missCalls, c.refreshCalls = make(chan struct{}, maxLookupCalls), make(chan struct{}, maxLookupCalls)
 	c.lists = newListScheduler(metrics)
 	c.background, c.cancelBackground = context.WithCancel(context.Background())
+	c.pacer = newStepPacer(config.CountBackgroundSlots)
 	return c
 }
 

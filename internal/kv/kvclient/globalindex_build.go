@@ -30,7 +30,7 @@ func (c *Client) BackfillGlobalIndex(
 	ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, resumeKey []byte, progress Progress,
 ) error {
 	err := c.visitBatches(ctx, schema, resumeKey, progress, func(ctx context.Context, rows []Row) error {
-		return c.backfillBatch(ctx, schema, index, rows)
+		return c.pacer.runStep(ctx, func() error { return c.backfillBatch(ctx, schema, index, rows) })
 	})
 	if err == nil || sqlerror.HasCode(err, sqlerror.DuplicateKey) || sqlerror.HasCode(err, sqlerror.KeyTooLong) ||
 		sqlerror.HasCode(err, sqlerror.RowTooLarge) {
@@ -106,7 +106,7 @@ func (c *Client) visitBatches(
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelIndexBatches)
+	group.SetLimit(max(maxParallelIndexBatches, min(c.pacer.countSlots(), maxParallelRequests)))
 	tracker := &progressTracker{spans: spans, progress: progress}
 	for position, span := range spans {
 		group.Go(func() error {

@@ -100,18 +100,24 @@ func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.
 
 func (c *Client) walkSpan(ctx context.Context, tracker *progressTracker, index int, table *protocol.Table, request *protocol.WriteRequest) error {
 	span := tracker.spans[index]
-	for request.Key = span.Start; bytes.Compare(request.Key, span.End) < 0; tracker.advance(index, request.Key) {
-		err := c.retryUntilDone(ctx, func(op *operation) error {
-			response, err := c.writeIdempotent(op, request, table)
-			if err != nil {
-				return err
-			}
-			if request.GetDropTableId() != 0 && len(response.AbandonedRecords)+len(response.AbandonedLocks) > 0 {
-				// writeIdempotent has started to resolve them.
-				return sqlerror.New(sqlerror.Retryable, "table %d has unfinished transactions", request.GetDropTableId())
-			}
-			request.Key, err = getResumeKey(request.Key, response.ResumeKey)
+	sendRequest := func() error {
+		response, err := c.writeIdempotent(new(c.newOperation(ctx)), request, table)
+		if err != nil {
 			return err
+		}
+		if request.GetDropTableId() != 0 && len(response.AbandonedRecords)+len(response.AbandonedLocks) > 0 {
+			// writeIdempotent has started to resolve them.
+			return sqlerror.New(sqlerror.Retryable, "table %d has unfinished transactions", request.GetDropTableId())
+		}
+		request.Key, err = getResumeKey(request.Key, response.ResumeKey)
+		return err
+	}
+	for request.Key = span.Start; bytes.Compare(request.Key, span.End) < 0; tracker.advance(index, request.Key) {
+		err := c.retryUntilDone(ctx, func(*operation) error {
+			if request.GetBackfill() == nil && request.GetPurge() == nil {
+				return sendRequest()
+			}
+			return c.pacer.runStep(ctx, sendRequest)
 		})
 		if err != nil {
 			return err
