@@ -38,10 +38,14 @@ func (c *Client) newGlobalIndexScanner(
 	}
 	// The filter needs the rows, so any number of entries may be read. fetchRows sizes the pages.
 	entryScan.Filter, entryScan.Limit = nil, 0
-	return &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory, source: &globalIndexSource{
-		ctx: ctx, client: c, transaction: transaction, scan: scan, index: index,
-		entries: c.newScanner(ctx, transaction, entryScan),
-	}}
+	scanner := &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory}
+	source := globalIndexSource{ctx: ctx, client: c, transaction: transaction, scan: scan, index: index}
+	if selectsOneEntry(index, scan.Range) {
+		scanner.source = newUniqueEntrySource(source, entryScan)
+	} else {
+		source.entries, scanner.source = c.newScanner(ctx, transaction, entryScan), &source
+	}
+	return scanner
 }
 
 func (s *globalIndexSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
