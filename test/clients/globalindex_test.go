@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
@@ -71,5 +72,25 @@ func TestGlobalIndexStaysUniqueAndSurvivesRestore(t *testing.T) {
 	_, err := db.Exec("INSERT INTO users VALUES (100, ?, 0)", email)
 	if expected := "Duplicate entry '" + email + "' for key 'users.email'"; !strings.Contains(fmt.Sprint(err), expected) {
 		t.Errorf("error %v, expected %s", err, expected)
+	}
+}
+
+func TestLookupByUniqueGlobalIndexIsValidated(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	f.Execute(f.db, "CREATE TABLE users (id INT PRIMARY KEY, email VARCHAR(20) UNIQUE, n INT)")
+	for condition, concurrentChange := range map[string]string{
+		"email = 'a'":           "REPLACE INTO users VALUES (2, 'a', 0)",
+		"email = 'b'":           "INSERT INTO users VALUES (2, 'b', 0)",
+		"email = 'a' AND n = 1": "UPDATE users SET n = 1 WHERE id = 1",
+		"email IN ('A', 'b')":   "INSERT INTO users VALUES (2, 'B', 0)",
+		"email IN ('0', 'a')":   "INSERT INTO users VALUES (2, '0', 0)",
+	} {
+		f.Execute(f.db, "DELETE FROM users", "INSERT INTO users VALUES (1, 'a', 0)")
+		transaction, err := f.db.Begin()
+		requireNoError(t, err)
+		requireNoError(t, getError(transaction.Exec("SELECT * FROM users WHERE "+condition)))
+		f.Execute(f.db, concurrentChange)
+		requireNoError(t, getError(transaction.Exec("INSERT INTO order_items VALUES (1, 1, 1, 1)")))
+		requireErrorCode(t, transaction.Commit(), sqlerror.Retryable)
 	}
 }
