@@ -38,6 +38,10 @@ func (p *snapshotPull) openEarlierLearner(ctx context.Context) (*protocol.Replic
 		if !notice.Urgent || slices.Index(learners, notice.Partition.FindReplica(notice.To)) <= 0 {
 			break
 		}
+		// At the address of a lost predecessor, the pull would wait for itself.
+		if learners[0].Address == p.store.config.Identity.Address {
+			break
+		}
 		header, err := p.openSnapshot(ctx, learners[0], learnerTimeout)
 		if err == nil {
 			return learners[0], header

@@ -273,3 +273,19 @@ func TestFullDiskRefusesWrites(t *testing.T) {
 	})
 	c.expectValue(makeKey(0), "")
 }
+
+// A lost store stays a learner for a while, and its successor has its address.
+func TestUrgentCopyIgnoresALearnerAtItsOwnAddress(t *testing.T) {
+	c := startTestCluster(t, 4, 3, nil)
+	key, successor := makeKey(0), c.getMember(3)
+	c.put(key, "value")
+	lost := &protocol.Replica{StoreId: 99, Address: successor.Address, Role: protocol.ReplicaRole_ROLE_LEARNER}
+	target := &protocol.Reconfigure{
+		Replicas:      []*protocol.Replica{c.getMember(0), c.getMember(1), lost, successor},
+		LeaderStoreId: successor.StoreId, Urgent: true,
+	}
+	c.administer(key, func(*protocol.Descriptor) *protocol.AdminRequest {
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: target}}
+	})
+	c.expectValue(key, "value")
+}
