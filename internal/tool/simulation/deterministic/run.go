@@ -28,8 +28,9 @@ import (
 
 const (
 	seedVariable = "HOTSPLIT_DETERMINISTIC_SEED"
-	// childTimeout is real time. It ends a run that loops without blocking.
-	childTimeout = 3 * time.Minute
+	// childTimeout is real time. It ends a run that loops without blocking, and must not
+	// end one that shares its CPU. The timeouts of the tests are in simulated time.
+	childTimeout = 15 * time.Minute
 	// The collector runs only at this interval of simulated time, while every
 	// goroutine is blocked, because a concurrent collection preempts goroutines.
 	collectionInterval = 2 * time.Second
@@ -55,6 +56,9 @@ var (
 	})
 )
 
+// childSlots limits the children of all parallel tests together.
+var childSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // Main is the body of TestMain in a package that calls Run.
 func Main(m *testing.M) {
 	m.Run()
@@ -78,6 +82,8 @@ func Run(t *testing.T, seed uint64, flags []string, body func(seed uint64)) (str
 		t.Fatal(err)
 	}
 	testName, _, _ := strings.Cut(t.Name(), "/")
+	childSlots <- struct{}{}
+	defer func() { <-childSlots }()
 	ctx, cancel := context.WithTimeout(t.Context(), childTimeout)
 	defer cancel()
 	child := exec.CommandContext(ctx, testBinary, append([]string{"-test.run=^" + testName + "$"}, flags...)...)
