@@ -44,13 +44,30 @@ func (w *worker) chooseSample(class byte, edgePercent int) sample {
 	}
 }
 
+// chooseSimilarSample returns a sample that may equal other in another type. Independent samples rarely do.
+func (w *worker) chooseSimilarSample(other sample) sample {
+	var candidates []sample
+	for _, candidate := range w.samples {
+		if candidate.leadingToken == other.leadingToken {
+			candidates = append(candidates, candidate)
+		}
+	}
+	return choose(w, candidates)
+}
+
 // newCase fills the slots of template. edgePercent of them get a sample of any class.
 func (w *worker) newCase(template string, forms []operandForm, edgePercent int) testCase {
 	c := testCase{isOrdinary: true}
 	var unboundOperands []string
+	var first *sample
 	template = strings.ReplaceAll(template, "{a}", choose(w, []string{"{n}", "{s}", "{d}", "{t}"}))
 	c.text = slotPattern.ReplaceAllStringFunc(template, func(slot string) string {
 		current, form := w.chooseSample(slot[1], edgePercent), choose(w, forms)
+		if first == nil {
+			first = &current
+		} else if current.isGeneral() && edgePercent > 0 && w.IntN(4) == 0 {
+			current = w.chooseSimilarSample(*first)
+		}
 		c.isOrdinary = c.isOrdinary && slot[1] != '-' && current.hasClass(slot[1])
 		operand := current.literal
 		if form == columnForm {

@@ -3,6 +3,7 @@ package valuesweep
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +15,11 @@ type sample struct {
 	classes, columnType, literal string
 	// column holds the value in the only row of the table "samples".
 	column string
+	// leadingToken is the start of the first number or word of the value.
+	leadingToken string
 }
+
+var leadingTokenPattern = regexp.MustCompile(`\d{1,2}|[a-z]`)
 
 func readLines(t *testing.T, path string) []string {
 	content, err := os.ReadFile(path)
@@ -30,7 +35,9 @@ func readSamples(t *testing.T) (samples []sample) {
 	for _, line := range readLines(t, "testdata/samples.txt") {
 		fields := strings.SplitN(line, " | ", 3)
 		for literal := range strings.SplitSeq(fields[2], " ; ") {
-			samples = append(samples, sample{fields[0], fields[1], literal, fmt.Sprint("c", len(samples))})
+			samples = append(samples, sample{
+				fields[0], fields[1], literal, fmt.Sprint("c", len(samples)), leadingTokenPattern.FindString(literal),
+			})
 		}
 	}
 	return samples

@@ -89,7 +89,7 @@ func (n *Node) Contains(candidate *Node, isInterrupted func() bool) bool {
 	}
 	return !slices.ContainsFunc(candidate.listElements(), func(required Node) bool {
 		return isInterrupted() || !slices.ContainsFunc(n.Children, func(element Node) bool {
-			return element.Kind == required.Kind && element.Contains(&required, isInterrupted)
+			return element.Contains(&required, isInterrupted)
 		})
 	})
 }

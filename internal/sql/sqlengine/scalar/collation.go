@@ -88,6 +88,15 @@ func (c Compiler) resolveCollation(operands []*Expression) *rowcodec.Collation {
 	return stringType.Collation
 }
 
+// checkLiterals fails if a literal among operands does not convert to stringType, even if no row reads it.
+func (c Compiler) checkLiterals(operands []*Expression, stringType Type) {
+	for _, operand := range operands {
+		if operand.Kind == rowcodec.KindString && len(operand.Operands) == 0 {
+			c.getConstantValue(convertCharacterSet(operand, stringType))
+		}
+	}
+}
+
 func newCollationMixError(collation *rowcodec.Collation) error {
 	return sqlerror.New(sqlerror.IllegalCollationMix,
 		"Illegal mix of collations (%s and another); add COLLATE or CONVERT to one operand", collation.Name)

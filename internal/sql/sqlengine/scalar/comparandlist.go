@@ -51,9 +51,11 @@ func (c Compiler) checkListTypes(operands []*Expression) {
 
 // checkCollations fails if the strings among operands have no common collation.
 func (c Compiler) checkCollations(operands []*Expression) {
-	if stringType, ok := getStringType(ListTypes(operands)...); !ok {
+	stringType, ok := getStringType(ListTypes(operands)...)
+	if !ok {
 		c.Fail(newCollationMixError(stringType.Collation))
 	}
+	c.checkLiterals(operands, stringType)
 }
 
 // unifyListCollation gives the string operands[0], in place, the collation that all operands compare in.
@@ -113,7 +115,8 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	switch {
 	case types.hasJSON && (keepsColumn || types.hasDate):
 		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
-	case types.hasNumber && (types.hasTemporal() && types.hasString || types.hasDate && types.hasTime):
+	case types.hasNumber && (types.hasTemporal() && types.hasString || types.hasDate && types.hasTime),
+		types.hasNumber && subject.isTemporal() && newTypeSet(operands[1:]).hasTemporal() && !keepsColumn:
 		c.refuseMixedList(operands)
 	case !types.hasNumber:
 		c.checkCollations(operands)

@@ -44,9 +44,8 @@ func (c Compiler) newChoice(
 			uncast[index] = branch.uncast
 		}
 		if unrounded[index] = branch.GetUnrounded(); resultType.Kind.IsString() {
-			if converted[index] = convertCharacterSet(branch, resultType); len(branch.Operands) == 0 {
-				c.getConstantValue(converted[index]) // A literal must convert, even if no row selects it.
-			}
+			c.checkLiterals(branches[index:index+1], resultType)
+			converted[index] = convertCharacterSet(branch, resultType)
 		} else if resultType.Kind.HasDate() {
 			converted[index] = c.toDateTime(branch)
 		} else if resultType.isFloating() {
@@ -156,12 +155,13 @@ func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
 	})
 }
 
-// newCaseEquality differs from "=" in that it compares JSON as a number or as text, and never a number as a date.
+// newCaseEquality differs from "=" in that it compares JSON as a number or as text,
+// and converts neither a number nor a string subject to a date.
 func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 	hasJSON, hasNumber := subject.IsJSON || candidate.IsJSON, subject.Kind.IsNumber() || candidate.Kind.IsNumber()
 	if hasNumber && (hasJSON || subject.isTemporal() || candidate.isTemporal()) {
 		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
-	} else if hasJSON {
+	} else if hasJSON || subject.Kind.IsString() && candidate.isTemporal() {
 		subject, candidate = c.toText(subject), c.toText(candidate)
 	}
 	operands := []*Expression{subject, candidate}

@@ -201,8 +201,8 @@ func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 	hasDate := arguments[0].Kind.HasDate() || arguments[1].Kind.HasDate()
 	for index, argument := range arguments {
 		read := c.readTimeOrDateTime
-		if hasDate && argument.Kind.IsNumber() {
-			return c.Fail(syntax.NewUnsupportedError("TIMEDIFF of a date and a number"))
+		if hasDate && argument.Kind.IsNumber() || argument.IsJSON {
+			return c.Fail(syntax.NewUnsupportedError("TIMEDIFF of JSON, or of a date and a number"))
 		} else if hasDate && argument.Kind != rowcodec.KindTime {
 			argument, read = c.refuseIncompleteDate(argument), c.readDateTime
 		}
