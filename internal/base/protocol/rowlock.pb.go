@@ -457,11 +457,13 @@ func (x *LockRequest) GetExtensions() []*LockExtension {
 
 // LockExtension holds the fields of a RENEW that differ between owners.
 type LockExtension struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Wait          *LockWait              `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Wait  *LockWait              `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The owner's further locks in the partition of the key. If there are any, all its locks there are extended.
+	FurtherLockCount uint32 `protobuf:"varint,3,opt,name=further_lock_count,json=furtherLockCount,proto3" json:"further_lock_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LockExtension) Reset() {
@@ -506,6 +508,13 @@ func (x *LockExtension) GetWait() *LockWait {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *LockExtension) GetFurtherLockCount() uint32 {
+	if x != nil {
+		return x.FurtherLockCount
+	}
+	return 0
 }
 
 // LockWait describes a waiting owner to those that wait for it.
@@ -975,10 +984,11 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x06UNLOCK\x10\x04\x12\v\n" +
 	"\aPASS_ON\x10\x05\x12\n" +
 	"\n" +
-	"\x06EXTEND\x10\x06\"M\n" +
+	"\x06EXTEND\x10\x06\"{\n" +
 	"\rLockExtension\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12&\n" +
-	"\x04wait\x18\x02 \x01(\v2\x12.hotsplit.LockWaitR\x04wait\"1\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.hotsplit.LockWaitR\x04wait\x12,\n" +
+	"\x12further_lock_count\x18\x03 \x01(\rR\x10furtherLockCount\"1\n" +
 	"\bLockWait\x12%\n" +
 	"\x0eawaited_owners\x18\x01 \x03(\x06R\rawaitedOwners\"\xb3\x02\n" +
 	"\vLockOutcome\x12\x1d\n" +

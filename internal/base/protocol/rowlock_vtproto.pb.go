@@ -116,6 +116,7 @@ func (m *LockExtension) CloneVT() *LockExtension {
 	r := new(LockExtension)
 	r.Owner = m.Owner
 	r.Wait = m.Wait.CloneVT()
+	r.FurtherLockCount = m.FurtherLockCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -440,6 +441,9 @@ func (this *LockExtension) EqualVT(that *LockExtension) bool {
 		return false
 	}
 	if !this.Wait.EqualVT(that.Wait) {
+		return false
+	}
+	if this.FurtherLockCount != that.FurtherLockCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -946,6 +950,11 @@ func (m *LockExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FurtherLockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FurtherLockCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Wait != nil {
 		size, err := m.Wait.MarshalToSizedBufferVT(dAtA[:i])
@@ -1477,6 +1486,9 @@ func (m *LockExtension) SizeVT() (n int) {
 	if m.Wait != nil {
 		l = m.Wait.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FurtherLockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FurtherLockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2344,6 +2356,25 @@ func (m *LockExtension) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherLockCount", wireType)
+			}
+			m.FurtherLockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FurtherLockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4032,6 +4063,25 @@ func (m *LockExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherLockCount", wireType)
+			}
+			m.FurtherLockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FurtherLockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
@@ -36,7 +37,7 @@ func (s *lockSet) renewLocks() {
 	}
 }
 
-// lockLease is one lock in a batch of renewals.
+// lockLease is one owner's locks in one partition, in a batch of renewals. It names only the first.
 type lockLease struct {
 	set       *lockSet
 	key       []byte
@@ -51,10 +52,17 @@ func (s *lockSet) appendLeases(leases []lockLease) []lockLease {
 		return leases
 	}
 	s.renewal.Reset(renewalInterval)
-	extension := &protocol.LockExtension{Owner: s.owner, Wait: s.wait}
+	extensions := map[*partitionmap.Entry]*protocol.LockExtension{}
 	for index := range s.locks.Writes {
-		if held := &s.locks.Writes[index]; held.Annotation.isHeld && !s.isCommitted(held.Key) {
-			leases = append(leases, lockLease{s, held.Key, extension})
+		held := &s.locks.Writes[index]
+		if !held.Annotation.isHeld || s.isCommitted(held.Key) {
+			continue
+		}
+		if entry := s.client.routes.Find(held.Key); entry != nil && extensions[entry] != nil {
+			extensions[entry].FurtherLockCount++
+		} else {
+			extensions[entry] = &protocol.LockExtension{Owner: s.owner, Wait: s.wait}
+			leases = append(leases, lockLease{s, held.Key, extensions[entry]})
 		}
 	}
 	return leases
@@ -73,10 +81,11 @@ func (c *Client) extendLeases(sets []*lockSet) {
 	}
 	ctx, cancel := context.WithTimeout(c.background, renewalInterval)
 	defer cancel()
-	outcomes, _ := c.sendLockRequest(ctx, request) // A key without an outcome counts as lost.
+	// Restoring the locks that have no outcome would add to the load that has delayed it.
+	outcomes, _ := c.sendLockRequest(ctx, request)
 	isRestored := map[*lockSet]bool{}
 	for index, lease := range leases {
-		if (outcomes == nil || isRefused(outcomes[index])) && !isRestored[lease.set] {
+		if outcomes != nil && outcomes[index] != nil && isRefused(outcomes[index]) && !isRestored[lease.set] {
 			isRestored[lease.set] = true
 			go lease.set.restoreLocks()
 		}

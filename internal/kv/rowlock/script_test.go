@@ -69,7 +69,7 @@ func (s *script) runCommand(words []string) string {
 	case "renew":
 		s.table.Renew(parseRequest(number, arguments), []byte(arguments[0]), s.now)
 	case "extend":
-		output = []string{fmt.Sprint(s.table.Extend(number, []byte(arguments[0]), nil, s.now))}
+		output = []string{fmt.Sprint(s.table.Extend(&protocol.LockExtension{Owner: number}, []byte(arguments[0]), wholeSpan, s.now))}
 	case "withdraw":
 		s.table.Withdraw(number)
 	case "unlock":

@@ -209,15 +209,27 @@ func (t *Table) Renew(request *protocol.LockRequest, key []byte, now time.Durati
 		}
 		e.addHolder(held)
 	}
-	t.Extend(o.id, key, request.Wait, now)
+	t.extendClaim(held, request.Wait, now)
 }
 
-// Extend renews the owner's lock on key and publishes its wait, which may be nil. It reports whether there is one.
-func (t *Table) Extend(ownerID uint64, key []byte, wait *protocol.LockWait, now time.Duration) (isHeld bool) {
-	held := t.findLock(ownerID, key)
-	if held == nil {
+// Extend renews the locks that extension describes and publishes their owner's wait. It reports whether all are held.
+func (t *Table) Extend(extension *protocol.LockExtension, key []byte, partition *protocol.Descriptor, now time.Duration) (isHeld bool) {
+	claims := []*claim{t.findLock(extension.Owner, key)}
+	if claims[0] == nil {
 		return false
 	}
+	if extension.FurtherLockCount > 0 {
+		claims = t.appendClaims(nil, extension.Owner, partition)
+	}
+	for _, held := range claims {
+		if held.state != ended { // A published wait can revoke an increment.
+			t.extendClaim(held, extension.Wait, now)
+		}
+	}
+	return len(claims) > int(extension.FurtherLockCount)
+}
+
+func (t *Table) extendClaim(held *claim, wait *protocol.LockWait, now time.Duration) {
 	isNewWait := wait != nil && !wait.EqualVT(held.wait)
 	if held.expiry, held.wait = now+Lease, wait; isNewWait {
 		for _, waiter := range held.entry.waiters {
@@ -227,7 +239,6 @@ func (t *Table) Extend(ownerID uint64, key []byte, wait *protocol.LockWait, now 
 		}
 		t.grantWaiters(held.entry)
 	}
-	return true
 }
 
 // Withdraw removes the owner from the queue in which it waits.

@@ -136,7 +136,7 @@ func (c *lockCall) applyToTable() (failure *protocol.Failure) {
 		case protocol.LockRequest_RENEW:
 			table.Renew(request, key, now)
 		case protocol.LockRequest_EXTEND:
-			isHeld := table.Extend(request.Extensions[index].Owner, key, request.Extensions[index].Wait, now)
+			isHeld := table.Extend(request.Extensions[index], key, partition, now)
 			c.response.Outcomes = append(c.response.Outcomes, &protocol.LockOutcome{IsGranted: isHeld})
 		case protocol.LockRequest_UNLOCK:
 			table.Unlock(request.Owner, key)
