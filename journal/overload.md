@@ -103,3 +103,22 @@ It does not shrink if other processes, or a disk, are the cause. On one quiet ma
 a run that the host disturbed), against 49 to 377 ms at 65,000 to 68,000 without the control.
 
 Runs with routers, generator and stores on one 8-CPU machine were useless: the generator starved first.
+
+## Bulk inserts under row locks
+
+A preload by 24 generators never ended. Their 768 connections each inserted 128 orders and about 320 items in one transaction, all in one partition. Lock requests
+passed no gate, so every transaction started, took 4 s or more, timed out in its last step and started again. Leaders also gave up their partitions as unreachable.
+
+260,000 orders on three four-core machines with 48 routers, one run each:
+
+| Build | Connections | Duration |
+|---|---|---|
+| f897b38, without locks | 768 | 8.8 s |
+| Row locks (on 48 stores, 450,000 orders, of which 250,000 in that partition) | 768 | 59 s |
+| A renewal names one key for each owner and partition, and its timeout restores nothing | 768 | Stopped after 25 s |
+| Also, a first lock request waits for the lock requests in progress | 768 | Stopped after 22 s; three of four seeks were for transactions that aborted |
+| | 36 | 11.9 s |
+| It also waits for the large commits in progress | 768 | 14.0 s |
+
+First statements still time out with 1213, but before they cost anything. A locked insert takes about 4 µs in the lock table and two memtable seeks instead of one;
+`hotsplit_check_inserts = OFF` avoids both.

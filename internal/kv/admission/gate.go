@@ -115,6 +115,13 @@ func (g *Gate) Submit(queue *Queue, limit Usage, request Request) {
 	}
 }
 
+// AddRunning counts a request against the limits without making it wait. The caller must call Release.
+func (g *Gate) AddRunning(queue *Queue, byteCount int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.addRunning(queue, 1, byteCount)
+}
+
 // Release ends an admitted request.
 func (g *Gate) Release(queue *Queue, byteCount int) {
 	g.mu.Lock()

@@ -163,7 +163,7 @@ func (s *lockSet) acquireKeys(
 		outcome, err := s.acquireKey(ctx, request, getLockWaitTimeout(ctx))
 		return []*protocol.LockOutcome{outcome}, err
 	}
-	request.Owner = s.owner
+	request.Owner, request.HasOtherLocks = s.owner, s.countLocks() > 0
 	keys := request.Keys
 	outcomes, err := s.client.sendLockRequest(ctx, request)
 	var remaining []int

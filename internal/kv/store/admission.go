@@ -25,14 +25,14 @@ var (
 // gates admit a store's requests. A read that scans the tables passes reads, and
 // then scans once its leadership is confirmed.
 type gates struct {
-	writes, reads, scans *admission.Gate
-	partitionScanLimit   admission.Usage
+	writes, reads, scans, locks *admission.Gate
+	partitionScanLimit          admission.Usage
 }
 
 // queues holds a replica's state in the gates.
 type queues struct {
-	writes, reads, scans admission.Queue
-	holdTime             time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
+	writes, reads, scans, locks admission.Queue
+	holdTime                    time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
 	// largeRepliesUntil counts from lifecycle.start; see deferIfBacklogged.
 	largeRepliesUntil atomic.Int64
 }
@@ -49,10 +49,13 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
+		locks: newLockGate(limits.Waiting),
 	}
 }
 
-func (g *gates) list() []*admission.Gate { return []*admission.Gate{g.writes, g.reads, g.scans} }
+func (g *gates) list() []*admission.Gate {
+	return []*admission.Gate{g.writes, g.reads, g.scans, g.locks}
+}
 
 func (g *gates) countRequests() (runningCount, waitingCount uint64) {
 	runningWrites, waitingWrites := g.writes.CountRequests()
@@ -76,6 +79,7 @@ func (w *write) submit() {
 		percent := int(r.throttlePercent.Load())
 		limit = admission.Usage{Count: limit.Count * percent / 100, ByteCount: limit.ByteCount * percent / 100}
 	}
+	w.enterLockGate()
 	timeout := time.Duration(w.request.QueueTimeoutMs) * time.Millisecond
 	w.store.gates.writes.Submit(&r.queues.writes, limit, admission.Request{Owner: w, ByteCount: len(w.proposal.Write), Timeout: timeout})
 }
@@ -88,10 +92,12 @@ func (w *write) Admit() {
 
 // Shed implements admission.Owner.
 func (w *write) Shed(isSustained bool) {
+	w.leaveLockGate()
 	w.reply(&protocol.WriteResponse{Failure: w.store.countOverload(isSustained)})
 }
 
 func (w *write) release() {
+	w.leaveLockGate()
 	if w.isAdmitted {
 		w.store.gates.writes.Release(&w.replica.queues.writes, len(w.proposal.Write))
 	}

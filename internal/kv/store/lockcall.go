@@ -6,12 +6,12 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
-// lockCall is a LockRequest in progress. It takes no admission slot, writes no log entry,
-// and has no goroutine while it waits.
+// lockCall is a LockRequest in progress. It writes no log entry, and has no goroutine while it waits.
 type lockCall struct {
 	store        *Store
 	replica      *replica
@@ -19,7 +19,8 @@ type lockCall struct {
 	request      protocol.LockRequest
 	response     protocol.LockResponse
 	confirmation multiraft.Read
-	pollTimer    *time.Timer // Set once the call is in rowLocks.polls.
+	queue        *admission.Queue // Nil unless the call passes gates.locks.
+	pollTimer    *time.Timer      // Set once the call is in rowLocks.polls.
 	rows         read
 	// startTime starts the lease. The end of a poll does not show that the router is alive.
 	startTime time.Duration
@@ -38,7 +39,7 @@ func (s *Store) handleLock(call transport.Call) {
 		c.refuse(protocol.NewFailure(protocol.FailureCode_INVALID_REQUEST,
 			"the lock request has %d keys and %d extensions", len(c.request.Keys), len(c.request.Extensions)))
 	default:
-		c.start()
+		c.submit()
 	}
 }
 
@@ -171,7 +172,7 @@ func (c *lockCall) readRows() {
 		}
 	}
 	if q.request.Key == nil || c.request.TableId == 0 {
-		c.call.Reply(&c.response)
+		c.reply(&c.response)
 		return
 	}
 	q.store, q.replica, q.lockCall = c.store, c.replica, c
@@ -192,12 +193,12 @@ func (c *lockCall) finishRead(response *protocol.ReadResponse) {
 		}
 	}
 	c.response.IsPrefixEmpty = response.IsPrefixEmpty
-	c.call.Reply(&c.response)
+	c.reply(&c.response)
 }
 
 func (c *lockCall) refuse(failure *protocol.Failure) {
 	if len(c.request.Keys) > 0 {
 		c.store.completeFailure(failure, c.request.Keys[0])
 	}
-	c.call.Reply(&protocol.LockResponse{Failure: failure})
+	c.reply(&protocol.LockResponse{Failure: failure})
 }

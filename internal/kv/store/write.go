@@ -12,6 +12,8 @@ import (
 
 // write is a WriteRequest in progress.
 type write struct {
+	lockGateBytes int // What it counts in gates.locks.
+
 	store      *Store
 	replica    *replica
 	isAdmitted bool

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
+)
+
+// gates.locks paces the transactions that lock many rows. Only a transaction's first request waits
+// there. Its later requests and its commit count as load, so those that have started finish first.
+// Otherwise all would time out in their last step, and start again. See journal/overload.md.
+const (
+	// lockBytes is about the memory of one lock.
+	lockBytes = 256
+	// A commit with fewer mutations costs about as much as a single write.
+	minCountedMutations = 16
+)
+
+var partitionLockLimit = admission.Usage{Count: partitionLimit.Count, ByteCount: 4096 * lockBytes}
+
+func newLockGate(waiting admission.Usage) *admission.Gate {
+	return admission.NewGate(admission.Limits{
+		Running: admission.Usage{Count: 2 * partitionLockLimit.Count, ByteCount: 2 * partitionLockLimit.ByteCount},
+		Waiting: waiting, UnshedCount: waiting.Count,
+	})
+}
+
+func (c *lockCall) submit() {
+	if c.request.Action != protocol.LockRequest_ACQUIRE || len(c.request.Keys) == 1 {
+		c.start()
+		return
+	}
+	r, failure := c.store.findLeader(c.request.Keys[0])
+	if failure != nil {
+		c.refuse(failure)
+		return
+	}
+	gate, byteCount := c.store.gates.locks, lockBytes*len(c.request.Keys)
+	if c.queue = &r.queues.locks; c.request.HasOtherLocks {
+		gate.AddRunning(c.queue, byteCount)
+		c.start()
+	} else {
+		gate.Submit(c.queue, partitionLockLimit, admission.Request{Owner: c, ByteCount: byteCount})
+	}
+}
+
+// Admit implements admission.Owner.
+func (c *lockCall) Admit() { c.start() }
+
+// Shed implements admission.Owner.
+func (c *lockCall) Shed(isSustained bool) {
+	c.call.Reply(&protocol.LockResponse{Failure: c.store.countOverload(isSustained)})
+}
+
+func (c *lockCall) reply(response *protocol.LockResponse) {
+	if c.queue != nil {
+		c.store.gates.locks.Release(c.queue, lockBytes*len(c.request.Keys))
+	}
+	c.call.Reply(response)
+}
+
+func (w *write) enterLockGate() {
+	if count := len(w.request.Mutations); w.request.LockOwner != 0 && count >= minCountedMutations && w.lockGateBytes == 0 {
+		w.lockGateBytes = min(lockBytes*count, partitionLockLimit.ByteCount)
+		w.store.gates.locks.AddRunning(&w.replica.queues.locks, w.lockGateBytes)
+	}
+}
+
+func (w *write) leaveLockGate() {
+	if w.lockGateBytes != 0 {
+		w.store.gates.locks.Release(&w.replica.queues.locks, w.lockGateBytes)
+		w.lockGateBytes = 0
+	}
+}
