@@ -20,11 +20,50 @@ locks, lists and validation then apply to them unchanged. Only this design was b
 | Drop | Make it non-public, fence its partitions, then remove it | One step: an old router could read entries that nobody maintains |
 | Rows read through the index | Validated as one-key ranges | Row checks: a locking scan could not forget them when it repeats |
 
-## Results
+## CPU of an order
 
-Lookups cost the same at 50,000 and 500,000 rows (docs/indexes.md). The target of 1.7 times the CPU is missed for a one-row insert:
-3.0, 3.4 and 3.3 times in three alternating rounds. One log entry becomes a prepare, a commit, a resolution and the removal of the commit
-record. Batching the last two across transactions is untried.
+The target is 1.7 times the CPU of an order without the index. At first a one-row insert took 3.0, 3.4 and 3.3 times as much: one log entry
+had become a prepare, a commit, a resolution and the deletion of the commit record. Since then those deletions are batched, and a resolution
+releases the row locks ([row-locks.md](row-locks.md)); the two were not measured apart.
+
+`BenchmarkGlobalIndexCost`, 8 CPUs, µs of all servers with / without one unique global index, six runs that alternate between the two builds.
+A dash is a phase that the run's time limit cut off. The other 24 CPUs were busy, most in the first runs.
+
+| Build | One-row insert | Order with two items, in a transaction |
+|---|---|---|
+| Current | 643 / 238, 547 / 188, 497 / 176 | 1,024 / -, 899 / -, 801 / 494 |
+| Resolutions to one partition batched | 612 / 189, 489 / 191, 434 / 170 | 941 / -, 837 / 500, 787 / 464 |
+
+The batching saved 5 to 13% of an autocommit insert. It does not apply to a transaction, whose resolution names its lock owner; it needs several commits of
+one router on one partition at once, which a large cluster lacks; and it holds the entry's lock for up to one more log write. It was removed.
+
+The roofline is one more replicated write, at most the 176 µs of a plain insert. The index adds 307 to 337 µs to an order, about 1.8 times that. Each replica
+applies three requests instead of one, and nine keys instead of three: the entry, a second deduplication record, and a set and a delete of both the fragment
+and the commit record. Even at the roofline, a one-row insert would be near 2.
+
+| Profile of orders with the index | Share |
+|---|---|
+| Router: system calls, nearly all socket writes | 40% |
+| Router: scheduler; resolutions; deriving the entry | 10%; 6%; 4% |
+| Stores: applying, of which memtable inserts 14% and prefetching absent keys 13% | 48% |
+| Stores: receiving frames; the log writer; scheduler | 21%; 11%; 11% |
+
+## Lookups
+
+A lookup by a unique value read the entry, read the row, and then validated both; an `UPDATE` prepared its read of the entry. But a row that has the value
+proves the entry. Validating only the row saves the query a round trip, and lets the update commit in one partition.
+
+## Building under load
+
+A backfill costs 115 to 137 µs of CPU for each row, 37 µs for a local index, in lookups and inserts of random keys on three replicas. Its profile has no peak. At full speed it
+saturates the stores. `BenchmarkCreateIndexUnderLoad`, 2,000,000 orders, 8 CPUs, 8 clients, one run each:
+
+| Pacing | Checkouts/s before | During a local build | During a unique global build |
+|---|---|---|---|
+| None | 1,209 | 181, for 11 s | 236, for 38 s |
+| Each worker pauses as long as its step took | 1,193 | 303, for 14 s | 367, for 49 s |
+
+Pauses alone barely help, because the other workers take the freed CPU time.
 
 ## Failures
 
