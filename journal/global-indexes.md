@@ -69,3 +69,6 @@ Pauses alone barely help, because the other workers take the freed CPU time.
 
 The differential test found that the stores counted entries as affected rows, and that a commit could not push the entry table's
 schema when it had written entries without reading any. The second also made the backfill repeat for ever.
+
+The chaos workload found no violation in 16 kinds of fault (235 audits, 689 writes, 26 builds and drops). With a planted bug, in which an update by key
+skipped its covering columns, it reported one after 4.6 s.
