@@ -20,6 +20,8 @@ and can fail in between. Hence the conditions on filters and amounts.
 
 Constants that differ, such as `NOW(6)`, would need one order of the commits that all rows agree on. Prepare order is not one, so they do not batch.
 
+A planted bug, in which a read ignores the later members of the batch that it met, failed the model test and both simulation scenarios.
+
 ## What each change gained
 
 [Row locks](row-locks.md#measurements) has the comparison with MariaDB. The runs below are single ones on shared CPUs, except the first.
