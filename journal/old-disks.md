@@ -101,3 +101,8 @@ At first every snapshot started that wait. A store that had only been cut off th
 down, although nothing had restarted. A snapshot that replaces a recovered replica now keeps its floors, and the children of a split
 that such a replica missed do not wait, unless the split may precede the store's start. The same holds if the replica was removed
 from the parent instead of replaced.
+
+## A disk whose peers are all gone
+
+The promise check emptied two of a partition's three disks, one after the other, and then rolled back the third. That replica probed only the two
+lost stores, so it waited for good beside a healthy group. A replica that has waited for 2 s now asks the controller for a newer descriptor.

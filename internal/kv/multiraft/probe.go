@@ -93,6 +93,9 @@ func (g *Group) executeRecovery(actions recoveryActions) {
 	if actions.shouldProbe {
 		g.sendProbes()
 	}
+	if actions.shouldLookUp {
+		g.requestWitness(nil)
+	}
 	if actions.hasLostEntries {
 		g.node.config.Logger.Error("the only voter lacks committed entries and does not serve; its disk is an old copy",
 			"partition", g.id, "last_index", g.lastQueued.index)

@@ -14,6 +14,8 @@ const (
 	// fenceDelay is how long a replica waits for all voters before it fences the
 	// silent ones.
 	fenceDelay = 400 * time.Millisecond
+	// directoryInterval separates a waiting replica's requests for a newer membership.
+	directoryInterval = 2 * time.Second
 	// fenceTermGap exceeds the terms that a silent candidate can be ahead.
 	fenceTermGap = 1024
 )
@@ -49,10 +51,11 @@ type recovery struct {
 	waiting bool
 	// reports is nil once the replica's own log has reached the floor. Until then
 	// probing continues, because a reported entry may never be committed.
-	reports   map[uint64]*protocol.RaftNotice // By store id.
-	witness   *protocol.MembershipWitness
-	lastProbe time.Time
-	fenceTerm uint64
+	reports    map[uint64]*protocol.RaftNotice // By store id.
+	witness    *protocol.MembershipWitness
+	lastProbe  time.Time
+	lastLookup time.Time
+	fenceTerm  uint64
 
 	floorTerm  uint64
 	floorEntry entryID
@@ -87,6 +90,9 @@ type localState struct {
 type recoveryActions struct {
 	// shouldProbe asks for a probe of listProbeTargets, and for a witness if needsWitness.
 	shouldProbe bool
+	// shouldLookUp asks for a witness that the wait does not need: the group may have replaced
+	// every voter that the replica knows, so that no report can name the new ones.
+	shouldLookUp bool
 	// hasEndedWait is set once. The replica must raise its term to floorTerm.
 	hasEndedWait bool
 	// isClaimConfirmed accompanies hasEndedWait. Otherwise the claim may be false, and must be deleted.
@@ -128,6 +134,9 @@ func (r *recovery) tick(local localState, now time.Time) recoveryActions {
 	} else if now.Sub(r.lastProbe) >= probeInterval {
 		r.lastProbe, actions.shouldProbe = now, true
 	}
+	if r.waiting && r.witness == nil && now.Sub(cmp.Or(r.lastLookup, r.startTime)) >= directoryInterval {
+		r.lastLookup, actions.shouldLookUp = now, true
+	}
 	return actions
 }
 
@@ -141,7 +150,9 @@ func (r *recovery) receiveReport(
 func (r *recovery) receiveWitness(
 	local localState, witness *protocol.MembershipWitness, now time.Time,
 ) recoveryActions {
-	r.witness, r.lastProbe = witness, time.Time{}
+	if witness.Partition.GetGeneration() > local.partition.Generation || r.needsWitness(local) {
+		r.witness, r.lastProbe = witness, time.Time{}
+	}
 	return r.tick(local, now)
 }
 

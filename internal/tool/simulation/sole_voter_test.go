@@ -176,6 +176,24 @@ func TestDiskOfTheLastSurvivorLosesNothing(t *testing.T) {
 	})
 }
 
+func TestOldDiskFindsVotersThatReplacedAllItsPeers(t *testing.T) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
+		survivor := s.getStore(3)
+		oldDisk := survivor.disk.CloneAfterPowerLoss(0)
+		for _, n := range s.stores {
+			if n == survivor {
+				n.restoreDisk(oldDisk)
+			} else {
+				n.restoreDisk(simdisk.New())
+			}
+			n.start()
+			time.Sleep(2 * time.Second) // The controller learns of the start.
+			waitUntil("restore the replicas of "+n.name, stepTimeout, s.checkReplication)
+			s.writeWatchedRow()
+		}
+	})
+}
+
 func TestDiskOfTheFirstControllerUndoesNothing(t *testing.T) {
 	runWithControllers(t, 6, nil, func(s *scenario) {
 		var restores []func()
