@@ -1,6 +1,6 @@
-// Package fastpath runs the statements of an order system from cached plans,
-// without the SQL engine: transaction control, INSERT with a VALUES list, SELECT
-// by key or key prefix, and UPDATE and DELETE by key.
+// Package fastpath caches the templates of package query by statement shape, and runs them
+// with pooled buffers: INSERT with a VALUES list, SELECT of one table's columns, UPDATE and DELETE
+// by key, and transaction control. It has no grammar, name resolution or access planner.
 //
 // A statement gets the same result as from package sqlengine, whose Session holds
 // all session state. Whenever that is in doubt, which includes every error that
@@ -15,10 +15,12 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // ErrUnsupported means that the statement was not run and needs the engine.
@@ -31,10 +33,11 @@ const (
 	// the bulk inserts of a dump, are planned at each execution.
 	maxPlanBytes = 128 << 10
 
-	// Statements with more values, omitted columns included, or with more names,
-	// operands and result columns, are left to the engine and its memory limit.
-	maxValueCount = 1 << 19
-	maxNodeCount  = 4096
+	// planBytes approximates the size of a plan without its template and its text.
+	planBytes = 256
+
+	// Statements with more values are left to the engine and its memory limit.
+	maxValueCount = syntax.MaxParameterCount
 )
 
 // Cache holds the plans of all sessions of a router. It is safe for concurrent use.
@@ -63,43 +66,43 @@ func (c *Cache) GetPlanCount() int {
 
 // appendKeyPrefix starts a cache key. The shape of a text statement or the text
 // of a prepared one follows. Database names hold no zero byte.
-func appendKeyPrefix(key []byte, parameterKind tokenKind, database string) []byte {
-	return append(append(append(key, byte(parameterKind)), database...), 0)
+func appendKeyPrefix(key []byte, database string) []byte {
+	return append(append(key, database...), 0)
 }
 
 // getPlan returns the plan for key, and builds it if the cached one is missing
 // or belongs to another version of the catalog.
-func (c *Cache) getPlan(key, statement []byte, database string, snapshot *catalog.Snapshot) *plan {
+func (c *Cache) getPlan(key []byte, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
 	c.mu.RLock()
 	cached := c.plans[string(key)]
 	c.mu.RUnlock()
 	if cached != nil && cached.catalogVersion == snapshot.GetVersion() {
 		return cached
 	}
-	built := buildPlan(statement, tokenKind(key[0]), database, snapshot)
 	ownedKey := string(key)
-	_, built.text, _ = strings.Cut(ownedKey, "\x00")
-	if built.estimatedBytes += len(key); built.estimatedBytes <= maxPlanBytes {
+	database, text, _ := strings.Cut(ownedKey, "\x00")
+	built := buildPlan(text, database, snapshot, memory)
+	if built.EstimatedBytes += planBytes + len(key); built.EstimatedBytes <= maxPlanBytes {
 		c.addPlan(ownedKey, built)
 	}
 	return built
 }
 
-// addPlan evicts arbitrary plans to make room. A plan takes microseconds to
+// addPlan evicts arbitrary plans to make room. A plan takes tens of microseconds to
 // rebuild, less than tracking recency would cost over its hits.
 func (c *Cache) addPlan(key string, added *plan) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if replaced := c.plans[key]; replaced != nil {
-		c.totalBytes -= replaced.estimatedBytes
+		c.totalBytes -= replaced.EstimatedBytes
 		delete(c.plans, key)
 	}
-	c.totalBytes += added.estimatedBytes
+	c.totalBytes += added.EstimatedBytes
 	for evictedKey, evicted := range c.plans {
 		if c.totalBytes <= maxCacheBytes {
 			break
 		}
-		c.totalBytes -= evicted.estimatedBytes
+		c.totalBytes -= evicted.EstimatedBytes
 		delete(c.plans, evictedKey)
 	}
 	c.plans[key] = added

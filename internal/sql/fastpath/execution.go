@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
 
 // execution holds the state of one running statement. Executions are pooled, so
@@ -28,8 +29,8 @@ type execution struct {
 	now    time.Time // Zero until getNow.
 	// returnedRowCount counts the rows of a SELECT.
 	returnedRowCount int64
-	// skippedRowCount counts those before its OFFSET.
-	skippedRowCount int
+	// skippedRowCount counts those before its OFFSET, and scannedRowCount all that it has read.
+	skippedRowCount, scannedRowCount int
 	// isSnapshot is cleared by a SELECT that was too large to validate.
 	isSnapshot bool
 	// heldRows are the encoded rows of a SELECT that await validation.
@@ -65,7 +66,7 @@ func (s *Session) acquireExecution() *execution {
 }
 
 func (e *execution) bind(s *Session, plan *plan, writer *mysqlserver.ResultWriter) {
-	e.session, e.pending, e.countsFoundRows, e.writer, e.schema = s.session, &s.pending, s.countsFoundRows, writer, plan.schema
+	e.session, e.pending, e.countsFoundRows, e.writer, e.schema = s.session, &s.pending, s.countsFoundRows, writer, plan.Schema
 }
 
 func (e *execution) release() {
@@ -94,19 +95,14 @@ func (e *execution) getNow() time.Time {
 
 var clockResolutions = [...]time.Duration{1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3}
 
-func (e *execution) appendDerivedValues(plan *plan) error {
-	for _, derived := range plan.derivedValues {
-		value := derived.constant
-		if derived.isClock {
-			scale, err := e.getCount(derived.scaleIndex)
-			if err != nil || scale >= len(clockResolutions) {
-				return ErrUnsupported
-			}
+func (e *execution) appendDerivedValues(plan *plan) {
+	for _, derived := range plan.DerivedValues {
+		value := derived.Constant
+		if scale := derived.ClockScale; derived.IsClock {
 			value = rowcodec.NewDateTime(e.getNow().Truncate(clockResolutions[scale]), scale)
 		}
 		e.values = append(e.values, value)
 	}
-	return nil
 }
 
 // getCount returns the value at valueIndex if it is a small non-negative integer.
@@ -141,6 +137,24 @@ func (e *execution) keepEncoded(buffer []byte, err error) ([]byte, error) {
 		return nil, ErrUnsupported
 	}
 	return e.keepAppended(buffer), nil
+}
+
+// encodeKey returns the storage key of the row that condition selects, and the code of its filter.
+func (e *execution) encodeKey(condition *query.KeyCondition) (key, filter []byte, err error) {
+	if filter, err = e.compileFilter(condition); err != nil {
+		return nil, nil, err
+	}
+	return e.keepAppended(e.schema.AppendKey(e.buffer, e.row)), filter, nil
+}
+
+// compileFilter also leaves the key columns that condition fixes in e.row.
+func (e *execution) compileFilter(condition *query.KeyCondition) ([]byte, error) {
+	if !condition.ConvertKey(e.schema, e.values, e.resetRow()) {
+		return nil, ErrUnsupported
+	} else if condition.Filter == nil {
+		return nil, nil
+	}
+	return e.keepEncoded(expression.CompileFilter(e.buffer, e.schema, condition.Filter, e.values))
 }
 
 // applyMutations applies e.mutations atomically.

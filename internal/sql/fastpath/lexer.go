@@ -20,7 +20,7 @@ const (
 	tokenPlaceholder
 )
 
-// lexer splits a statement into tokens. It recognizes a subset of MySQL's
+// lexer finds the literals of a text statement. It recognizes a subset of MySQL's
 // tokens, and drops comments that have no effect.
 type lexer struct {
 	rest []byte
@@ -258,6 +258,16 @@ func appendEscaped(text []byte, character byte) []byte {
 	return append(text, character)
 }
 
+// endsWithClockCall reports whether the next token is the precision of NOW, which is part of its type.
+func endsWithClockCall(shape []byte) bool {
+	name, isCall := bytes.CutSuffix(shape, []byte(" ( "))
+	if !isCall {
+		return false
+	}
+	name = name[bytes.LastIndexByte(name, ' ')+1:]
+	return isKeyword(name, "now") || isKeyword(name, "current_timestamp")
+}
+
 // normalizeStatement appends the statement's tokens to shape, with "?" for each
 // literal, and the literals to values. Statements of equal shape have the same
 // plan. isSupported is false if the fast path cannot run the statement.
@@ -270,6 +280,10 @@ func (l *lexer) normalizeStatement(statement, shape []byte, values []rowcodec.Va
 		case tokenUnsupported, tokenPlaceholder:
 			return shape, values, false
 		case tokenLiteral:
+			if len(l.text) == 1 && endsWithClockCall(shape) {
+				shape = append(shape, l.text[0], ' ')
+				continue
+			}
 			shape, values = append(shape, '?', ' '), append(values, l.value)
 		default:
 			shape = append(append(shape, l.text...), ' ')

@@ -2,42 +2,64 @@ package fastpath
 
 import (
 	"context"
+	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// plan is a parsed statement bound to one version of the catalog. It is
-// immutable and shared between sessions.
-//
-// Operations refer to values by their index in one list: the statement's
-// parameters, then one value for each of derivedValues.
+// plan is a statement bound to one version of the catalog. It is immutable and shared between sessions.
 type plan struct {
+	// Template is zero if the statement uses no table.
+	query.Template
 	catalogVersion uint64
 	// text is the statement with "?" for its parameters.
-	text string
-	// operation is nil if the statement is left to the engine.
+	text           string
+	parameterCount int
+	// operation is nil if the statement must be compiled for each execution.
 	operation operation
-	// schema is nil if the statement uses no table.
-	schema     *rowcodec.Schema
-	privileges sqlengine.Privilege
 	// columns describes the result of a SELECT.
 	columns []mysqlserver.Column
-
-	parameterCount int
-	derivedValues  []derivedValue
-
-	estimatedBytes int
 }
 
-// Approximate sizes for plan.estimatedBytes.
-const (
-	planBytes         = 256
-	nodeBytes         = 256
-	derivedValueBytes = 48
-	valueIndexBytes   = 8
-)
+// buildPlan compiles text with the engine's parser and compiler, and charges memory meanwhile.
+func buildPlan(text, database string, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
+	p := &plan{catalogVersion: snapshot.GetVersion(), text: text}
+	parsed, err := syntax.ParseIfAdmitted(text, syntax.Mode{}, func(tokenCount int) error {
+		// The caller has reserved memory for each comma of a long statement.
+		const freeTokenCount, tokensPerValue = 4096, 4
+		if tokenCount > freeTokenCount+tokensPerValue*strings.Count(text, ",") {
+			return ErrUnsupported
+		}
+		return nil
+	})
+	if err != nil {
+		return p
+	}
+	p.parameterCount = parsed.ParameterCount
+	if p.operation = findTransactionControl(parsed.Node); p.operation != nil {
+		return p
+	}
+	budget := &scalar.MemoryBudget{StatementBytes: sqlengine.DefaultStatementMemoryBytes, Account: memory}
+	template, err := query.CompileTemplate(parsed, snapshot, database, budget)
+	if err != nil {
+		return p
+	}
+	switch p.Template = *template; {
+	case p.Insert != nil:
+		p.operation = &insertOperation{*p.Insert}
+	case p.Change != nil:
+		p.operation = &updateOperation{*p.Change}
+	default:
+		p.operation, p.columns = newSelectOperation(p.Select)
+	}
+	return p
+}
 
 // operation runs one kind of statement and records a success in the session. If
 // it returns ErrUnsupported, it has changed no row.
@@ -45,28 +67,6 @@ type operation interface {
 	run(ctx context.Context, e *execution) (mysqlserver.Result, error)
 	// resume finishes, with another execution, a run that returned mysqlserver.ErrPending.
 	resume(ctx context.Context, e *execution) (mysqlserver.Result, error)
-}
-
-// derivedValue is a constant, or the current time with as many fractional
-// digits as the value at scaleIndex says.
-type derivedValue struct {
-	constant   rowcodec.Value
-	isClock    bool
-	scaleIndex int
-}
-
-func (p *plan) addConstant(value rowcodec.Value) (valueIndex int) {
-	return p.addDerivedValue(derivedValue{constant: value})
-}
-
-func (p *plan) addClock(scaleIndex int) (valueIndex int) {
-	return p.addDerivedValue(derivedValue{isClock: true, scaleIndex: scaleIndex})
-}
-
-func (p *plan) addDerivedValue(value derivedValue) (valueIndex int) {
-	p.derivedValues = append(p.derivedValues, value)
-	p.estimatedBytes += derivedValueBytes + len(value.constant.Text())
-	return p.parameterCount + len(p.derivedValues) - 1
 }
 
 // transactionControl is BEGIN, COMMIT or ROLLBACK.
@@ -77,6 +77,20 @@ const (
 	commitTransaction
 	rollBackTransaction
 )
+
+// findTransactionControl returns nil unless node is such a statement without options.
+func findTransactionControl(node any) operation {
+	if begin, ok := node.(*syntax.Begin); ok && *begin == (syntax.Begin{}) {
+		return beginTransaction
+	}
+	switch end, ok := node.(*syntax.EndTransaction); {
+	case !ok || end.Chain:
+		return nil
+	case end.IsCommit:
+		return commitTransaction
+	}
+	return rollBackTransaction
+}
 
 func (t transactionControl) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
 	if t == commitTransaction && e.session.InTransaction() && e.writer.AllowsPending() && e.pending.call.StartCommit(e.session.GetTransaction()) {

@@ -1,125 +1,31 @@
 package fastpath
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
 
-// noValue is the value index of an absent clause.
-const noValue = -1
-
-// selectOperation reads columns of one row or of one index range.
+// selectOperation reads columns of one row or of ranges of one index.
 type selectOperation struct {
-	path          *accessPath
-	order         protocol.ScanOrder
-	limitIndex    int
-	offsetIndex   int
+	*query.SelectTemplate
 	columnIndexes []int
 	columns       *mysqlserver.ColumnSet
 	isForUpdate   bool
-	readOptions   kvclient.ReadOptions
 }
 
-// selectItem is a column or "*" in the select list.
-type selectItem struct {
-	column qualifiedName
-	alias  string
-}
-
-func (p *parser) parseSelect() operation {
-	var items []selectItem
-	p.parseList(func() {
-		var item selectItem
-		if len(items) > 0 || !p.acceptSymbol("*") {
-			item.column = p.parseQualifiedName()
-		}
-		if item.column.name != "" && (p.acceptKeywords("as") || p.isAtName()) {
-			item.alias = p.parseName()
-		}
-		items = append(items, item)
-	})
-	p.require(p.acceptKeywords("from"))
-	p.parseTable(true)
-	conjuncts := p.parseWhere()
-	s := &selectOperation{order: kvclient.Unordered, limitIndex: noValue, offsetIndex: noValue}
-	orderColumns := p.parseOrder(s, items)
-	p.parseLimit(s)
-	s.isForUpdate = p.acceptKeywords("for", "update")
-	if p.isRejected() {
-		return nil
+func newSelectOperation(template *query.SelectTemplate) (_ *selectOperation, columns []mysqlserver.Column) {
+	s := &selectOperation{SelectTemplate: template, isForUpdate: template.ReadOptions.Lock == kvclient.ForUpdate}
+	for index, column := range sqlengine.DescribeFields(template.Fields) {
+		columns = append(columns, mysqlserver.Column(column))
+		s.columnIndexes = append(s.columnIndexes, template.Fields[index].ColumnIndex)
 	}
-	p.resolveSelectItems(s, items)
-	if s.path = chooseAccessPath(p.plan.schema, conjuncts, orderColumns); s.path == nil {
-		return nil
-	}
-	p.plan.privileges, s.readOptions.UnusedColumns = sqlengine.PrivilegeSelect, ^p.usedColumns
-	if s.isForUpdate {
-		s.readOptions.Lock = kvclient.ForUpdate
-	}
-	return s
-}
-
-// parseOrder parses an optional ORDER BY whose columns share one direction.
-func (p *parser) parseOrder(s *selectOperation, items []selectItem) (orderColumns []int) {
-	if !p.acceptKeywords("order", "by") {
-		return nil
-	}
-	p.parseList(func() {
-		column := p.parseQualifiedName()
-		// An alias takes precedence over the table's column of that name.
-		p.require(column.qualifier != "" || !slices.ContainsFunc(items, func(item selectItem) bool {
-			return strings.EqualFold(item.alias, column.name) && !strings.EqualFold(item.column.name, column.name)
-		}))
-		order := kvclient.Ascending
-		if !p.acceptKeywords("asc") && p.acceptKeywords("desc") {
-			order = kvclient.Descending
-		}
-		p.require(len(orderColumns) == 0 || order == s.order)
-		s.order, orderColumns = order, append(orderColumns, p.resolveColumn(column))
-	})
-	return orderColumns
-}
-
-func (p *parser) parseLimit(s *selectOperation) {
-	if !p.acceptKeywords("limit") {
-		return
-	}
-	s.limitIndex = p.parseLiteralOrParameter()
-	if p.acceptSymbol(",") {
-		s.offsetIndex, s.limitIndex = s.limitIndex, p.parseLiteralOrParameter()
-	} else if p.acceptKeywords("offset") {
-		s.offsetIndex = p.parseLiteralOrParameter()
-	}
-}
-
-func (p *parser) resolveSelectItems(s *selectOperation, items []selectItem) {
-	addColumn := func(columnIndex int, name string) {
-		if p.countNode(); p.isRejected() {
-			return
-		}
-		p.usedColumns = p.usedColumns.With(columnIndex)
-		column := mysqlserver.Column(sqlengine.DescribeColumn(p.plan.schema.Table, columnIndex))
-		column.Table, column.Name = p.tableAlias, cmp.Or(name, column.Name)
-		s.columnIndexes, p.plan.columns = append(s.columnIndexes, columnIndex), append(p.plan.columns, column)
-	}
-	for _, item := range items {
-		if item.column.name != "" {
-			addColumn(p.resolveColumn(item.column), cmp.Or(item.alias, item.column.name))
-			continue
-		}
-		p.require(item.column.qualifier == "" || item.column.qualifier == p.tableAlias)
-		for columnIndex := range p.plan.schema.GetVisibleColumns() {
-			addColumn(columnIndex, "")
-		}
-	}
-	s.columns = mysqlserver.NewColumnSet(p.plan.columns)
+	s.columns = mysqlserver.NewColumnSet(columns)
+	return s, columns
 }
 
 func (s *selectOperation) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
@@ -148,44 +54,43 @@ func (e *execution) finishSelect(err error) (result mysqlserver.Result, _ error)
 
 func (s *selectOperation) writeRows(ctx context.Context, e *execution) (err error) {
 	var limit, offset int
-	if s.limitIndex != noValue {
-		if limit, err = e.getCount(s.limitIndex); err != nil || limit == 0 {
+	if s.LimitIndex != query.NoValue {
+		if limit, err = e.getCount(s.LimitIndex); err != nil || limit == 0 {
 			return ErrUnsupported
 		}
 	}
-	if s.offsetIndex != noValue {
-		if offset, err = e.getCount(s.offsetIndex); err != nil {
+	if s.OffsetIndex != query.NoValue {
+		if offset, err = e.getCount(s.OffsetIndex); err != nil {
 			return err
 		}
-	}
-	filter, err := s.path.compileFilter(e)
-	if err != nil {
-		return err
 	}
 	if s.isForUpdate && e.session.GetTransaction() == nil {
 		return ErrUnsupported // The engine runs it in a transaction of its own.
 	}
-	if s.path.isPoint(e.schema) && offset == 0 {
-		return s.readRow(ctx, e, filter)
+	if s.Key != nil && offset == 0 {
+		return s.readRow(ctx, e)
 	}
-	keyRange, err := s.path.encodeRange(e)
+	bound, ok := s.PlanScan(e.values, offset+limit)
+	if !ok {
+		return ErrUnsupported
+	}
+	filter, err := e.compileFilter(bound.Condition)
 	if err != nil {
 		return err
 	}
 	// A transaction keeps the filter, to validate the scan at commit.
-	scan := kvclient.Scan{Schema: e.schema, Range: keyRange, Filter: slices.Clone(filter), Order: s.order, Limit: offset + limit}
-	scan.Memory = e.memory
-	return s.scanRows(ctx, e, scan, offset)
+	bound.Scan.Filter, bound.Scan.Memory = slices.Clone(filter), e.memory
+	return s.scanRows(ctx, e, &bound, offset)
 }
 
-func (s *selectOperation) readRow(ctx context.Context, e *execution, filter []byte) error {
-	key, err := s.path.encodeKey(e)
+func (s *selectOperation) readRow(ctx context.Context, e *execution) error {
+	key, filter, err := e.encodeKey(s.Key)
 	if err != nil {
 		return err
 	}
 	var reader kvclient.Executor = e.kv
 	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
-		reader = transaction.NewReader(s.readOptions)
+		reader = transaction.NewReader(s.ReadOptions)
 	} else if e.writer.AllowsPending() && e.pending.call.StartGet(e.schema, key) {
 		e.pending.filter = filter
 		return mysqlserver.ErrPending
@@ -212,14 +117,14 @@ func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (er
 	return s.writeRow(e, row)
 }
 
-func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvclient.Scan, offset int) (err error) {
+func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *query.BoundScan, offset int) (err error) {
 	e.writer.WriteColumns(s.columns)
 	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
-		return s.drainScanner(e, transaction.NewReader(s.readOptions).Scan(ctx, scan), offset, nil)
+		return s.scanRanges(ctx, e, transaction.NewReader(s.ReadOptions), bound, offset, nil)
 	}
 	e.isSnapshot, err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
-		return s.drainScanner(e, e.kv.Scan(ctx, scan), offset, reads)
+		return s.scanRanges(ctx, e, e.kv, bound, offset, reads)
 	})
 	if err == nil {
 		err = s.writeHeldRows(e)
@@ -228,12 +133,32 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, scan kvcli
 	return err
 }
 
+// scanRanges reads one range after another, until the limit of the scan is reached.
+func (s *selectOperation) scanRanges(
+	ctx context.Context, e *execution, reader kvclient.Executor, bound *query.BoundScan, offset int,
+	reads *kvclient.ReadSet,
+) error {
+	e.scannedRowCount, e.skippedRowCount = 0, 0
+	for _, keyRange := range bound.Ranges {
+		scan := bound.Scan
+		if scan.Range = keyRange; scan.Limit > 0 {
+			if scan.Limit -= e.scannedRowCount; scan.Limit <= 0 {
+				break
+			}
+		}
+		if err := s.drainScanner(e, reader.Scan(ctx, scan), offset, reads); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // drainScanner writes the rows after the first offset. It holds them back while
 // reads, which may be nil, can still be validated.
 func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, offset int, reads *kvclient.ReadSet) error {
 	defer scanner.Close()
-	e.skippedRowCount = 0
 	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
+		e.scannedRowCount++
 		if e.skippedRowCount < offset {
 			e.skippedRowCount++
 			continue

@@ -55,11 +55,11 @@ func (s *Session) Query(ctx context.Context, statement []byte, writer *mysqlserv
 	}
 	database := s.session.GetDatabase()
 	var isSupported bool
-	e.shape, e.values, isSupported = e.lexer.normalizeStatement(statement, appendKeyPrefix(e.shape, tokenLiteral, database), e.values)
+	e.shape, e.values, isSupported = e.lexer.normalizeStatement(statement, appendKeyPrefix(e.shape, database), e.values)
 	if !isSupported {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	return s.runPlan(ctx, s.cache.getPlan(e.shape, statement, database, s.cache.watcher.Get()), e, writer)
+	return s.runPlan(ctx, s.cache.getPlan(e.shape, s.cache.watcher.Get(), s.memory), e, writer)
 }
 
 // Statement is a prepared statement. It holds its plan, even after eviction.
@@ -84,9 +84,9 @@ func (s *Statement) getPlan() *plan {
 	if s.plan != nil && s.plan.catalogVersion == snapshot.GetVersion() {
 		return s.plan
 	}
-	key := append(appendKeyPrefix(nil, tokenPlaceholder, s.database), s.text...)
-	plan := cache.getPlan(key, key[len(key)-len(s.text):], s.database, snapshot)
-	if plan.estimatedBytes <= maxPlanBytes {
+	key := append(appendKeyPrefix(nil, s.database), s.text...)
+	plan := cache.getPlan(key, snapshot, s.session.memory)
+	if plan.EstimatedBytes <= maxPlanBytes {
 		s.plan = plan
 	}
 	return plan
@@ -119,31 +119,32 @@ func (s *Statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 }
 
 func (s *Session) isAuthorized(plan *plan) bool {
-	if plan.schema == nil {
+	if plan.Schema == nil {
 		return true
 	}
 	if s.grantsVersion != plan.catalogVersion {
 		clear(s.grants[:])
 		s.grantsVersion = plan.catalogVersion
 	}
-	table := plan.schema.Table
+	table := plan.Schema.Table
 	grant := &s.grants[table.Id%uint32(len(s.grants))]
 	if grant.tableID != table.Id {
 		*grant = tableGrant{tableID: table.Id}
 	}
-	if grant.privileges&plan.privileges != plan.privileges {
-		if s.session.CheckTablePrivilege(table.Database, table.Name, plan.privileges) != nil {
+	if grant.privileges&plan.Privileges != plan.Privileges {
+		if s.session.CheckTablePrivilege(table.Database, table.Name, plan.Privileges) != nil {
 			return false
 		}
-		grant.privileges |= plan.privileges
+		grant.privileges |= plan.Privileges
 	}
 	return true
 }
 
 func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	if plan.operation == nil || len(e.values) != plan.parameterCount || !s.isAuthorized(plan) || e.appendDerivedValues(plan) != nil {
+	if plan.operation == nil || len(e.values) != plan.parameterCount || !s.isAuthorized(plan) {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
+	e.appendDerivedValues(plan)
 	if timeout := s.session.GetQueryTimeout(); timeout > 0 && plan.columns != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
@@ -166,13 +167,13 @@ func (s *Session) finishStatement(ctx context.Context, err error, plan *plan, wr
 	switch {
 	case err == nil || errors.Is(err, ErrUnsupported):
 		return err
-	case ctx.Err() != nil && !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) && plan.schema != nil:
+	case ctx.Err() != nil && !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) && plan.Schema != nil:
 		err = ctx.Err()
-	case errors.Is(err, kvclient.ErrStaleSchema) && plan.schema != nil:
+	case errors.Is(err, kvclient.ErrStaleSchema) && plan.Schema != nil:
 		if writer.Discard() {
 			return ErrUnsupported // The engine refreshes the catalog.
 		}
-		err = sqlerror.New(sqlerror.Retryable, "table %s was altered during the scan; retry", plan.schema.Table.Name)
+		err = sqlerror.New(sqlerror.Retryable, "table %s was altered during the scan; retry", plan.Schema.Table.Name)
 	}
 	return s.session.FailStatement(err)
 }

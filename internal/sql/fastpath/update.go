@@ -6,14 +6,13 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
 
 // updateOperation updates one row by its primary key, or deletes it if there
 // are no assignments. The store evaluates the filter and the assignments.
 type updateOperation struct {
-	path        *accessPath
-	assignments []expression.Assignment
+	query.ChangeTemplate
 }
 
 // updateSummaries is indexed by the matched plus the changed row count.
@@ -23,40 +22,14 @@ var updateSummaries = [...]string{
 	"Rows matched: 1  Changed: 1  Warnings: 0",
 }
 
-func (p *parser) parseUpdate() operation {
-	p.parseTable(true)
-	p.require(p.acceptKeywords("set"))
-	p.plan.privileges = sqlengine.PrivilegeSelect | sqlengine.PrivilegeUpdate
-	return p.parsePointWhere(p.parseAssignments())
-}
-
-func (p *parser) parseDelete() operation {
-	p.parseTable(false)
-	p.plan.privileges = sqlengine.PrivilegeSelect | sqlengine.PrivilegeDelete
-	return p.parsePointWhere(nil)
-}
-
-func (p *parser) parsePointWhere(assignments []expression.Assignment) operation {
-	conjuncts := p.parseWhere()
-	if p.isRejected() {
-		return nil
-	}
-	path := newAccessPath(p.plan.schema.Primary, conjuncts)
-	p.require(path.isPoint(p.plan.schema))
-	return &updateOperation{path: path, assignments: assignments}
-}
-
 func (u *updateOperation) run(ctx context.Context, e *execution) (result mysqlserver.Result, err error) {
 	mutation := kvclient.Mutation{Kind: kvclient.Delete, Schema: e.schema}
-	if mutation.Key, err = u.path.encodeKey(e); err != nil {
+	if mutation.Key, mutation.Filter, err = e.encodeKey(u.Key); err != nil {
 		return result, err
 	}
-	if mutation.Filter, err = u.path.compileFilter(e); err != nil {
-		return result, err
-	}
-	if u.assignments != nil {
+	if u.Assignments != nil {
 		mutation.Kind = kvclient.Update
-		if mutation.Assignments, err = e.compileAssignments(u.assignments); err != nil {
+		if mutation.Assignments, err = e.compileAssignments(u.Assignments); err != nil {
 			return result, err
 		}
 	}
@@ -79,7 +52,7 @@ func (u *updateOperation) finish(e *execution, counts kvclient.Result, err error
 	}
 	result.AffectedRowCount = e.getAffectedRowCount(counts)
 	e.session.RecordFastStatement(int64(result.AffectedRowCount), 0, 0)
-	if u.assignments != nil {
+	if u.Assignments != nil {
 		result.Info = updateSummaries[counts.FoundRows+counts.AffectedRows]
 	}
 	return result, nil

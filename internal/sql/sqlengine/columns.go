@@ -70,8 +70,8 @@ var computedTypes = map[rowcodec.Kind]struct {
 	rowcodec.KindTime: {protocol.TypeKind_TYPE_TIME, 0},
 }
 
-// DescribeColumn returns the result metadata of a column of a stored table.
-func DescribeColumn(table *protocol.Table, columnIndex int) Column {
+// describeStoredColumn returns the result metadata of a column of a stored table.
+func describeStoredColumn(table *protocol.Table, columnIndex int) Column {
 	definition := table.Columns[columnIndex]
 	column := describeType(definition.Type)
 	column.Database, column.Table, column.OriginalTable = table.Database, table.Name, table.Name
@@ -124,7 +124,8 @@ func describeType(definition *protocol.ColumnType) Column {
 	return column
 }
 
-func describeFields(fields []scalar.Field) []Column {
+// DescribeFields returns the result metadata of fields.
+func DescribeFields(fields []scalar.Field) []Column {
 	columns := make([]Column, len(fields))
 	for index, field := range fields {
 		columns[index] = describeExpression(field.Expression)
@@ -135,7 +136,7 @@ func describeFields(fields []scalar.Field) []Column {
 
 func describeExpression(expression *scalar.Expression) Column {
 	if schema := expression.Schema; schema != nil && expression.Source != nil {
-		column := DescribeColumn(schema.Table, expression.SchemaColumnIndex)
+		column := describeStoredColumn(schema.Table, expression.SchemaColumnIndex)
 		column.Table = expression.Source.Alias
 		if expression.IsNullable || expression.Source.IsOptional {
 			column.Flags &^= flagNotNull

@@ -167,7 +167,7 @@ func (x *execution) prepare(text string) (parameterCount int, columns []Column, 
 			if compiler.IsForUpdate && x.getCharacteristics().isReadOnly {
 				return errReadOnly
 			} else if err == nil && node.GetInto() == nil {
-				columns = describeFields(relation.Fields)
+				columns = DescribeFields(relation.Fields)
 			}
 			return err
 		case *ast.Insert, *ast.Update, *ast.Delete:

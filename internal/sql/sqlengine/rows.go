@@ -102,7 +102,7 @@ func (x *execution) sendRelation(relation *scalar.Relation) error {
 			return nil
 		}
 		x.result.HasRows = true
-		return x.sink.WriteColumns(describeFields(relation.Fields))
+		return x.sink.WriteColumns(DescribeFields(relation.Fields))
 	}
 	err := relation.Run(func(row []rowcodec.Value) error {
 		if err := sendColumns(); err != nil {

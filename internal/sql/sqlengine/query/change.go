@@ -84,6 +84,7 @@ func (c *change) compileMatches(where *ast.Where, orderBy ast.OrderBy, limit *as
 	c.from.group.plan(false)
 	c.matches.runInput = c.from.group.run
 	c.matches.pushHints(&c.from.group, true)
+	c.buildTemplate = func(b *templateBuilder) { b.buildChange(c, len(orderBy) > 0 || limit != nil) }
 	return c.run
 }
 

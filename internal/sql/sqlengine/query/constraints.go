@@ -55,6 +55,8 @@ func (t *table) reserveAlternatives(count int) error {
 	growth := count - freeCount - t.reservedAlternativeCount
 	if growth <= 0 {
 		return nil
+	} else if t.binding.isTemplate() {
+		return scalar.ErrNoTemplate
 	}
 	t.reservedAlternativeCount += growth
 	return t.NewReservation("the list of keys to read").AddEntry(growth * alternativeBytes)
@@ -62,7 +64,7 @@ func (t *table) reserveAlternatives(count int) error {
 
 func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, error) {
 	if condition.IsIndependentOf(t.source) {
-		if isTrue, err := condition.Test(); err != nil || !isTrue {
+		if value, err := t.binding.evaluateOperand(condition.GetUnrounded()); err != nil || !value.IsTrue() {
 			return nil, err
 		}
 		return unconstrained, nil
@@ -141,7 +143,7 @@ func (t *table) analyzeComparison(operator expression.Operator, column, operand 
 	if !t.isKeyColumn(column) || !operand.IsIndependentOf(t.source) {
 		return unconstrained, nil
 	}
-	value, err := operand.Evaluate()
+	value, err := t.binding.evaluateOperand(operand)
 	if err != nil || value.IsNull() {
 		return nil, err
 	}

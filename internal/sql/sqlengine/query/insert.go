@@ -47,6 +47,11 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	if kind == kvclient.Upsert {
 		onDuplicate = s.compileUpsert(node, schema, values)
 	}
+	if hasValues {
+		s.buildTemplate = func(b *templateBuilder) {
+			b.buildInsert(kind, builder, columnIndexes, values.Values, onDuplicate)
+		}
+	}
 
 	return func() (WriteResult, error) {
 		if !hasValues && s.IsAutocommit && s.InsertBatchRowCount > 0 {

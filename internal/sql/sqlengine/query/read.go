@@ -89,11 +89,18 @@ func consumeRows(rows [][]byte, consume func([]byte) error) error {
 // newScan returns the scan of path, without its range, and the conditions left to check.
 func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, error) {
 	filter, residual, err := t.compileFilter(path.conditions)
-	scan := kvclient.Scan{Schema: t.schema, Filter: filter, Order: kvclient.Unordered}
+	scan := t.newUnfilteredScan(path, len(residual) > 0)
+	scan.Filter = filter
+	return scan, residual, err
+}
+
+// newUnfilteredScan sets the order and the limit. hasResidual says that the router drops rows.
+func (t *table) newUnfilteredScan(path *accessPath, hasResidual bool) kvclient.Scan {
+	scan := kvclient.Scan{Schema: t.schema, Order: kvclient.Unordered}
 	if path.index.Global != nil && t.QueryText != "" && t.readOptions.Lock == kvclient.NoLock {
 		scan.UnusedColumns = findUnusedColumns(t.schema, t.QueryText)
 	}
-	if len(residual) == 0 {
+	if !hasResidual {
 		scan.Limit = path.limit
 	} else if !path.hasFewBuckets {
 		path.isOrdered, t.isOrdered = false, false
@@ -106,7 +113,7 @@ func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, 
 	case len(t.order) > 0:
 		scan.Limit = 0
 	}
-	return scan, residual, err
+	return scan
 }
 
 func (t *table) scanRange(scan kvclient.Scan, consume func([]byte) error) error {

@@ -1,6 +1,7 @@
 // Package query plans and runs SELECT, INSERT, UPDATE and DELETE.
 //
-// A statement is compiled for one execution, with its parameters as constants.
+// A statement is compiled for one execution, with its parameters as constants, or
+// without them as a Template for many.
 // Rows flow through callbacks: each table in FROM owns a scalar.Source that
 // holds its current row, and expressions read from there. A row passed to a
 // callback is valid only during the call.
@@ -88,6 +89,8 @@ type Statement struct {
 	commonTableUseCount int
 	// firstSelect is the only block that may have SQL_CALC_FOUND_ROWS.
 	firstSelect *ast.Select
+	// buildTemplate is set by the compilation of a write that may have a Template.
+	buildTemplate func(*templateBuilder)
 }
 
 // WriteResult describes a finished INSERT, UPDATE or DELETE.

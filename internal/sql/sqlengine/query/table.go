@@ -51,6 +51,7 @@ type table struct {
 	prefetched *prefetchedRows
 
 	reservedAlternativeCount int
+	binding                  binding
 }
 
 // rowCache holds the rows that satisfy a table's local conditions, hashed by

@@ -2,7 +2,6 @@ package scalar
 
 import (
 	"math/big"
-	"strconv"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -43,7 +42,11 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 			c.Fail(err)
 		}
 	}
-	compiled := c.compileNode(node)
+	compile := c.compileNode
+	if c.Inputs != nil {
+		compile = c.compileForTemplate
+	}
+	compiled := compile(node)
 	if compiled.IsVolatile {
 		c.VolatileNodeCount++
 	}
@@ -192,11 +195,11 @@ func (c Compiler) compileLiteral(node *ast.SQLVal) *Expression {
 		_, ok = number.SetString("0"+string(text), 2)
 		value = rowcodec.NewHex(number.FillBytes(make([]byte, (len(text)+7)/8)))
 	case ast.ValArg:
-		position, _ := strconv.Atoi(strings.TrimPrefix(string(text), ":v"))
-		if position < 1 || position > len(c.Parameters) {
+		index := GetParameterIndex(node)
+		if index < 0 || index >= len(c.Parameters) {
 			return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %.20s has no value", text))
 		}
-		value, ok = c.Parameters[position-1], true
+		value, ok = c.Parameters[index], true
 	}
 	if !ok {
 		return c.Fail(sqlerror.New(sqlerror.IllegalValue, "Illegal value '%.60s' found during parsing", node.Val))

@@ -45,6 +45,8 @@ type Environment struct {
 	FieldVariables []Field
 	// VolatileNodeCount counts the volatile expressions compiled so far.
 	VolatileNodeCount int
+	// Inputs is nil unless a template is compiled.
+	Inputs Inputs
 
 	err           error
 	reservedBytes int

@@ -264,15 +264,28 @@ const maxStoreNodeCount = 2048
 // current values of everything else as constants. inserted is the proposed row
 // of an upsert, or nil. The result is nil if there is no translation.
 func (e *Expression) ToStoreNode(source, inserted *Source) (*expression.Node, error) {
+	return e.Translate(source, inserted, func(current *Expression) (*expression.Node, error) {
+		if !current.IsIndependentOf(source) || !current.IsIndependentOf(inserted) {
+			return nil, nil
+		}
+		value, err := current.Evaluate()
+		return expression.NewConstant(value), err
+	})
+}
+
+// Translate is ToStoreNode, but replaces each subexpression for which replace returns a node.
+func (e *Expression) Translate(
+	source, inserted *Source, replace func(*Expression) (*expression.Node, error),
+) (*expression.Node, error) {
 	nodeCount := 0
 	var translate func(*Expression) (*expression.Node, error)
 	translate = func(current *Expression) (*expression.Node, error) {
-		switch nodeCount++; {
-		case nodeCount > maxStoreNodeCount:
+		if nodeCount++; nodeCount > maxStoreNodeCount {
 			return nil, nil
-		case current.IsIndependentOf(source) && current.IsIndependentOf(inserted):
-			value, err := current.Evaluate()
-			return expression.NewConstant(value), err
+		}
+		switch node, err := replace(current); {
+		case node != nil || err != nil:
+			return node, err
 		case current.IsStoredColumnOf(source):
 			return expression.NewColumn(current.ColumnIndex), nil
 		case current.IsStoredColumnOf(inserted):

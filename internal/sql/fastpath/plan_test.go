@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -34,43 +35,69 @@ func newTestSnapshot(t testing.TB, version uint64) *catalog.Snapshot {
 	return snapshot
 }
 
-func describePlan(plan *plan) string {
-	describePath := func(path *accessPath) string {
-		return fmt.Sprintf("index=%d equal=%v bounds=%t,%t filter=%t", path.index.ID, path.equalValueIndexes, path.lower != nil, path.upper != nil, path.filter != nil)
+func newTestAccount() *memorybudget.Account { return memorybudget.New(1 << 30).NewAccount() }
+
+// describePlan says how a text statement runs.
+func describePlan(statement string, snapshot *catalog.Snapshot) string {
+	shape, values, isSupported := new(lexer).normalizeStatement([]byte(statement), nil, nil)
+	plan := buildPlan(string(shape), "shop", snapshot, newTestAccount())
+	if !isSupported || plan.operation == nil {
+		return "engine"
+	} else if plan.parameterCount != len(values) {
+		return "wrong parameter count"
 	}
+	e := &execution{values: values}
+	e.appendDerivedValues(plan)
 	switch operation := plan.operation.(type) {
 	case *selectOperation:
-		return fmt.Sprintf("select %v %s", operation.columnIndexes, describePath(operation.path))
+		if operation.Key != nil {
+			return fmt.Sprintf("get %v filter=%t", operation.columnIndexes, operation.Key.Filter != nil)
+		}
+		bound, ok := operation.PlanScan(e.values, 20)
+		if !ok || len(bound.Ranges) == 0 {
+			return "engine"
+		}
+		return fmt.Sprintf("scan index=%d ranges=%d filter=%t",
+			bound.Condition.Index.ID, len(bound.Ranges), bound.Condition.Filter != nil)
 	case *updateOperation:
-		return fmt.Sprintf("update %d %s", len(operation.assignments), describePath(operation.path))
+		return fmt.Sprintf("update %d filter=%t", len(operation.Assignments), operation.Key.Filter != nil)
 	case *insertOperation:
-		return fmt.Sprintf("%v %v", operation.kind, operation.rows)
-	case transactionControl:
-		return "transaction control"
-	default:
-		return "engine"
+		return fmt.Sprintf("%v %v", operation.Kind, operation.Rows)
 	}
+	return "transaction control"
 }
+
+const (
+	whereKey     = " WHERE seller = 1 AND id = 2"
+	selectSeller = "SELECT id FROM orders WHERE seller = 1"
+	insertOrder  = "INSERT orders VALUES (1, 2, 3, NOW(), NULL)"
+)
 
 var plannedStatements = map[string]string{
 	"start transaction": "transaction control",
-	"SELECT * FROM orders WHERE id = 1 AND seller = 2":                                                                 "select [0 1 2 3 4] index=1 equal=[1 0] bounds=false,false filter=false",
-	"SELECT o.id AS x FROM shop.orders o WHERE seller = 1 AND id = 2 AND id = 3 FOR UPDATE":                            "select [1] index=1 equal=[0 1] bounds=false,false filter=true",
-	"SELECT id FROM orders WHERE seller = 1 AND id < 9 ORDER BY id DESC LIMIT 20":                                      "select [1] index=1 equal=[0] bounds=false,true filter=true",
-	"SELECT id FROM orders WHERE seller = 1 AND status = 2 AND (created, id) > ('2024-01-01', 4) ORDER BY created, id": "select [1] index=2 equal=[0 1] bounds=true,false filter=true",
-	"UPDATE orders SET status = status + 1, created = NOW(6) WHERE seller = 1 AND id = 2 AND status IN (1, 2)":         "update 2 index=1 equal=[2 3] bounds=false,false filter=true",
-	"DELETE FROM orders WHERE (seller = 1 AND id = 2)":                                                                 "update 0 index=1 equal=[0 1] bounds=false,false filter=false",
-	"INSERT INTO orders (id, seller) VALUES (1, 2), (3, 4)":                                                            "MUTATION_INSERT [[1 0 4 6 7] [3 2 4 6 7]]",
-	"INSERT orders VALUES (1, 2, 3, NOW(), NULL) ON DUPLICATE KEY UPDATE status = VALUES(status)":                      "MUTATION_UPSERT [[0 1 2 5 3]]",
 
-	"SELECT id FROM orders WHERE seller = 1 AND status = 2 AND (created < 3 OR created = 3 AND id < 4)": "select [1] " +
-		"index=2 equal=[0 1] bounds=false,true filter=true",
+	"SELECT * FROM orders WHERE 1 = id AND seller = 2":                          "get [0 1 2 3 4] filter=false",
+	"SELECT o.id AS x FROM shop.orders o" + whereKey + " AND id = 3 FOR UPDATE": "get [1] filter=true",
+
+	selectSeller + " ORDER BY id DESC LIMIT 20":            "scan index=1 ranges=1 filter=false",
+	selectSeller + " AND id < 9 ORDER BY id DESC LIMIT 20": "scan index=1 ranges=1 filter=true",
+	selectSeller + " AND status IN (2, 7)":                 "scan index=2 ranges=2 filter=true",
+
+	selectSeller + " AND status = 2 AND (created, id) > ('2024-01-01', 4)":      "scan index=2 ranges=1 filter=true",
+	selectSeller + " AND status = 2 AND created BETWEEN '2024-01-01' AND NOW()": "scan index=2 ranges=1 filter=true",
+
+	"UPDATE orders SET status = status + 1, created = NOW(6)" + whereKey:           "update 2 filter=false",
+	"UPDATE orders SET status = IF(status > 1, 2, COALESCE(3, status))" + whereKey: "update 1 filter=false",
+	"DELETE FROM orders" + whereKey + " AND status IN (1, 2)":                      "update 0 filter=true",
+
+	"INSERT INTO orders (id, seller) VALUES (1, 2), (3, 4)":          "MUTATION_INSERT [[1 0 4 5 6] [3 2 4 5 6]]",
+	insertOrder + " ON DUPLICATE KEY UPDATE status = VALUES(status)": "MUTATION_UPSERT [[0 1 2 4 3]]",
 }
 
 func TestBuildPlan(t *testing.T) {
 	snapshot := newTestSnapshot(t, 1)
 	for statement, expected := range plannedStatements {
-		if actual := describePlan(buildPlan([]byte(statement), tokenLiteral, "shop", snapshot)); actual != expected {
+		if actual := describePlan(statement, snapshot); actual != expected {
 			t.Errorf("%s: plan %q, expected %q", statement, actual, expected)
 		}
 	}
@@ -82,23 +109,25 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 	for _, statement := range []string{
 		"", "START TRANSACTION READ ONLY", "ROLLBACK TO s", "COMMIT AND CHAIN",
 		"SELECT current_date" + byKey, "SELECT DISTINCT id" + byKey, "SELECT COUNT(*)" + byKey, "SELECT missing" + byKey, "SELECT other.id" + byKey,
-		"SELECT *" + byKey + " OR id = 3", "SELECT *" + byKey + " = 3", "SELECT *" + byKey + " GROUP BY id", "SELECT *" + byKey + " FOR UPDATE NOWAIT",
+		"SELECT *" + byKey + " GROUP BY id", "SELECT *" + byKey + " FOR UPDATE NOWAIT",
 		"SELECT *" + byKey + " AND " + strings.Repeat("(", 100_000) + "1" + strings.Repeat(")", 100_000),
-		"SELECT *" + byKey + " AND id" + strings.Repeat(" + id", maxNodeCount), "SELECT id" + strings.Repeat(", orders.*", maxNodeCount/4) + byKey,
-		"SELECT * FROM orders", "SELECT * FROM orders WHERE id = 1", "SELECT * FROM other.orders WHERE seller = 1",
+		"SELECT *" + byKey + " AND id" + strings.Repeat(" + id", 4096), "SELECT id" + strings.Repeat(", orders.*", 1024) + byKey,
+		"SELECT * FROM orders", "SELECT * FROM other.orders WHERE seller = 1",
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY created", // Its index is not public.
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY status, created DESC", "SELECT * FROM orders WHERE seller = 1 ORDER BY 1",
-		"SELECT * FROM orders WHERE seller = 1 AND id IN (1, 2)", "SELECT * FROM orders WHERE seller = 1 AND 2 = id",
+		"SELECT * FROM orders WHERE seller = 1 AND id IN (1, 2)",
 		"SELECT * FROM orders WHERE seller = 1 AND (id = 1 OR id = 2)",
 		"SELECT * FROM orders WHERE seller = 1 AND status = 1 + 1",
-		"SELECT status AS id FROM orders WHERE seller = 1 ORDER BY id",
+		"SELECT created AS id FROM orders WHERE seller = 1 ORDER BY id",
 		"UPDATE orders SET status = 1 WHERE seller = 1", "UPDATE IGNORE orders SET status = 1 WHERE seller = 1 AND id = 2",
 		"UPDATE orders SET status = VALUES(status) WHERE seller = 1 AND id = 2", "DELETE" + byKey + " LIMIT 0",
 		"INSERT INTO orders (seller) VALUES (1)", "INSERT INTO orders (seller, id, id) VALUES (1, 2, 3)", "INSERT INTO orders (seller, id) VALUES (1, 2), (3)",
 		"INSERT INTO orders (seller, id) VALUES (1, 2, 3)", "INSERT INTO orders (seller, id) VALUES (1, 2 + 3)",
-		"INSERT IGNORE INTO orders (seller, id) VALUES (1, 2) ON DUPLICATE KEY UPDATE status = 1",
+		"SELECT id" + byKey + " HAVING id > 2", "SELECT id" + byKey + " AND status = ROW_COUNT()",
+		"SELECT id" + byKey + " AND status IN (SELECT 1)", "SELECT SQL_CALC_FOUND_ROWS id" + byKey,
+		"SELECT id" + byKey + " AND id + 1 BETWEEN 1 AND 2e0", "SELECT id FROM (SELECT id" + byKey + ") d WHERE id = 3",
 	} {
-		if actual := describePlan(buildPlan([]byte(statement), tokenLiteral, "shop", snapshot)); actual != "engine" {
+		if actual := describePlan(statement, snapshot); actual != "engine" {
 			t.Errorf("%.100s: plan %q, expected none", statement, actual)
 		}
 	}
@@ -107,7 +136,7 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 func TestCacheIsBoundedAndFollowsTheCatalog(t *testing.T) {
 	cache, snapshot := NewCache(nil, nil, nil), newTestSnapshot(t, 1)
 	getPlan := func(statement string, snapshot *catalog.Snapshot) *plan {
-		return cache.getPlan(append(appendKeyPrefix(nil, tokenPlaceholder, "shop"), statement...), []byte(statement), "shop", snapshot)
+		return cache.getPlan(append(appendKeyPrefix(nil, "shop"), statement...), snapshot, newTestAccount())
 	}
 	first := getPlan("BEGIN", snapshot)
 	if getPlan("BEGIN", snapshot) != first || getPlan("BEGIN", newTestSnapshot(t, 2)) == first {
@@ -118,7 +147,7 @@ func TestCacheIsBoundedAndFollowsTheCatalog(t *testing.T) {
 	}
 	totalBytes := 0
 	for _, plan := range cache.plans {
-		totalBytes += plan.estimatedBytes
+		totalBytes += plan.EstimatedBytes
 	}
 	if totalBytes != cache.totalBytes || totalBytes > maxCacheBytes {
 		t.Errorf("plans take %d bytes, recorded %d, limit %d", totalBytes, cache.totalBytes, maxCacheBytes)
@@ -136,11 +165,9 @@ func FuzzBuildPlan(f *testing.F) {
 	}
 	snapshot := newTestSnapshot(f, 1)
 	f.Fuzz(func(t *testing.T, statement string) {
-		buildPlan([]byte(statement), tokenPlaceholder, "shop", snapshot)
-		_, values, isSupported := new(lexer).normalizeStatement([]byte(statement), nil, nil)
-		plan := buildPlan([]byte(statement), tokenLiteral, "shop", snapshot)
-		if plan.operation != nil && (!isSupported || plan.parameterCount != len(values)) {
-			t.Fatalf("%q: plan has %d parameters, normalization has %d and support %t", statement, plan.parameterCount, len(values), isSupported)
+		buildPlan(statement, "shop", snapshot, newTestAccount())
+		if describePlan(statement, snapshot) == "wrong parameter count" {
+			t.Fatalf("%q: the plan and the shape have different parameter counts", statement)
 		}
 	})
 }

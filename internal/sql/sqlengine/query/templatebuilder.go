@@ -1,0 +1,308 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// Approximate sizes for Template.EstimatedBytes.
+const (
+	templateNodeBytes = 512
+	derivedValueBytes = 48
+	valueIndexBytes   = 8
+)
+
+// templateBuilder reads a Template from a compiled statement. It implements Tables.
+type templateBuilder struct {
+	*scope
+	Template
+	snapshot *catalog.Snapshot
+	database string
+
+	isParameterUsed []bool
+	valueIndexes    map[*scalar.Expression]int
+	usedColumns     rowcodec.ColumnSet
+}
+
+// CompileTemplate compiles parsed for any session whose current database is database.
+// After an error the statement must be compiled with its values, which may succeed.
+func CompileTemplate(
+	parsed *syntax.Statement, snapshot *catalog.Snapshot, database string, memory *scalar.MemoryBudget,
+) (*Template, error) {
+	collation, _ := rowcodec.LookupCollation(rowcodec.DefaultCollationName)
+	b := &templateBuilder{
+		snapshot: snapshot, database: database,
+		isParameterUsed: make([]bool, parsed.ParameterCount), valueIndexes: map[*scalar.Expression]int{},
+	}
+	statement := &Statement{Tables: b, QueryText: parsed.Text, IsPreparing: true, Environment: &scalar.Environment{
+		Context: context.Background(), Parameters: make([]rowcodec.Value, parsed.ParameterCount),
+		Location: time.UTC, Collation: collation, Memory: memory, Inputs: scalar.Inputs{},
+		Session: templateSession{builder: b},
+	}}
+	defer statement.ReleaseMemory()
+	b.scope = statement.newScope()
+	switch node := parsed.Node.(type) {
+	case *ast.Select:
+		if relation := b.compileQuery(node); b.require(parsed.Timeout == 0 && b.readsOneTable()) {
+			b.buildSelect(node, relation.Fields)
+		}
+	case *ast.Insert, *ast.Update, *ast.Delete:
+		if _, err := b.CompileWrite(node.(ast.Statement)); b.require(err == nil && b.buildTemplate != nil) {
+			b.buildTemplate(b)
+		}
+	default:
+		b.require(false)
+	}
+	// An unused parameter may stand for a literal with another meaning, as in ORDER BY 1.
+	if !b.require(!slices.Contains(b.isParameterUsed, false)) {
+		return nil, b.Err()
+	}
+	return new(b.Template), nil
+}
+
+// ResolveTable records privilege, which each user of the template must check.
+func (b *templateBuilder) ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error) {
+	schema := b.snapshot.GetTable(cmp.Or(name.DbQualifier.String(), b.database), name.Name.String())
+	if schema == nil || b.Schema != nil && b.Schema != schema {
+		return nil, scalar.ErrNoTemplate
+	}
+	b.Schema, b.Privileges = schema, b.Privileges|privilege
+	return schema, nil
+}
+
+// ResolveSystemTable leaves a system table to ResolveTable, which does not find it.
+func (b *templateBuilder) ResolveSystemTable(ast.TableName) (*scalar.Relation, error) {
+	return nil, nil
+}
+
+// require reports whether condition holds and nothing has failed before.
+func (b *templateBuilder) require(condition bool) bool {
+	if !condition {
+		b.Fail(scalar.ErrNoTemplate)
+	}
+	return b.Err() == nil
+}
+
+func (s *scope) readsOneTable() bool {
+	return len(s.storedTables) == 1 && slices.Equal(s.from.tables, s.storedTables) &&
+		len(s.storedTables[0].joinConditions) == 0 && len(s.storedTables[0].localConditions) > 0
+}
+
+func (b *templateBuilder) buildSelect(node *ast.Select, fields []scalar.Field) {
+	only := b.storedTables[0]
+	b.require(node.Into == nil && node.Having == nil && !b.output.isDistinct && !b.grouping.isNeeded())
+	b.require(node.Lock == nil || node.Lock.Type == "" ||
+		only.readOptions == kvclient.ReadOptions{Lock: kvclient.ForUpdate})
+	for _, item := range node.SelectExprs {
+		// The name of any other item is its text, whose spacing a statement's shape does not keep.
+		if aliased, ok := item.(*ast.AliasedExpr); ok {
+			_, isColumn := aliased.Expr.(*ast.ColName)
+			b.require(isColumn)
+		}
+	}
+	for _, projection := range b.output.projections {
+		b.require(projection.IsStoredColumnOf(only.source))
+		b.usedColumns = b.usedColumns.With(projection.ColumnIndex)
+	}
+	s := &SelectTemplate{
+		Fields: fields, LimitIndex: NoValue, OffsetIndex: NoValue, ReadOptions: only.readOptions,
+		table: *only, valueIndexes: b.valueIndexes, conditions: map[*rowcodec.Index]*KeyCondition{},
+	}
+	s.table.Statement = &Statement{QueryText: b.QueryText}
+	if node.Limit != nil {
+		if s.LimitIndex = b.addInput(node.Limit.Rowcount); node.Limit.Offset != nil {
+			s.OffsetIndex = b.addInput(node.Limit.Offset)
+		}
+	}
+	filters := b.translateConditions(only)
+	if s.Key = b.findPrimaryKey(only, filters); s.Key == nil {
+		for _, index := range only.listIndexes() {
+			s.conditions[index] = b.divideConditions(only, index, filters)
+		}
+	}
+	s.ReadOptions.UnusedColumns = ^b.usedColumns
+	b.EstimatedBytes += (len(fields) + len(only.fields)) * templateNodeBytes
+	b.Select = s
+}
+
+func (b *templateBuilder) buildChange(c *change, hasOrderOrLimit bool) {
+	if !b.require(!hasOrderOrLimit && c.readsOneTable()) {
+		return
+	}
+	only := c.targets[0]
+	key := b.findPrimaryKey(only.table, b.translateConditions(only.table))
+	b.require(key != nil)
+	b.Change = &ChangeTemplate{Key: key, Assignments: b.translateAssignments(only, nil)}
+}
+
+func (b *templateBuilder) buildInsert(
+	kind protocol.MutationKind, rows *rowBuilder, columnIndexes []int, tuples ast.Values, onDuplicate *upsert,
+) {
+	const maxValueCount = 1 << 19
+	columnCount := len(b.Schema.Columns)
+	// The id that the other kinds report depends on which rows were inserted.
+	b.require(rows.autoIncrementIndex < 0 || kind == kvclient.Insert || kind == kvclient.Replace)
+	b.require(len(b.storedTables) == 0 && len(tuples)*columnCount <= maxValueCount)
+	b.Insert = &InsertTemplate{Kind: kind, AutoIncrementColumn: rows.autoIncrementIndex}
+	if onDuplicate != nil {
+		b.Insert.Assignments = b.translateAssignments(onDuplicate.target, onDuplicate.inserted.source)
+	}
+	defaults := slices.Repeat([]int{NoValue}, columnCount)
+	for _, tuple := range tuples {
+		if b.Err() != nil {
+			return
+		}
+		row := slices.Clone(defaults)
+		for position, node := range tuple {
+			if !isDefaultKeyword(node) {
+				row[columnIndexes[position]] = b.addInput(node)
+			}
+		}
+		for index, column := range b.Schema.Columns {
+			if row[index] == NoValue {
+				defaults[index] = b.addDefault(column)
+				row[index] = defaults[index]
+			}
+		}
+		b.Insert.Rows = append(b.Insert.Rows, row)
+		b.EstimatedBytes += (3 + columnCount) * valueIndexBytes
+	}
+}
+
+func (b *templateBuilder) addDefault(column *rowcodec.Column) (valueIndex int) {
+	compiled := b.compileDefault(column)
+	if column.Definition.DefaultSql == "" {
+		return b.addConstant(compiled.Evaluate())
+	}
+	return b.addInput(b.Inputs[compiled])
+}
+
+func (b *templateBuilder) addInput(node ast.Expr) (valueIndex int) {
+	if index := scalar.GetParameterIndex(node); index >= 0 && index < len(b.isParameterUsed) {
+		b.isParameterUsed[index] = true
+		return index
+	}
+	if scale, isClock := scalar.GetClockScale(node); isClock {
+		return b.addDerivedValue(DerivedValue{IsClock: true, ClockScale: scale})
+	}
+	if !b.require(scalar.IsInput(node)) {
+		return 0
+	}
+	return b.addConstant(b.getCompiler().EvaluateLiteral(node))
+}
+
+func (b *templateBuilder) addConstant(value rowcodec.Value, err error) (valueIndex int) {
+	b.require(err == nil)
+	return b.addDerivedValue(DerivedValue{Constant: value})
+}
+
+func (b *templateBuilder) addDerivedValue(value DerivedValue) (valueIndex int) {
+	b.DerivedValues = append(b.DerivedValues, value)
+	b.EstimatedBytes += derivedValueBytes + len(value.Constant.Text())
+	return len(b.isParameterUsed) + len(b.DerivedValues) - 1
+}
+
+// translateExpression returns the stores' form of root, in which each input is a parameter.
+func (b *templateBuilder) translateExpression(
+	root *scalar.Expression, source, inserted *scalar.Source,
+) *expression.Node {
+	node, _ := root.Translate(source, inserted, func(current *scalar.Expression) (*expression.Node, error) {
+		b.EstimatedBytes += templateNodeBytes
+		if current.Source != nil {
+			b.usedColumns = b.usedColumns.With(current.ColumnIndex)
+		}
+		input, isInput := b.Inputs[current]
+		if !isInput {
+			return nil, nil
+		}
+		if _, isAdded := b.valueIndexes[current]; !isAdded {
+			b.valueIndexes[current] = b.addInput(input)
+		}
+		return expression.NewParameter(b.valueIndexes[current]), nil
+	})
+	b.require(node != nil)
+	return node
+}
+
+func (b *templateBuilder) translateAssignments(t *target, inserted *scalar.Source) (result []expression.Assignment) {
+	for _, current := range t.assignments {
+		value := b.translateExpression(current.value, t.source, inserted)
+		result = append(result, expression.Assignment{ColumnIndex: current.columnIndex, Value: value})
+	}
+	return result
+}
+
+func (b *templateBuilder) translateConditions(t *table) (filters []*expression.Node) {
+	for _, condition := range t.localConditions {
+		filters = append(filters, b.translateExpression(condition, t.source, nil))
+	}
+	return filters
+}
+
+// findPrimaryKey returns nil unless equalities fix every column of the primary key.
+func (b *templateBuilder) findPrimaryKey(t *table, filters []*expression.Node) *KeyCondition {
+	if key := b.divideConditions(t, t.schema.Primary, filters); len(key.valueIndexes) == len(key.Index.KeyColumns) {
+		return key
+	}
+	return nil
+}
+
+// divideConditions removes from filters, the result of translateConditions, the equalities that
+// every range of a local index implies.
+func (b *templateBuilder) divideConditions(t *table, index *rowcodec.Index, filters []*expression.Node) *KeyCondition {
+	result, remaining := &KeyCondition{Index: index}, slices.Clone(filters)
+	for _, columnIndex := range index.GetRangeColumns() {
+		position, valueIndex := b.findEquality(t, columnIndex)
+		if position < 0 || index.Global != nil {
+			break
+		}
+		result.valueIndexes, remaining[position] = append(result.valueIndexes, valueIndex), nil
+	}
+	remaining = slices.DeleteFunc(remaining, func(filter *expression.Node) bool { return filter == nil })
+	if len(remaining) == 1 {
+		result.Filter = remaining[0]
+	} else if len(remaining) > 1 {
+		result.Filter = expression.NewCall(expression.And, remaining...)
+	}
+	return result
+}
+
+// findEquality returns the position of "column = input" among the table's conditions, or -1.
+func (b *templateBuilder) findEquality(t *table, columnIndex int) (position, valueIndex int) {
+	for position, condition := range t.localConditions {
+		if condition.Operator != expression.Equal {
+			continue
+		}
+		for side, column := range condition.Operands {
+			valueIndex, isInput := b.valueIndexes[condition.Operands[1-side]]
+			if isInput && column.IsStoredColumnOf(t.source) && column.ColumnIndex == columnIndex {
+				return position, valueIndex
+			}
+		}
+	}
+	return -1, NoValue
+}
+
+// templateSession implements the methods of scalar.Session that the expressions of a template can reach.
+type templateSession struct {
+	scalar.Session
+	builder *templateBuilder
+}
+
+func (templateSession) GetInformation(string) (rowcodec.Value, bool) { return rowcodec.Value{}, false }
+
+func (s templateSession) AddWarnings(int, *sqlerror.Error) { s.builder.require(false) }
