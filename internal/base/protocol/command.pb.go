@@ -147,6 +147,59 @@ func (ScanOrder) EnumDescriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{1}
 }
 
+// AggregateFunction is a function of the values of a column that are not NULL.
+type AggregateFunction int32
+
+const (
+	AggregateFunction_AGGREGATE_COUNT AggregateFunction = 0
+	AggregateFunction_AGGREGATE_SUM   AggregateFunction = 1
+	AggregateFunction_AGGREGATE_MIN   AggregateFunction = 2
+	AggregateFunction_AGGREGATE_MAX   AggregateFunction = 3
+)
+
+// Enum value maps for AggregateFunction.
+var (
+	AggregateFunction_name = map[int32]string{
+		0: "AGGREGATE_COUNT",
+		1: "AGGREGATE_SUM",
+		2: "AGGREGATE_MIN",
+		3: "AGGREGATE_MAX",
+	}
+	AggregateFunction_value = map[string]int32{
+		"AGGREGATE_COUNT": 0,
+		"AGGREGATE_SUM":   1,
+		"AGGREGATE_MIN":   2,
+		"AGGREGATE_MAX":   3,
+	}
+)
+
+func (x AggregateFunction) Enum() *AggregateFunction {
+	p := new(AggregateFunction)
+	*p = x
+	return p
+}
+
+func (x AggregateFunction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AggregateFunction) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[2].Descriptor()
+}
+
+func (AggregateFunction) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[2]
+}
+
+func (x AggregateFunction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AggregateFunction.Descriptor instead.
+func (AggregateFunction) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
 type TransactionStep_Action int32
 
 const (
@@ -203,11 +256,11 @@ func (x TransactionStep_Action) String() string {
 }
 
 func (TransactionStep_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_command_proto_enumTypes[2].Descriptor()
+	return file_command_proto_enumTypes[3].Descriptor()
 }
 
 func (TransactionStep_Action) Type() protoreflect.EnumType {
-	return &file_command_proto_enumTypes[2]
+	return &file_command_proto_enumTypes[3]
 }
 
 func (x TransactionStep_Action) Number() protoreflect.EnumNumber {
@@ -1581,7 +1634,9 @@ type ScanRequest struct {
 	FiltersFirst bool `protobuf:"varint,6,opt,name=filters_first,json=filtersFirst,proto3" json:"filters_first,omitempty"`
 	// Returns the raw keys of all tables and indexes in the selection's span, for size estimates.
 	// Requires ORDER_STORAGE and cluster version 2.
-	IsSample      bool `protobuf:"varint,15,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
+	IsSample bool `protobuf:"varint,15,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
+	// With count_only, also returns groups. Requires cluster version 2.
+	Aggregation   *Aggregation `protobuf:"bytes,31,opt,name=aggregation,proto3" json:"aggregation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1720,235 @@ func (x *ScanRequest) GetIsSample() bool {
 	return false
 }
 
+func (x *ScanRequest) GetAggregation() *Aggregation {
+	if x != nil {
+		return x.Aggregation
+	}
+	return nil
+}
+
+// Aggregation groups the matching rows of a page. It names columns by their index in the table's version.
+type Aggregation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupColumns  []uint32               `protobuf:"varint,1,rep,packed,name=group_columns,json=groupColumns,proto3" json:"group_columns,omitempty"`
+	Aggregates    []*Aggregate           `protobuf:"bytes,2,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aggregation) Reset() {
+	*x = Aggregation{}
+	mi := &file_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aggregation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aggregation) ProtoMessage() {}
+
+func (x *Aggregation) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aggregation.ProtoReflect.Descriptor instead.
+func (*Aggregation) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Aggregation) GetGroupColumns() []uint32 {
+	if x != nil {
+		return x.GroupColumns
+	}
+	return nil
+}
+
+func (x *Aggregation) GetAggregates() []*Aggregate {
+	if x != nil {
+		return x.Aggregates
+	}
+	return nil
+}
+
+// Aggregate applies function to one column of a group.
+type Aggregate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      AggregateFunction      `protobuf:"varint,1,opt,name=function,proto3,enum=hotsplit.AggregateFunction" json:"function,omitempty"`
+	Column        uint32                 `protobuf:"varint,2,opt,name=column,proto3" json:"column,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aggregate) Reset() {
+	*x = Aggregate{}
+	mi := &file_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aggregate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aggregate) ProtoMessage() {}
+
+func (x *Aggregate) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
+func (*Aggregate) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Aggregate) GetFunction() AggregateFunction {
+	if x != nil {
+		return x.Function
+	}
+	return AggregateFunction_AGGREGATE_COUNT
+}
+
+func (x *Aggregate) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+// RowGroup stands for the rows of a page whose group columns are identical.
+type RowGroup struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	FirstRow []byte                 `protobuf:"bytes,1,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	RowCount uint64                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// One for each of Aggregation.aggregates.
+	Partials      []*PartialAggregate `protobuf:"bytes,3,rep,name=partials,proto3" json:"partials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowGroup) Reset() {
+	*x = RowGroup{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowGroup) ProtoMessage() {}
+
+func (x *RowGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowGroup.ProtoReflect.Descriptor instead.
+func (*RowGroup) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RowGroup) GetFirstRow() []byte {
+	if x != nil {
+		return x.FirstRow
+	}
+	return nil
+}
+
+func (x *RowGroup) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *RowGroup) GetPartials() []*PartialAggregate {
+	if x != nil {
+		return x.Partials
+	}
+	return nil
+}
+
+// PartialAggregate is an Aggregate of one RowGroup.
+type PartialAggregate struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ValueCount uint64                 `protobuf:"varint,1,opt,name=value_count,json=valueCount,proto3" json:"value_count,omitempty"`
+	// From rowcodec.AppendValue. Empty for AGGREGATE_COUNT, or if value_count is zero.
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialAggregate) Reset() {
+	*x = PartialAggregate{}
+	mi := &file_command_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialAggregate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialAggregate) ProtoMessage() {}
+
+func (x *PartialAggregate) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialAggregate.ProtoReflect.Descriptor instead.
+func (*PartialAggregate) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PartialAggregate) GetValueCount() uint64 {
+	if x != nil {
+		return x.ValueCount
+	}
+	return 0
+}
+
+func (x *PartialAggregate) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // ReadRequest is a linearizable read of one partition. The store reads only
 // field 1; package statemachine evaluates the rest.
 type ReadRequest struct {
@@ -1698,7 +1982,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1994,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2007,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadRequest) GetKey() []byte {
@@ -1830,7 +2114,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2126,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2139,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeCursor) GetLogId() uint64 {
@@ -1891,7 +2175,7 @@ type ChangeCheck struct {
 
 func (x *ChangeCheck) Reset() {
 	*x = ChangeCheck{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2187,7 @@ func (x *ChangeCheck) String() string {
 func (*ChangeCheck) ProtoMessage() {}
 
 func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2200,7 @@ func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCheck.ProtoReflect.Descriptor instead.
 func (*ChangeCheck) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeCheck) GetCursor() *ChangeCursor {
@@ -1963,13 +2247,15 @@ type ReadResponse struct {
 	List           *ListResult `protobuf:"bytes,21,opt,name=list,proto3" json:"list,omitempty"`
 	// No key starts with ReadRequest.probed_prefix.
 	IsPrefixEmpty bool `protobuf:"varint,25,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
+	// For ScanRequest.aggregation, in the order of their first rows.
+	Groups        []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2267,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2280,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -2109,6 +2395,13 @@ func (x *ReadResponse) GetIsPrefixEmpty() bool {
 	return false
 }
 
+func (x *ReadResponse) GetGroups() []*RowGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // PreparedWrite is a change of one storage key.
 type PreparedWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2125,7 +2418,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2430,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2443,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -2203,7 +2496,7 @@ type PreparedIncrement struct {
 
 func (x *PreparedIncrement) Reset() {
 	*x = PreparedIncrement{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2508,7 @@ func (x *PreparedIncrement) String() string {
 func (*PreparedIncrement) ProtoMessage() {}
 
 func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2521,7 @@ func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
 func (*PreparedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PreparedIncrement) GetUpdate() *Mutation {
@@ -2267,7 +2560,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2572,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2585,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -2465,7 +2758,7 @@ const file_command_proto_rawDesc = "" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
 	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
 	"\abarrier\x18\n" +
-	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\x90\x02\n" +
+	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\xc9\x02\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -2474,7 +2767,24 @@ const file_command_proto_rawDesc = "" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
 	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\x12\x1b\n" +
-	"\tis_sample\x18\x0f \x01(\bR\bisSample\"\xa0\x04\n" +
+	"\tis_sample\x18\x0f \x01(\bR\bisSample\x127\n" +
+	"\vaggregation\x18\x1f \x01(\v2\x15.hotsplit.AggregationR\vaggregation\"g\n" +
+	"\vAggregation\x12#\n" +
+	"\rgroup_columns\x18\x01 \x03(\rR\fgroupColumns\x123\n" +
+	"\n" +
+	"aggregates\x18\x02 \x03(\v2\x13.hotsplit.AggregateR\n" +
+	"aggregates\"\\\n" +
+	"\tAggregate\x127\n" +
+	"\bfunction\x18\x01 \x01(\x0e2\x1b.hotsplit.AggregateFunctionR\bfunction\x12\x16\n" +
+	"\x06column\x18\x02 \x01(\rR\x06column\"|\n" +
+	"\bRowGroup\x12\x1b\n" +
+	"\tfirst_row\x18\x01 \x01(\fR\bfirstRow\x12\x1b\n" +
+	"\trow_count\x18\x02 \x01(\x04R\browCount\x126\n" +
+	"\bpartials\x18\x03 \x03(\v2\x1a.hotsplit.PartialAggregateR\bpartials\"I\n" +
+	"\x10PartialAggregate\x12\x1f\n" +
+	"\vvalue_count\x18\x01 \x01(\x04R\n" +
+	"valueCount\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa0\x04\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2497,7 +2807,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selections\"\x90\x05\n" +
+	"selections\"\xbc\x05\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -2517,7 +2827,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0frequired_report\x18\x0e \x01(\v2\x14.hotsplit.TermReportR\x0erequiredReport\x12'\n" +
 	"\x0fvalidation_cost\x18\x14 \x01(\x04R\x0evalidationCost\x12(\n" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
-	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\"\xab\x01\n" +
+	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\x12*\n" +
+	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\"\xab\x01\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2550,7 +2861,12 @@ const file_command_proto_rawDesc = "" +
 	"\tScanOrder\x12\x11\n" +
 	"\rORDER_STORAGE\x10\x00\x12\x13\n" +
 	"\x0fORDER_ASCENDING\x10\x01\x12\x14\n" +
-	"\x10ORDER_DESCENDING\x10\x02B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x10ORDER_DESCENDING\x10\x02*a\n" +
+	"\x11AggregateFunction\x12\x13\n" +
+	"\x0fAGGREGATE_COUNT\x10\x00\x12\x11\n" +
+	"\rAGGREGATE_SUM\x10\x01\x12\x11\n" +
+	"\rAGGREGATE_MIN\x10\x02\x12\x11\n" +
+	"\rAGGREGATE_MAX\x10\x03B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -2564,97 +2880,107 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
-	(TransactionStep_Action)(0), // 2: hotsplit.TransactionStep.Action
-	(*Mutation)(nil),            // 3: hotsplit.Mutation
-	(*KeySpan)(nil),             // 4: hotsplit.KeySpan
-	(*Selection)(nil),           // 5: hotsplit.Selection
-	(*Digest)(nil),              // 6: hotsplit.Digest
-	(*RowCheck)(nil),            // 7: hotsplit.RowCheck
-	(*RangeCheck)(nil),          // 8: hotsplit.RangeCheck
-	(*TransactionRef)(nil),      // 9: hotsplit.TransactionRef
-	(*TransactionStep)(nil),     // 10: hotsplit.TransactionStep
-	(*IndexStep)(nil),           // 11: hotsplit.IndexStep
-	(*WriteRequest)(nil),        // 12: hotsplit.WriteRequest
-	(*LockHolder)(nil),          // 13: hotsplit.LockHolder
-	(*LockHorizon)(nil),         // 14: hotsplit.LockHorizon
-	(*FailureDetail)(nil),       // 15: hotsplit.FailureDetail
-	(*TransactionRecord)(nil),   // 16: hotsplit.TransactionRecord
-	(*WriteResponse)(nil),       // 17: hotsplit.WriteResponse
-	(*ScanRequest)(nil),         // 18: hotsplit.ScanRequest
-	(*ReadRequest)(nil),         // 19: hotsplit.ReadRequest
-	(*ChangeCursor)(nil),        // 20: hotsplit.ChangeCursor
-	(*ChangeCheck)(nil),         // 21: hotsplit.ChangeCheck
-	(*ReadResponse)(nil),        // 22: hotsplit.ReadResponse
-	(*PreparedWrite)(nil),       // 23: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 24: hotsplit.PreparedIncrement
-	(*PreparedFragment)(nil),    // 25: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 26: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 27: hotsplit.Table
-	(*BarrierStep)(nil),         // 28: hotsplit.BarrierStep
-	(*Failure)(nil),             // 29: hotsplit.Failure
-	(*BarrierResult)(nil),       // 30: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 31: hotsplit.ListStep
-	(*TermReport)(nil),          // 32: hotsplit.TermReport
-	(*ListResult)(nil),          // 33: hotsplit.ListResult
+	(AggregateFunction)(0),      // 2: hotsplit.AggregateFunction
+	(TransactionStep_Action)(0), // 3: hotsplit.TransactionStep.Action
+	(*Mutation)(nil),            // 4: hotsplit.Mutation
+	(*KeySpan)(nil),             // 5: hotsplit.KeySpan
+	(*Selection)(nil),           // 6: hotsplit.Selection
+	(*Digest)(nil),              // 7: hotsplit.Digest
+	(*RowCheck)(nil),            // 8: hotsplit.RowCheck
+	(*RangeCheck)(nil),          // 9: hotsplit.RangeCheck
+	(*TransactionRef)(nil),      // 10: hotsplit.TransactionRef
+	(*TransactionStep)(nil),     // 11: hotsplit.TransactionStep
+	(*IndexStep)(nil),           // 12: hotsplit.IndexStep
+	(*WriteRequest)(nil),        // 13: hotsplit.WriteRequest
+	(*LockHolder)(nil),          // 14: hotsplit.LockHolder
+	(*LockHorizon)(nil),         // 15: hotsplit.LockHorizon
+	(*FailureDetail)(nil),       // 16: hotsplit.FailureDetail
+	(*TransactionRecord)(nil),   // 17: hotsplit.TransactionRecord
+	(*WriteResponse)(nil),       // 18: hotsplit.WriteResponse
+	(*ScanRequest)(nil),         // 19: hotsplit.ScanRequest
+	(*Aggregation)(nil),         // 20: hotsplit.Aggregation
+	(*Aggregate)(nil),           // 21: hotsplit.Aggregate
+	(*RowGroup)(nil),            // 22: hotsplit.RowGroup
+	(*PartialAggregate)(nil),    // 23: hotsplit.PartialAggregate
+	(*ReadRequest)(nil),         // 24: hotsplit.ReadRequest
+	(*ChangeCursor)(nil),        // 25: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 26: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 27: hotsplit.ReadResponse
+	(*PreparedWrite)(nil),       // 28: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 29: hotsplit.PreparedIncrement
+	(*PreparedFragment)(nil),    // 30: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 31: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 32: hotsplit.Table
+	(*BarrierStep)(nil),         // 33: hotsplit.BarrierStep
+	(*Failure)(nil),             // 34: hotsplit.Failure
+	(*BarrierResult)(nil),       // 35: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 36: hotsplit.ListStep
+	(*TermReport)(nil),          // 37: hotsplit.TermReport
+	(*ListResult)(nil),          // 38: hotsplit.ListResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	26, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
-	6,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
-	5,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
-	6,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
-	2,  // 5: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
-	9,  // 6: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
-	4,  // 7: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
-	3,  // 8: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
-	7,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
-	8,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
-	10, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	27, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
-	11, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
-	11, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	28, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	9,  // 16: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	13, // 17: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	14, // 18: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	9,  // 19: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	4,  // 20: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	29, // 21: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	15, // 22: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 23: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	16, // 24: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	13, // 25: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	30, // 26: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	5,  // 27: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	31, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
+	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
+	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
+	3,  // 5: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
+	10, // 6: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 7: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
+	4,  // 8: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
+	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
+	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
+	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
+	32, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
+	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
+	33, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	10, // 16: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	14, // 17: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	15, // 18: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	10, // 19: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 20: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	34, // 21: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	16, // 22: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 23: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	17, // 24: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	14, // 25: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	35, // 26: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	6,  // 27: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 28: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	18, // 29: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	14, // 30: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	20, // 31: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	21, // 32: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	31, // 33: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	20, // 34: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	5,  // 35: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	29, // 36: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	15, // 37: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	6,  // 38: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	20, // 39: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	32, // 40: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	33, // 41: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 42: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	3,  // 43: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	9,  // 44: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	23, // 45: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	5,  // 46: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	20, // 29: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	21, // 30: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 31: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	23, // 32: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	19, // 33: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	15, // 34: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	25, // 35: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	26, // 36: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	36, // 37: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	25, // 38: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 39: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	34, // 40: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	16, // 41: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 42: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	25, // 43: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	37, // 44: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	38, // 45: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	22, // 46: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	29, // 47: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 48: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	10, // 49: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	28, // 50: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 51: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2680,8 +3006,8 @@ func file_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   23,
+			NumEnums:      4,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

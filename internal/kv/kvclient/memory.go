@@ -40,7 +40,7 @@ func (s *Scanner) estimateMemoryBytes() (byteCount int) {
 		byteCount += int(unsafe.Sizeof(row)) + len(row.Key) + len(row.Value)
 	}
 	if source, readsAhead := s.source.(*storageOrderSource); readsAhead {
-		byteCount *= 1 + len(source.batches)
+		byteCount = (byteCount + source.groupBytes) * (1 + len(source.batches))
 	}
 	return byteCount
 }

@@ -42,6 +42,11 @@ type Scan struct {
 	UnusedColumns rowcodec.ColumnSet
 	// Memory, if not nil, is charged with the scan's pages until Scanner.Close.
 	Memory *memorybudget.Account
+	// Aggregation, for an unordered scan of a local index without a limit or locks, lets the stores
+	// group the rows. Scanner.Next then calls OnGroup instead of returning them. It still returns rows
+	// before cluster version 2, or if the transaction has written some.
+	Aggregation *protocol.Aggregation
+	OnGroup     func(*protocol.RowGroup) error
 }
 
 // Row is a primary key and its encoded row.
@@ -141,7 +146,11 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 	}
 	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
 	case scan.Order == Unordered:
-		s.source = &storageOrderSource{scanContext: base}
+		source := &storageOrderSource{scanContext: base}
+		if scan.Aggregation != nil && len(s.writtenKeys) == 0 && c.GetClusterVersion() >= clusterversion.V2 {
+			source.countsOnly, source.aggregation, source.onGroup = true, scan.Aggregation, scan.OnGroup
+		}
+		s.source = source
 	case isList && scan.Limit > 0 && scan.Limit <= maxQueryKeys:
 		s.source = &listSource{scanContext: base, limit: scan.Limit}
 	case isList && scan.Limit == 0 && transaction == nil:

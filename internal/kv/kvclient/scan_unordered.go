@@ -24,6 +24,10 @@ type storageOrderSource struct {
 	scanContext
 	countsOnly bool
 	rowCount   uint64
+	// aggregation, if set, comes with countsOnly.
+	aggregation *protocol.Aggregation
+	onGroup     func(*protocol.RowGroup) error
+	groupBytes  int // Of the latest batch.
 	// validationCost is the sum for the delivered batches, if countsCost.
 	countsCost     bool
 	validationCost uint64
@@ -41,6 +45,7 @@ type batch struct {
 	done      chan struct{} // Nil until the batch is started in a goroutine.
 
 	rows           []scannedRow
+	groups         []*protocol.RowGroup
 	rowCount       uint64
 	examinedCount  uint64
 	validationCost uint64
@@ -84,6 +89,13 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 		return nil, false, err
 	}
 	s.recordPages(&head.pages, head.rowCount, head.rows)
+	s.groupBytes = 0
+	for _, group := range head.groups {
+		s.groupBytes += group.SizeVT()
+		if err := s.onGroup(group); err != nil {
+			return nil, false, err
+		}
+	}
 	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
 	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
 		s.batches = s.batches[1:]
@@ -126,6 +138,7 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 	b.resumeKey = b.selection.Start
 	for byteCount := 0; byteCount < minBatchBytes && bytes.Compare(b.resumeKey, b.selection.End) < 0; {
 		scan := &protocol.ScanRequest{Selection: b.selection.WithSpan(b.resumeKey, b.selection.End), CountOnly: countsOnly, ComputeDigest: s.transaction != nil || s.countsCost}
+		scan.Aggregation = s.aggregation
 		if neededCount > 0 {
 			if len(b.rows) >= neededCount {
 				return
@@ -141,7 +154,9 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 		b.examinedCount += response.ExaminedCount
 		b.validationCost += response.ValidationCost
 		b.digest.Add(response.Digest)
-		byteCount += len(response.Rows)
+		if byteCount += len(response.Rows); len(response.Groups) > 0 {
+			b.groups, byteCount = append(b.groups, response.Groups...), byteCount+response.SizeVT()
+		}
 	}
 }
 

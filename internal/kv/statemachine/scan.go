@@ -22,7 +22,8 @@ type pageBuilder struct {
 	isIndex     bool
 	omitsValues bool
 	evaluator   expression.Evaluator
-	rowKey      []byte // Reused buffer.
+	aggregator  *pageAggregator // Nil without scan.Aggregation.
+	rowKey      []byte          // Reused buffer.
 	response    *protocol.ReadResponse
 }
 
@@ -59,7 +60,13 @@ func scanPage(
 	return page.response, err
 }
 
-func (p *pageBuilder) addInStorageOrder(c *cursor) error {
+func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
+	if p.scan.Aggregation != nil {
+		if p.aggregator, err = newPageAggregator(p.schema, p.scan.Aggregation); err != nil {
+			return err
+		}
+		defer func() { p.response.Groups = p.aggregator.groups }()
+	}
 	for isAtMatch := c.moveToFirst(); isAtMatch; isAtMatch = c.moveToNext() {
 		p.response.ValidationCost++
 		row, err := p.readCurrentRow(c)
@@ -80,12 +87,15 @@ func (p *pageBuilder) addInStorageOrder(c *cursor) error {
 }
 
 func (p *pageBuilder) isFull() bool {
+	if p.aggregator != nil {
+		return p.aggregator.byteCount >= maxPageBytes
+	}
 	return len(p.response.Rows) >= maxPageBytes || p.scan.RowLimit > 0 && p.response.RowCount >= uint64(p.scan.RowLimit)
 }
 
 // needsValues reports whether the page depends on more than the scanned keys.
 func (p *pageBuilder) needsValues() bool {
-	return len(p.filter) > 0 || p.scan.ComputeDigest || !p.scan.CountOnly && !p.omitsValues
+	return len(p.filter) > 0 || p.aggregator != nil || p.scan.ComputeDigest || !p.scan.CountOnly && !p.omitsValues
 }
 
 // readCurrentRow is readRow for the key of c.
@@ -138,6 +148,9 @@ func (p *pageBuilder) addRow(row protocol.PackedRow) error {
 	isMatch, err := p.matchRow(row.Value)
 	if isMatch {
 		p.addMatchingRow(row)
+		if p.aggregator != nil && err == nil {
+			return p.aggregator.addRow(row.Value)
+		}
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// testAccessPaths checks that key ranges, store filters, index order and limits
+// testAccessPaths checks that key ranges, store filters, index order, limits and aggregation
 // never change a result. The reference is the same query on a derived table,
 // which the router filters and sorts by itself.
 func testAccessPaths(t *testing.T, _ *fixture, c *client) {
@@ -45,8 +45,14 @@ func (g queryGenerator) choose(options ...string) string { return options[g.IntN
 
 // newQuery returns a query with a total order, in which $table stands for a table.
 func (g queryGenerator) newQuery() string {
+	const aggregates = "COUNT(*), COUNT(s), SUM(a), SUM(d), AVG(b), AVG(d), MIN(d), MAX(a)"
 	condition := g.newCondition(3)
-	switch g.IntN(6) {
+	switch g.IntN(8) {
+	case 6:
+		return "SELECT " + aggregates + " FROM $table t WHERE " + condition
+	case 7:
+		return fmt.Sprintf("SELECT %s FROM $table t WHERE %s GROUP BY %[3]s ORDER BY %[3]s",
+			aggregates, condition, g.choose("a", "s", "d", "s, b"))
 	case 0:
 		return fmt.Sprintf("SELECT %s FROM $table t WHERE %s", g.choose("MIN(b)", "MAX(b)", "MIN(d)", "MAX(d)", "MAX(a)", "COUNT(*)"), condition)
 	case 1:

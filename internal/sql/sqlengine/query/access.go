@@ -46,6 +46,7 @@ type accessPath struct {
 	// isOrdered says that the rows come in the order of the table's hint.
 	isOrdered, isDescending bool
 	limit                   int
+	aggregation             *storeAggregation
 	conditions              []*scalar.Expression
 }
 
@@ -68,6 +69,7 @@ func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*ac
 		path := t.buildPath(index, alternatives)
 		path.conditions = conditions
 		if usesHints {
+			path.aggregation = t.aggregation
 			t.applyHints(path, alternatives)
 		}
 		paths = append(paths, path)

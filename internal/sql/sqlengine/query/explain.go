@@ -48,6 +48,7 @@ func (t *table) explainAccess() ([]any, error) {
 			"Global index": isGlobal, "Covering": isCovered, "Filter at stores": filtersAtStores,
 			"Filter at router": len(residual) > 0 || len(scan.Filter) > 0 && !filtersAtStores,
 			"Ordered by key":   path.isOrdered, "Limit at stores": scan.Limit > 0,
+			"Aggregate at stores": t.aggregatesAtStores(path, scan, residual),
 		} {
 			if applies {
 				notes = append(notes, note)

@@ -24,6 +24,7 @@ type grouping struct {
 	// retained lists the columns that are read after grouping. A group keeps
 	// their values from its first row.
 	retained []*scalar.Expression
+	atStores storeAggregation
 }
 
 type group struct {
@@ -147,12 +148,7 @@ func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*gro
 				return err
 			}
 		}
-		for _, accumulator := range current.accumulators {
-			if err := accumulator.AddRow(); err != nil {
-				return err
-			}
-		}
-		return nil
+		return g.atStores.accumulateRow(current.accumulators)
 	})
 	if err == nil && len(groups) == 0 && len(g.keys) == 0 {
 		_, err = addGroup()

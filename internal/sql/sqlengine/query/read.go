@@ -50,6 +50,9 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 		return err
 	}
 	consume := t.newConsumer(residual, emit)
+	if t.aggregatesAtStores(path, scan, residual) {
+		path.aggregation.attachToScan(&scan, consume)
+	}
 	for _, current := range path.ranges {
 		scan.Range = current.Range
 		if err := t.scanRange(scan, consume); err != nil {

@@ -58,6 +58,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if s.grouping.isNeeded() {
 		runRows = s.grouping.run
 		s.grouping.pushHints()
+		s.grouping.pushAggregation()
 	} else if len(s.windows.functions) == 0 {
 		result.pushHints(&s.from.group, len(having) == 0)
 	}

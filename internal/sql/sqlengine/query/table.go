@@ -38,6 +38,8 @@ type table struct {
 	// if the rows come in that order. Zero means no limit.
 	order []sortKey
 	limit int
+	// aggregation is a further hint, or nil.
+	aggregation *storeAggregation
 	// isOrdered says that the current run produces rows in order.
 	isOrdered bool
 

@@ -9,6 +9,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -25,6 +26,8 @@ type Aggregate struct {
 	ExtremeOperand *Expression
 	IsMaximum      bool
 
+	// name is in lower case, and empty for GROUP_CONCAT.
+	name string
 	// operands holds argumentCount arguments, then the sort keys of GROUP_CONCAT.
 	operands      []*Expression
 	argumentCount int
@@ -41,6 +44,8 @@ type Aggregate struct {
 type Accumulator interface {
 	// AddRow adds the current rows of the aggregate's sources.
 	AddRow() error
+	// AddGroup adds rowCount rows, for which a store has computed ToStoreAggregate.
+	AddGroup(rowCount uint64, partial *protocol.PartialAggregate) error
 	GetResult() (Value, error)
 }
 
@@ -90,7 +95,7 @@ func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.FuncExpr) {
 	} else {
 		a.operands = c.CompileArguments(node, 1, maxArgumentCount)
 	}
-	a.argumentCount = len(a.operands)
+	a.name, a.argumentCount = name, len(a.operands)
 	a.finish = func(state *accumulator) (Value, error) { return state.value, nil }
 	switch name {
 	case "count":

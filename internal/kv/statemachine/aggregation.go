@@ -1,0 +1,96 @@
+package statemachine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// partialAggregateBytes estimates one aggregate of one group in a response.
+const partialAggregateBytes = 32
+
+// pageAggregator computes the groups of one page.
+type pageAggregator struct {
+	*protocol.Aggregation
+	schema *rowcodec.Schema
+	// groupIndexes maps the encoded group columns to an index of groups.
+	groupIndexes map[string]int
+	groups       []*protocol.RowGroup
+	byteCount    int
+	// Reused buffers.
+	buffer []byte
+	row    []rowcodec.Value
+}
+
+func newPageAggregator(schema *rowcodec.Schema, aggregation *protocol.Aggregation) (*pageAggregator, error) {
+	columnIndexes := slices.Clone(aggregation.GroupColumns)
+	for _, aggregate := range aggregation.Aggregates {
+		columnIndexes = append(columnIndexes, aggregate.Column)
+	}
+	if schema == nil || len(columnIndexes) > 0 && int(slices.Max(columnIndexes)) >= len(schema.Columns) {
+		return nil, newInvalidRequest("an aggregation requires a table with the columns %v", columnIndexes)
+	}
+	return &pageAggregator{Aggregation: aggregation, schema: schema, groupIndexes: map[string]int{}}, nil
+}
+
+func (a *pageAggregator) addRow(encoded []byte) (err error) {
+	if a.row, err = a.schema.DecodeRow(a.row[:0], encoded); err != nil {
+		return err
+	}
+	group := a.findOrAddGroup(encoded)
+	group.RowCount++
+	for index, aggregate := range a.Aggregates {
+		if value := a.row[aggregate.Column]; !value.IsNull() && err == nil {
+			err = a.addValue(group.Partials[index], aggregate.Function, value)
+		}
+	}
+	return err
+}
+
+func (a *pageAggregator) findOrAddGroup(encoded []byte) *protocol.RowGroup {
+	a.buffer = a.buffer[:0]
+	for _, columnIndex := range a.GroupColumns {
+		a.buffer = rowcodec.AppendValue(a.buffer, a.row[columnIndex])
+	}
+	if index, exists := a.groupIndexes[string(a.buffer)]; exists {
+		return a.groups[index]
+	}
+	group := &protocol.RowGroup{FirstRow: bytes.Clone(encoded)}
+	for range a.Aggregates {
+		group.Partials = append(group.Partials, &protocol.PartialAggregate{})
+	}
+	a.groupIndexes[string(a.buffer)], a.groups = len(a.groups), append(a.groups, group)
+	a.byteCount += len(encoded) + len(a.buffer) + partialAggregateBytes*(1+len(a.Aggregates))
+	return group
+}
+
+func (a *pageAggregator) addValue(
+	partial *protocol.PartialAggregate, function protocol.AggregateFunction, value rowcodec.Value,
+) (err error) {
+	partial.ValueCount++
+	previous := rowcodec.NewDecimal(0, 0)
+	_, hasPrevious := rowcodec.ReadValue(&previous, partial.Value)
+	switch function {
+	case protocol.AggregateFunction_AGGREGATE_COUNT:
+		return nil
+	case protocol.AggregateFunction_AGGREGATE_SUM:
+		if !value.Kind().IsExact() {
+			return newInvalidRequest("a sum requires exact numbers, not values of kind %d", value.Kind())
+		}
+		value, err = rowcodec.Add(previous, value)
+	default:
+		if value.Kind().IsString() {
+			return newInvalidRequest("a minimum or maximum of strings is not supported")
+		} else if hasPrevious {
+			order, _ := rowcodec.Compare(value, previous, nil)
+			if order == 0 || order > 0 != (function == protocol.AggregateFunction_AGGREGATE_MAX) {
+				return nil
+			}
+		}
+	}
+	a.buffer = rowcodec.AppendValue(a.buffer[:0], value) // value may alias partial.Value.
+	partial.Value = append(partial.Value[:0], a.buffer...)
+	return err
+}
