@@ -99,7 +99,7 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 		build = newFunction
 	}
 	comparison := build(booleanType, operands, compare)
-	if tolerance == 0 && keepsColumnCollations(collation, operands) {
+	if tolerance == 0 && (keepsColumnCollations(collation, operands) || slices.ContainsFunc(operands, c.isUntyped)) {
 		comparison.Operator = operator
 	}
 	return comparison

@@ -42,7 +42,8 @@ func (c Compiler) toNumeric(operand *Expression) *Expression {
 
 // toUnaryOperand converts the operand of "-", ABS or FORMAT, for which a date or time is a double.
 func (c Compiler) toUnaryOperand(operand *Expression) *Expression {
-	if resultType := (Type{Kind: rowcodec.KindDouble, Scale: operand.Scale}); !operand.Kind.IsNumber() {
+	if resultType := (Type{Kind: rowcodec.KindDouble, Scale: operand.Scale}); !operand.Kind.IsNumber() &&
+		!c.isUntyped(operand) {
 		return newUnaryFunction(resultType, c.toDouble(operand), resultType.Cast)
 	}
 	return operand

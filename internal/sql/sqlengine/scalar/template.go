@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // ErrNoTemplate means that a statement must be compiled with its values.
@@ -33,6 +35,11 @@ func (c Compiler) compileForTemplate(node ast.Expr) *Expression {
 		c.Inputs[compiled] = node
 	}
 	return compiled
+}
+
+// isUntyped reports whether the type of operand is known only when a template runs.
+func (c Compiler) isUntyped(operand *Expression) bool {
+	return c.Inputs != nil && operand.Kind == rowcodec.KindNull
 }
 
 // IsInput reports whether node is a placeholder, a literal or a call of NOW.
