@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// Reading takes at most 1/dutyDivisor of the time, and so of one CPU and of the disk.
-	dutyDivisor = 6
+	dutyDivisor = 12
 	// The backlog is read at least minCatchUpFactor times as fast as the log grows, so it always shrinks.
 	minCatchUpFactor = 2
 	maxCreditBytes   = sendWindowBytes
