@@ -28,7 +28,6 @@ func (c *Client) readAll(
 	requests []*protocol.ReadRequest,
 	retry func(op operation, index int) (*protocol.ReadResponse, error),
 ) ([]*protocol.ReadResponse, error) {
-	findFirstRead(ctx).disprove()
 	start := time.Now()
 	responses := c.tryReads(ctx, requests)
 	spent := time.Since(start)
@@ -49,6 +48,7 @@ func (c *Client) readAll(
 // It needs no goroutines, and the requests for one store share a write. A response is nil
 // unless it succeeded; the caller repeats such a request under newRetryOperation.
 func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest) []*protocol.ReadResponse {
+	findFirstRead(ctx).disprove()
 	type indexedReply struct {
 		index int
 		reply

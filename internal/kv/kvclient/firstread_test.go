@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -48,5 +49,26 @@ func TestReadOnlyTransactionIsSerializedAtItsFirstRead(t *testing.T) {
 			require.NoError(t, err)
 			require.Zero(t, writeCount.Load())
 		}
+	}
+}
+
+// Each kind of scan has its own way to read several partitions, and must end the proof of an earlier read.
+func TestScanOfSplitSellerIsValidatedAfterPointRead(t *testing.T) {
+	store, table := newFakeStore(t, 1), newTestTable(20, 1, newAmountIndex(21))
+	client := store.newClient(Config{})
+	client.version.Raise(clusterversion.V2)
+	getAccount := func(id, amount int64) order { return order{1, id, 0, 0, amount} }
+	store.split(append(table.newScan(table.Primary, 1).Range.Prefix, 0x80))
+	table.insertOrders(t, client, 8, func(id int64) order { return getAccount(id, 100) })
+	for variant := range 24 {
+		audit, scan := client.Begin(), table.newScan([]*rowcodec.Index{table.Primary, table.Indexes[0]}[variant%2], 1)
+		scan.Order, scan.Limit = protocol.ScanOrder(variant/2%3), variant/6%2*8
+		if variant >= 12 {
+			audit.SetReadOnly()
+		}
+		must(audit.Get(t.Context(), table.Schema, table.getKey(getAccount(0, 0))))
+		must(client.Mutate(t.Context(), table.newMutation(Update, getAccount(0, 1))))
+		_, err := sumAmounts(t.Context(), audit, table, scan)
+		require.ErrorIs(t, cmp.Or(err, audit.Commit(t.Context())), errConflict, "variant %d", variant)
 	}
 }

@@ -258,6 +258,7 @@ func (s *scanContext) decodePage(rows []scannedRow, pages *pageReads, request *p
 	if _, err := getResumeKey(request.Key, response.ResumeKey); err != nil {
 		return nil, err
 	}
+	findFirstRead(s.ctx).checkResponse(request, response) // A page that was not tracked has no cursor.
 	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
 	addRow := func(row protocol.PackedRow) { rows = append(rows, newScannedRow(s.selection, s.order, row)) }
 	if err := protocol.VisitPackedRows(response.Rows, addRow); err != nil {
