@@ -178,6 +178,7 @@ func TestDiskOfTheLastSurvivorLosesNothing(t *testing.T) {
 
 func TestOldDiskFindsVotersThatReplacedAllItsPeers(t *testing.T) {
 	runWithControllers(t, 2, nil, func(s *scenario) {
+		s.workloads.stop() // A truncated log would send a snapshot, which names the new voters.
 		survivor := s.getStore(3)
 		oldDisk := survivor.disk.CloneAfterPowerLoss(0)
 		for _, n := range s.stores {
