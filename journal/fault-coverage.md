@@ -43,7 +43,7 @@ orders, ranges without gaps or overlaps, equal replica checksums, and no crash. 
 | 9 | 128 clients on disks of 1 MiB/s; the longest write took 0.60 s. | See below. |
 | 14 | 21 MB were written in 3 minutes. A store had at most 1.1 MB on disk, and the heap of all nodes grew by 5 MB, mostly caches. | |
 | 16 | The seller was split after 0.63 s and spread after 0.75 s; on a quiet cluster after 0.47 s and 0.55 s. | |
-| 21 | All routers served 1.0 s after the cut healed, after 4 requests to the controllers each. No warm write took 50 ms. | See docs/scale.md. |
+| 21 | All routers served 1.0 s after the cut healed, after 4 requests to the controllers each. No warm write took 50 ms. | See scale-f897b38.md. |
 | 26 | All groups had leaders after 0.92 s. Writes elsewhere had a p99 of 11 ms. | See docs/guarantees.md. |
 
 Row 9 on processes: three stores shared one disk capped at 40 MiB/s, on a virtual machine of 8 cores, with rows of 1 KB. Three

@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-The figures are in docs/scale.md. Power loss, network cuts and clock jumps found no wrong answer. The defects were all in
+The figures are in scale-f897b38.md. Power loss, network cuts and clock jumps found no wrong answer. The defects were all in
 liveness and speed, and none showed on one machine, where a round trip is free and all stores are equally fast.
 
 ## The large move took five attempts
@@ -68,7 +68,7 @@ that cost when the number of pieces is chosen, are the next things to try.
 
 ## A sale on 24 stores
 
-The method is in docs/scale.md. The first measurement, with a 20 s ramp and coarse steps, sustained 72,000 requests/s of uniform
+The method is in scale-f897b38.md. The first measurement, with a 20 s ramp and coarse steps, sustained 72,000 requests/s of uniform
 load, 24,000 in a sale and 14,400 without splitting. These are all 30 runs of the second, on three sets of machines, A to C. The
 base is commit a601692. "Lag" and "0.8 M" are the two changes in [hot-split.md](hot-split.md#saturated-stores), applied to it as
 patches. The patch raised the limit for all pieces; the committed change keeps 0.4 M for those of a size split, which these runs
@@ -197,6 +197,34 @@ for every shard; the 87 shards that finished them had no wrong answer. "Requests
 | 9 | 6 | Sale | 56,000 | 0 | 1.8 |
 | 9 | 7 | Sale | 50,000 | 3 | 3.0 |
 | 9 | 8 | Sale | 50,000 | 0 | 1.6 |
+
+## Steps on 48 stores
+
+[Scale](../docs/scale.md#a-step-on-48-stores) has the method and the runs of c490b9c. These are the earlier ones, with 24 router machines, on data that f897b38 had loaded.
+
+| Seller | Build | Failed | Longest request, s |
+|---|---|---|---|
+| 1,000 MiB | f897b38, alternating with the next row | 39, 53 and 41%; 962, 5,071 and 2,113 unknown | 4.5, 4.9, 4.5 |
+| | 01cdf53 | 0 | 0.85, 0.25, 0.19; 0.87 with a piece's leader killed |
+| 62 MiB | 01cdf53 | 0 | **2.29**, 1.49, 1.77; 1.61 and 1.46 with the leader or a target killed |
+| 57 MiB | 4fb0133, with only 21, 14 and 14 of 24 generators after a [failed preload](overload.md#bulk-inserts-under-row-locks) | 0 | 0.96, 1.08, 0.63 |
+
+The longest requests are lists. One that met the split probed each new piece in turn, through the saturated store's queues. A refused scan now returns the routes of all pieces.
+That cause was found by reading, and the runs differ too much to give its gain. The run with 2.29 s also had an unexplained 0.41 s between the split and the first move.
+
+In one run of 4fb0133 two shards reported wrong answers. Their final reads were still running when the next run replaced every disk with the preloaded copy; all of the reported examples
+were answered after that instant.
+
+**CPU time.** A request costs 565 µs against a target of 140. The design's roofline for sparse traffic is about 140 µs in the stores and 25 in the routers, so the distance is 3.4.
+A store takes 2,500 requests/s from 40 routers, so hardly any message shares a packet or a wake-up.
+
+| Profile at c490b9c | System calls | Go scheduler | Apply | Allocation |
+|---|---|---|---|---|
+| Store | 26% | 14% | 32% | 4% |
+| Router | 39% | 23% | | 4% |
+
+**Time to absorb.** The split ends 0.45 s into the step, the moves end 1.3 to 1.6 s into it, and the backlog in the clients then drains in up to 1.5 s. A step that takes 1 s
+cannot be seen much sooner, and three sources need 0.15 s to send 57 MiB. So the roofline is about 0.7 s, and the moves are at twice that.
 
 ## Wrong guesses
 
