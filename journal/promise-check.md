@@ -290,39 +290,55 @@ so runs marked "prefetch" used a build in which the disk always counts as active
 
 ### Violations
 
-| Violation at `3689c94` | Cause |
-|---|---|
-| **One old disk left a partition without a leader for good**, with all nodes up, and through a restart of all | Under a substitution, the leader and the learner committed the removal of that learner, which deleted its log. The leader's disk was then rolled back, and the witness demanded a generation that no log had |
-| A demoted store returned as another failed, and 10 of 40 partitions stayed unavailable | A manual merge or move during the outage dropped the learner |
-| Lists delay writers | By design, after 250 ms of changing rows. On quiet CPUs without faults, with 1 ms each way: 4 holds in 3,015 lists at about 470 writes/s, and 118 in 3,023 at about 3,500. The longest write took 0.20 s |
+| Violation | Cause | Fix |
+|---|---|---|
+| **A transaction without writes committed after it had seen half of a transfer**, without any fault | `8995c53` skips validation if all reads show one state of one partition. The first pages of an ordered scan bypassed its tracking | `a0648ce` |
+| **One old disk left a partition without a leader for good**, with all nodes up, and through a restart of all | Under a substitution, the leader and the learner committed the removal of that learner, which deleted its log. The leader's disk was then rolled back, and the witness demanded a generation that no log had | `c6ce267` |
+| A demoted store returned as another failed, and 10 of 40 partitions stayed unavailable | A manual merge or move during the outage dropped the learner | `6103886` |
+| A replica on an old disk never caught up | Both other voters of its descriptor had since been replaced, and it asked only those | `ecb1c55` |
+| Lists delay writers | By design, after 250 ms of changing rows. On quiet CPUs without faults, with 1 ms each way: 4 holds in 3,015 lists at about 470 writes/s, and 118 in 3,023 at about 3,500. The longest write took 0.20 s | None; a stated limit |
+| On saturated stores, lists fail or exceed 2 s while writes do not | A list needs several rounds over all pieces. In steps with one fault, lists took up to 5.6 s and writes 1.8 s | None; a stated limit |
 
-Reading found no further gap in restart markers, term reports, list rounds, the caches and prefetch, batched increments, global indexes, relayed copies or backup pins.
+The runs found all of these. Reading found nothing in restart markers, term reports, list rounds, the caches and prefetch, batched increments, global indexes, relayed copies or backup pins.
 It found two exceptions to serializability that only `sql.md` or the code stated, after error 1062 and under `SKIP LOCKED`.
 
 ### Runs
 
-Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 110 on 32.
+Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Quiet" ones had 8 CPUs to themselves.
 
 | Commit | Setup | Faults | Operations | Outcome |
 |---|---|---|---|---|
 | `3689c94` | 5 stores, 25 kinds of fault | 30 | 147,458 | Passed |
-| | 3 stores; substitutions, a last survivor | 7 | Not checked | **The first two violations** |
+| | 3 stores; substitutions, a last survivor | 7 | Not checked | **Both violations with substitutions** |
 | | Replication factor raised from 1; disks from before | 7 | 39,560 | Passed |
 | | Upgrade from `f897b38` with faults between its steps | 5 and the upgrade | 61,511 | No wrong answer. One write and three lists failed during graceful restarts, on starved CPUs |
 | | 8 stores on 4 CPUs; 7 steps of 700 clients on a new seller, with 28 held moves and a fault at the first hold | 7 | 184,576 | No wrong answer. Lists failed, and took up to 3.8 s, in steps in which writes took 0.94 s |
 | `4fb0133` | 3 stores; substitutions, a last survivor | 6 | 53,180 | Passed |
 | | Only lists and their writers; prefetch | 17 | 38,505 | Passed |
+| | 2 MiB partitions; prefetch | 22 | 78,759 | Passed |
+| | 5 replicas | 13 | 34,451 | Passed. In an earlier run the checker's proxy stalled |
+| `0fe4d9d` | One fault at a time; quiet | 22 | 185,608 | Passed, and no read, write or list failed. The longest took 1.02, 1.07 and 1.86 s |
+| | 3 stores; substitutions, a last survivor | 14 | 87,667 | Passed |
+| | 2 MiB partitions; prefetch | 17 | Not checked | **A replica never caught up** |
+| | Built with `-race`, at a load average of 150 to 200 | 5 | Not checked | No recovery in 90 s, with round trips of 2 to 6 s. A normal build recovered that data within 20 s |
+| | Built with `-race`; prefetch; quiet | 12 | 21,851 | Passed; no race |
+| `a5f4c01` | 10 steps with 37 held moves; prefetch | 10 | 275,575 | No wrong answer; 36 lists failed |
+| | Overlapping faults, and those of routers | 33 | 101,329 | **Half of a transfer**, once; then 10 times in two runs of audits |
+| | Upgrade; quiet | 5 and the upgrade | 100,816 | **The same**, twice. No read, write or list failed while controllers and stores were replaced |
+| `a0648ce` | Audits and transfers | 23 | 6,247 | Passed |
+| | No split seller | 20 | 68,137 | Passed |
 
 ### Tests that were changed
 
 | Change | Verdict |
 |---|---|
-| `TestRandomFaultsDuringSubstitutions` ends with the operator's `forget` | Within the documented limit: only after a lost disk and 30 s. With `store forget` removed, 30 of 30 seeds still pass, so it hides nothing there. The test missed both violations above |
+| `TestRandomFaultsDuringSubstitutions` ends with the operator's `forget` | Within the documented limit: only after a lost disk and 30 s. With `store forget` removed, 30 of 30 seeds still pass, so it hides nothing there. The test missed both violations with substitutions |
 | `TestMoveEndsAlthoughTheLeaderReceivesReportsLate` reports a saturated CPU and has a limit of 15 s | Stricter. The CPU keeps the leader from handing over. With the fix reverted the moves take 85 s, and it fails |
 | `TestSlowLearnerThrottlesWritesUntilItCatchesUp` has larger memtables | As strict; it fails without the throttle |
 | The simulated operator acts only after a reboot; two tests of `forget` cut the power instead of killing | Stricter; as strict |
 | The race run skips four bulk tests, and has ten times the timeout in `kvclient` | No loss: `f897b38` had no race run, and the default run is unchanged |
 | Three SQL cases name `LOCAL` or expect `GLOBAL` | As strict; they keep testing error 1503 |
 | `TestDamageToASealedTailIsReported`; the chaos proxy's socket lookup; `TestLocalFaults` runs every listed fault | Stricter; as strict; stricter |
+| A simulation may take 15 minutes of real time instead of 3 | As strict; no simulated limit changed |
 
 Each of the first four bugs of [safety-scripts.md](safety-scripts.md), planted alone, still fails the tests named there.
