@@ -1,5 +1,7 @@
 # Cached plans for point statements
 
+[templates.md](templates.md) replaces the separate parser that this entry describes.
+
 ## Problem
 
 A prototype put go-mysql-server's engine at 135-240 µs a statement, ten times the cost of the socket. An order system repeats about

@@ -31,7 +31,7 @@ const (
 	maxCacheBytes = 8 << 20
 	// maxPlanBytes is the largest plan that is kept. Larger statements, such as
 	// the bulk inserts of a dump, are planned at each execution.
-	maxPlanBytes = 128 << 10
+	maxPlanBytes = 256 << 10
 
 	// planBytes approximates the size of a plan without its template and its text.
 	planBytes = 256

@@ -47,7 +47,8 @@ func buildPlan(text, database string, snapshot *catalog.Snapshot, memory *memory
 	}
 	budget := &scalar.MemoryBudget{StatementBytes: sqlengine.DefaultStatementMemoryBytes, Account: memory}
 	template, err := query.CompileTemplate(parsed, snapshot, database, budget)
-	if err != nil {
+	// A template that is too large to keep pays only for an INSERT. For the others, the refusal is cached.
+	if err != nil || template.Insert == nil && template.EstimatedBytes+len(text) > maxPlanBytes/2 {
 		return p
 	}
 	switch p.Template = *template; {

@@ -152,7 +152,7 @@ func TestCacheIsBoundedAndFollowsTheCatalog(t *testing.T) {
 	if totalBytes != cache.totalBytes || totalBytes > maxCacheBytes {
 		t.Errorf("plans take %d bytes, recorded %d, limit %d", totalBytes, cache.totalBytes, maxCacheBytes)
 	}
-	bulkInsert := "INSERT INTO orders (seller, id) VALUES (?, ?)" + strings.Repeat(", (?, ?)", 5000)
+	bulkInsert := "INSERT INTO orders (seller, id) VALUES (?, ?)" + strings.Repeat(", (?, ?)", 10_000)
 	if first := getPlan(bulkInsert, snapshot); first.operation == nil || getPlan(bulkInsert, snapshot) == first {
 		t.Error("expected a bulk insert to be planned at each execution")
 	}

@@ -53,7 +53,11 @@ func CompileTemplate(
 		Location: time.UTC, Collation: collation, Memory: memory, Inputs: scalar.Inputs{},
 		Session: templateSession{builder: b},
 	}}
-	defer statement.ReleaseMemory()
+	defer func() {
+		statement.ReleaseMemory()
+		// The template's expressions refer to both, and it can outlive the catalog version and the session.
+		b.snapshot, statement.Memory = nil, nil
+	}()
 	b.scope = statement.newScope()
 	switch node := parsed.Node.(type) {
 	case *ast.Select:
