@@ -59,12 +59,12 @@ func (v Value) String() string {
 	return string(v.AppendText(nil))
 }
 
-// formatPlainNumber returns the text of a number without an exponent.
+// formatPlainNumber spells a number without an exponent. A double is rounded to nine fractional digits.
 func (v Value) formatPlainNumber() string {
 	if v.kind.IsExact() {
 		return v.String()
 	}
-	return strconv.FormatFloat(v.Float(), 'f', -1, 64)
+	return strings.TrimSuffix(strings.TrimRight(strconv.FormatFloat(v.Float(), 'f', 9, 64), "0"), ".")
 }
 
 // appendWithPoint appends digits / 10^scale.

@@ -86,6 +86,9 @@ func (f *fields) cutField(text string, specifier byte) (rest string, ok bool) {
 		f[monthField], rest = cutMonthName(text, specifier == 'b')
 		return rest, f[monthField] != 0
 	}
+	if text, ok = strings.CutPrefix(text, "+"); ok {
+		field.maxLength--
+	}
 	number, length, rest := cutNumber(text, field.maxLength)
 	switch {
 	case field.index == yearField && length <= 2:

@@ -109,7 +109,7 @@ func convertCharacterSet(operand *Expression, target Type) *Expression {
 		return newUnaryFunction(target, operand, func(value Value) (Value, error) {
 			return target.newText(value.FormatWithin(rowcodec.DoubleWidth + 2))
 		})
-	} else if operand.Kind == rowcodec.KindFloat && operand.unrounded != nil {
+	} else if operand.isFloating() && operand.getBranchValue() != operand {
 		return newUnaryFunction(target, operand.getBranchValue(), target.Cast)
 	} else if operand.Collation == nil {
 		return operand

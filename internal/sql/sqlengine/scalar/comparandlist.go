@@ -1,9 +1,11 @@
 package scalar
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -69,6 +71,9 @@ func (c Compiler) unifyListCollation(operands []*Expression) {
 // convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
 func (c Compiler) convertListOperands(operands []*Expression) {
 	types := newTypeSet(operands)
+	// A list that is not constant is also compared as times.
+	comparesTimes := operands[0].Kind == rowcodec.KindTime && len(operands) > 2 &&
+		slices.ContainsFunc(operands[1:], func(candidate *Expression) bool { return !candidate.IsConstant() })
 	for index, operand := range operands {
 		switch {
 		case len(operands) == 2 && types.hasJSON:
@@ -80,11 +85,19 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 			operands[index] = c.toJSONValue(operand)
 		case types.hasDate && !types.hasNumber:
 			operands[index] = c.toDateComparand(operand)
+		case comparesTimes && operand.Kind.IsString():
+			operands[index] = newUnaryFunction(fullTimeType, operand, c.readTimeCandidate)
 		}
 	}
 	if types == (typeSet{hasString: true}) && len(operands) > 2 && operands[0].Kind.IsString() {
 		c.unifyListCollation(operands)
 	}
+}
+
+// readTimeCandidate converts a string that is no time to a value that equals no time.
+func (e *Environment) readTimeCandidate(value Value) (Value, error) {
+	converted, err := e.readTime(value)
+	return cmp.Or(converted, rowcodec.NewTime(2*temporal.MaxTime, 0)), err
 }
 
 // convertRowOperands applies convertListOperands to each pair of two rows of several values.

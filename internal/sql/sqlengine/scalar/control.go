@@ -64,7 +64,7 @@ func (c Compiler) newChoice(
 	case isDecimal && !slices.Equal(unrounded, branches):
 		result.unrounded = newOperation(resultType, operands, func() (Value, error) { return choose(unrounded) })
 	case isDecimal || resultType.Kind.IsString() && !resultType.IsJSON ||
-		resultType.Kind == rowcodec.KindDateTime || resultType.Kind == rowcodec.KindFloat:
+		resultType.Kind == rowcodec.KindDateTime || resultType.isFloating():
 		result.uncast = newOperation(resultType, operands, func() (Value, error) { return choose(uncast) })
 	}
 	if resultType.Kind == rowcodec.KindFloat {
@@ -163,6 +163,8 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
 	} else if hasJSON || subject.Kind.IsString() && candidate.isTemporal() {
 		subject, candidate = c.toText(subject), c.toText(candidate)
+	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.IsString() {
+		candidate = c.toTime(candidate)
 	}
 	operands := []*Expression{subject, candidate}
 	c.convertListOperands(operands)
@@ -240,7 +242,7 @@ func newExtreme(direction int) callBuilder {
 		})
 		if hasTime {
 			result.uncast = newRefusal(result, "converting LEAST or GREATEST of a time and a string")
-		} else if result.Kind == rowcodec.KindDateTime || result.Kind == rowcodec.KindFloat {
+		} else if result.Kind == rowcodec.KindDateTime || result.isFloating() {
 			result.uncast = nil
 		}
 		return result

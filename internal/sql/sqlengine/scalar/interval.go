@@ -190,6 +190,9 @@ func (e *Environment) readTimeOrDateTime(value Value) (Value, error) {
 	hasTime := date.Kind() == rowcodec.KindDateTime || status == temporal.Incomplete
 	if whole, _, _ := strings.Cut(getText(value), "."); hasTime &&
 		(len(whole) >= len("YYMMDDhhmmss") || len(value.Text()) >= len("YYMMDDhhmmss") && value.Kind().IsString()) {
+		if status == temporal.Incomplete {
+			return Value{}, newIncompleteDateError(value)
+		}
 		return e.readDateTime(value)
 	}
 	return e.readTime(value)

@@ -118,7 +118,10 @@ func newStringOrder(c Compiler, arguments []*Expression) *Expression {
 	) {
 		return c.Fail(syntax.NewUnsupportedError("STRCMP of a date, or of a column that is not a string"))
 	}
-	collation := c.resolveCollation(arguments)
+	hasNumber, collation := newTypeSet(arguments).hasNumber, c.resolveCollation(arguments)
+	if hasNumber {
+		collation = rowcodec.BinaryCollation
+	}
 	return newStrictFunction(booleanType, arguments, func(values []Value) (Value, error) {
 		return rowcodec.NewInt(int64(min(max(collation.Compare(getText(values[0]), getText(values[1])), -1), 1))), nil
 	})
