@@ -27,9 +27,29 @@ parser refuses and which left the sweep afterwards.
 | Further refusals | 222,976 | 33 | 7,227 | 159 |
 | Derived tables, `TIMESTAMP` bounds | 233,252 | 21 | 7,364 | 208 |
 
-From the third row on, each run has a new seed. The samples and acceptance rules changed between the rows too. Each new
-seed still finds about one difference in 10,000 cases, each an odd mix of types such as `NULLIF` of a string and a `TIME`
-column. `excluded.txt` lists those that were examined and left, mostly because MySQL contradicts itself there.
+From the third row on, each run has a new seed. The samples and acceptance rules changed between the rows too.
+
+## Exclusions hid faults
+
+At that point, patterns in `excluded.txt` accepted any answer, on the strength of a comment. Logging what they matched showed
+that several covered rules that MySQL follows consistently: `IFNULL(16777217, float_column) + 0` lost a digit, and a `BIGINT` column
+never equalled the JSON string `"10"`. Those were fixed or refused, and so were the collation errors that the harness had accepted wholesale.
+Each remaining exclusion has two equivalent statements that MySQL answers differently, and the test runs them. Three of the first
+pairs proved nothing and had to be corrected. A pattern still accepts any answer for the statements that it matches.
+
+| Seed, each after the fixes for the one before | Cases | Differences | Refused | Excluded |
+|---|---|---|---|---|
+| 102, before | 371,936 | 19 | 12,179 | 312 |
+| 104, narrower patterns, global indexes, typed JSON | 189,728 | 23 | 7,073 | 83 |
+| 105 | 189,728 | 15 | 7,158 | 95 |
+| 106, five more nesting contexts | 189,728 | 12 | 7,321 | 82 |
+| 107 | 283,284 | 7 | 10,836 | 148 |
+| 108, operands that may be equal | 114,628 | 7 | 4,225 | 56 |
+| 109 | 236,324 | 15 | 9,041 | 125 |
+| 110 | 236,324 | 6 | 8,952 | 103 |
+
+Independent samples are almost never equal, so most comparisons were false on both servers for different reasons. That
+`JSON_CONTAINS('[1, [2, 3]]', '2')` was 0 took over a million cases to show. A quarter of the operands now resemble the first.
 
 ## Decisions
 
@@ -39,8 +59,12 @@ column. `excluded.txt` lists those that were examined and left, mostly because M
 - **`Z` in a session that is not in UTC.** Reading it as UTC is what the sender means, but a query would then silently
   return other rows than on MySQL. Queries follow MySQL, with its warning, and writes fail as in MySQL. In UTC both
   readings agree, so `Z` works everywhere.
-- **JSON stays text**, since format 1 stores it so. A mark on the value says that it is a document. The types of dates and
-  decimals inside a document are lost: within a statement `JSON_TYPE` then refuses, after storing it cannot know.
+- **JSON stays text**, since format 1 stores it so. A mark on the value says that it is a document. A decimal or date
+  inside it is followed by tabs that name its type. That is still the same JSON for an old node, so it needs no cluster version.
+  A binary format would, and refusing `JSON_OBJECT('price', price)` in writes would break ordinary programs. The stores' frozen
+  conversion drops the tabs, so routers evaluate the assignments that could carry them.
+- **`latin1` input stays refused.** Decoding is one call, but clients send binary values as string literals, so each path
+  into a binary column would have to encode them again.
 - **A repeated hour** is a mark on the local datetime, like Python's `fold`, so that only sorting, grouping, storing and
   `UNIX_TIMESTAMP` had to learn about it.
 - **Transcendental functions** use pairs of doubles. Of 500 random arguments, package math differed from MySQL in 497 for

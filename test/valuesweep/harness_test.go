@@ -234,7 +234,7 @@ func (c testCase) matches(actual, expected outcome) bool {
 }
 
 // refusalCodes say that a construct is unsupported, or that a value is invalid or too large.
-var refusalCodes = []uint16{1235, 1267, 1292, 1300, 1301, 1406, 1525, 1690}
+var refusalCodes = []uint16{1235, 1267, 1292, 1300, 1301, 1406, 1525, 1690, 3156}
 
 func (w *worker) check(c testCase) {
 	w.checkedCount.Add(1)

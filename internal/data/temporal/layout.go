@@ -47,7 +47,7 @@ func (l Layout) Parse(text string) (wallClock time.Time, status Status) {
 	if !l.HasDate {
 		parsed[monthField], parsed[dayField] = 1, 1
 	}
-	halfDay := 0
+	halfDay, hasHour := 0, false
 	for format := l.format; format != ""; format = format[1:] {
 		if text = strings.TrimLeft(text, whitespace); text == "" {
 			break
@@ -60,6 +60,7 @@ func (l Layout) Parse(text string) (wallClock time.Time, status Status) {
 			halfDay, text, format = strings.Count(name, "P"), text[min(2, len(text)):], format[1:]
 		case format[0] == '%':
 			format = format[1:]
+			hasHour = hasHour || layoutFields[format[0]].index == hourField
 			text, ok = parsed.cutField(text, format[0])
 		case !startsWithAny(format, whitespace):
 			text, ok = strings.CutPrefix(text, format[:1])
@@ -68,7 +69,7 @@ func (l Layout) Parse(text string) (wallClock time.Time, status Status) {
 			return wallClock, Invalid
 		}
 	}
-	if l.usesHalfDays {
+	if l.usesHalfDays && hasHour {
 		if parsed[hourField] < 1 || parsed[hourField] > 12 {
 			return wallClock, Invalid
 		}

@@ -26,15 +26,12 @@ func GetTimeOfDay(wallClock time.Time) time.Duration { return wallClock.Sub(wall
 // ParseTime parses [-][D ]hh:mm[:ss][.fraction], [-][[hh]mm]ss[.fraction] or the time
 // of a datetime. A time beyond MaxTime is clipped and Truncated.
 func ParseTime(text string, location *time.Location) (Time, Status) {
-	const minDateTimeLength = len("YYMMDDhhmmss")
 	text, isNegative := strings.CutPrefix(strings.TrimLeft(text, whitespace), "-")
-	if len(text) >= minDateTimeLength {
-		if scanned, ok := scanDateTime(text); ok && (scanned.hasSeparator || !scanned.hasDelimiter) {
-			parsed, status := ParseDateTime(text, location)
-			// MySQL goes on to read a datetime with a malformed offset as hhmmss.
-			if status != Invalid || !startsWithAny(scanned.rest, "+-") {
-				return scanned.getTime(parsed, status)
-			}
+	if scanned, ok := scanUnambiguousDateTime(text); ok {
+		parsed, status := ParseDateTime(text, location)
+		// MySQL goes on to read a datetime with a malformed offset as hhmmss.
+		if status != Invalid || !startsWithAny(scanned.rest, "+-") {
+			return scanned.getTime(parsed, status)
 		}
 	}
 	clock, rest := cutClock(text)
@@ -108,4 +105,17 @@ func ParseTimeNumber(text string) (Time, Status) {
 		status = Invalid
 	}
 	return result, status
+}
+
+// IsDateTimeSyntax reports whether text is read as a datetime even where a time is expected.
+func IsDateTimeSyntax(text string) bool {
+	_, ok := scanUnambiguousDateTime(text)
+	return ok
+}
+
+func scanUnambiguousDateTime(text string) (scanned scannedDateTime, ok bool) {
+	if len(text) >= len("YYMMDDhhmmss") {
+		scanned, ok = scanDateTime(text)
+	}
+	return scanned, ok && (scanned.hasSeparator || !scanned.hasDelimiter)
 }

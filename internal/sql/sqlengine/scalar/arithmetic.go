@@ -163,11 +163,12 @@ func divideUnrounded(left, right Value) (Value, error) {
 		roundUp(left.Scale())+roundUp(right.Scale()),
 		roundUp(left.Scale()+right.Scale()+rowcodec.DivisionScaleIncrement),
 	)
+	isCapped := scale > roundUp(rowcodec.MaxDecimalScale)
 	scale = min(scale, roundUp(rowcodec.MaxDecimalScale))
 	dividend := new(big.Int).Mul(left.GetCoefficient(), getPowerOfTen(scale+right.Scale()))
 	divisor := new(big.Int).Mul(right.GetCoefficient(), getPowerOfTen(left.Scale()))
 	quotient := rowcodec.NewBigDecimal(dividend.Quo(dividend, divisor), scale)
-	if quotient.CountDigits()-scale > rowcodec.MaxDecimalPrecision {
+	if quotient.CountDigits()-scale > rowcodec.MaxDecimalPrecision || isCapped && !quotient.IsTrue() {
 		return Value{}, sqlerror.New(
 			sqlerror.ArithmeticOverflow,
 			"DECIMAL value is out of range in '%s / %s'",

@@ -165,11 +165,6 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
-	if lower := arguments[1]; arguments[0].IsJSON && lower.isKnown() && arguments[2].isKnown() &&
-		c.getConstantValue(lower) == c.getConstantValue(arguments[2]) {
-		// Only for equal bounds does MySQL compare by the rules of JSON.
-		return c.NewComparison(expression.Equal, arguments[0], lower)
-	}
 	c.convertRangeOperands(arguments)
 	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
 		return newLogical(expression.And,

@@ -188,8 +188,7 @@ func (c Compiler) newTimestampDifference(unitName string, start, end *Expression
 func (e *Environment) readTimeOrDateTime(value Value) (Value, error) {
 	date, status := value.ReadDateTime(e.Location)
 	hasTime := date.Kind() == rowcodec.KindDateTime || status == temporal.Incomplete
-	if whole, _, _ := strings.Cut(getText(value), "."); hasTime &&
-		(len(whole) >= len("YYMMDDhhmmss") || len(value.Text()) >= len("YYMMDDhhmmss") && value.Kind().IsString()) {
+	if hasTime && temporal.IsDateTimeSyntax(strings.TrimLeft(getText(value), whitespace)) {
 		if status == temporal.Incomplete {
 			return Value{}, newIncompleteDateError(value)
 		}
