@@ -157,6 +157,7 @@ type engine struct {
 	db      *pebble.DB
 	flusher flusher
 	bursts  burstSizer
+	pacer   scanPacer
 }
 
 func (e *engine) initialize(l *lifecycle) { e.lifecycle, e.flusher.wakeup = l, make(chan struct{}, 1) }

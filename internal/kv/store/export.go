@@ -25,7 +25,6 @@ type exports struct {
 	replicas *replicaSet
 	node     *multiraft.Node
 	pause    writePause
-	pacer    exportPacer
 
 	mu   sync.Mutex
 	pins map[uint64]*pin // By backup id. Guarded by mu.
@@ -99,7 +98,7 @@ func (e *exports) serveExport(ctx context.Context, request *protocol.ExportReque
 	if found := e.acquirePin(request.BackupId); found != nil {
 		defer found.release()
 		if plan, isPinned := found.plans[request.PartitionId]; isPinned {
-			defer e.pacer.startPage()(ctx)
+			defer e.engine.pacer.startPage()(ctx)
 			burst := e.engine.newBurst()
 			return plan.ReadPage(found.snapshot, request, burst.countKey)
 		}

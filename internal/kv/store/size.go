@@ -20,6 +20,10 @@ const (
 	// hot split have no CPU time for it, and most of its pieces have left by then.
 	maxImmediateRecountBytes = 4 << 20
 	recountDelay             = 10 * time.Second
+
+	sizeScanPageBytes = 256 << 10
+	// After maxPacedScanDuration a scan runs at full speed, so that a split keeps up with a bulk load.
+	maxPacedScanDuration = time.Minute
 )
 
 // apportionSize divides totalBytes among pieces in proportion to their files.
@@ -55,10 +59,17 @@ func (r *replica) scanSizes(ctx context.Context, visit func(key []byte, byteCoun
 	if err != nil {
 		return err
 	}
-	var totalBytes int64
+	var totalBytes, pacedBytes int64
+	start, endPage := time.Now(), r.store.pacer.startPage()
 	err = r.store.scanSpan(ctx, view.snapshot, getRowSpan(view.state.Partition), func(key, value []byte) bool {
 		totalBytes += int64(len(key) + len(value))
 		visit(key, len(key)+len(value))
+		if totalBytes-pacedBytes >= sizeScanPageBytes {
+			if time.Since(start) < maxPacedScanDuration {
+				endPage(ctx)
+			}
+			pacedBytes, endPage = totalBytes, r.store.pacer.startPage()
+		}
 		return true
 	})
 	if err = errors.Join(err, view.snapshot.Close()); err != nil {

@@ -125,10 +125,8 @@ func Open(config Config) (*Store, error) {
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
-	s.exports = exports{
-		engine: &s.engine, replicas: &s.replicas, node: s.node,
-		pacer: exportPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount},
-	}
+	s.engine.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
+	s.exports = exports{engine: &s.engine, replicas: &s.replicas, node: s.node}
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.Close())

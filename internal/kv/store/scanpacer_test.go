@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestExportsArePacedOnlyWhileRequestsArrive(t *testing.T) {
+func TestScansArePacedOnlyWhileRequestsArrive(t *testing.T) {
 	const pageCount, pageDuration = 10, time.Millisecond
 	for _, test := range []struct {
 		cpuCount, readerCount int
@@ -21,10 +21,10 @@ func TestExportsArePacedOnlyWhileRequestsArrive(t *testing.T) {
 		{cpuCount: 1, readerCount: 1, requestsPerPage: 1, expected: 80 * time.Millisecond},
 		{cpuCount: 4, readerCount: 8, requestsPerPage: 1, expected: 160 * time.Millisecond},
 		{cpuCount: 16, readerCount: 1, requestsPerPage: 1, expected: 10 * time.Millisecond},
-		{cpuCount: 1, readerCount: 1000, requestsPerPage: 1, expected: pageCount * (maxExportDelay + pageDuration)},
+		{cpuCount: 1, readerCount: 1000, requestsPerPage: 1, expected: pageCount * (maxPageDelay + pageDuration)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, start := exportPacer{requestCount: new(atomic.Uint64), cpuCount: test.cpuCount}, time.Now()
+			pacer, start := scanPacer{requestCount: new(atomic.Uint64), cpuCount: test.cpuCount}, time.Now()
 			var readers sync.WaitGroup
 			for range test.readerCount {
 				readers.Go(func() {
