@@ -156,14 +156,14 @@ func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
 }
 
 // newCaseEquality differs from "=" in that it compares JSON as a number or as text,
-// and converts neither a number nor a string subject to a date.
+// and that only the type of subject can make it compare dates or times.
 func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 	hasJSON, hasNumber := subject.IsJSON || candidate.IsJSON, subject.Kind.IsNumber() || candidate.Kind.IsNumber()
 	if hasNumber && (hasJSON || subject.isTemporal() || candidate.isTemporal()) {
 		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
 	} else if hasJSON || subject.Kind.IsString() && candidate.isTemporal() {
 		subject, candidate = c.toText(subject), c.toText(candidate)
-	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.IsString() {
+	} else if subject.Kind == rowcodec.KindTime {
 		candidate = c.toTime(candidate)
 	}
 	operands := []*Expression{subject, candidate}
