@@ -62,8 +62,10 @@ saturates the stores. `BenchmarkCreateIndexUnderLoad`, 2,000,000 orders, 8 CPUs,
 |---|---|---|---|
 | None | 1,209 | 181, for 11 s | 236, for 38 s |
 | Each worker pauses as long as its step took | 1,193 | 303, for 14 s | 367, for 49 s |
+| One step at a time, then a pause of twice its duration. Chosen. Another machine, data on tmpfs | 1,634 | 2,156, for 76 s | 797, for 184 s |
 
-Pauses alone barely help, because the other workers take the freed CPU time.
+Pauses alone barely help, because the other workers take the freed CPU time. The rate before includes the compactions of the load, and that of a global build includes
+the checkouts' own two-phase commits.
 
 ## Failures
 

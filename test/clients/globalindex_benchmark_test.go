@@ -144,7 +144,8 @@ func (o *orderBenchmark) loadOrders() {
 func BenchmarkCreateIndexUnderLoad(b *testing.B) {
 	o := startOrderBenchmark(b)
 	o.loadOrders()
-	for _, statement := range []string{"DO SLEEP(10)", orderIndexes[0], "DO SLEEP(10)", orderIndexes[1]} {
+	const pause = "DO SLEEP(10)"
+	for _, statement := range []string{pause, orderIndexes[0], pause, orderIndexes[1], pause} {
 		var checkouts sync.WaitGroup
 		ctx, cancel := context.WithCancel(b.Context())
 		checkouts.Go(func() { o.measure(ctx, "checkouts meanwhile", math.MaxInt, 8, o.formatCheckout) })
