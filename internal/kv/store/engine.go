@@ -37,6 +37,9 @@ const (
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey       = 10
 	diskFullRetryInterval = 500 * time.Millisecond
+	// Pebble always compacts a level 0 of level0CompactionThreshold sublevels.
+	level0CompactionThreshold = 4
+	level0PollPeriod          = 100 * time.Millisecond
 	// maxIteratorAge is when a scan reopens its iterator, which keeps flushed memtables in memory.
 	maxIteratorAge = 50 * time.Millisecond
 )
@@ -60,7 +63,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		CacheSize:                   s.config.getBlockCacheBytes(),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       level0CompactionThreshold,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               8 * memTableBytes,
 		MaxOpenFiles:                16384,
@@ -161,6 +164,18 @@ type engine struct {
 }
 
 func (e *engine) initialize(l *lifecycle) { e.lifecycle, e.flusher.wakeup = l, make(chan struct{}, 1) }
+
+// waitForShallowLevel0 precedes a flush that can be put off. Each flush adds a sublevel that every seek visits.
+func (e *engine) waitForShallowLevel0(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for e.db.Metrics().Levels[0].Sublevels >= level0CompactionThreshold {
+		if err := wait.Sleep(ctx, level0PollPeriod); err != nil {
+			return fmt.Errorf("wait for the compaction of level 0: %w", err)
+		}
+	}
+	return nil
+}
 
 // flusher lets concurrent callers share one memtable flush.
 type flusher struct {

@@ -32,6 +32,7 @@ const (
 	// freezeTimeout keeps a request for the right partition from waiting two seconds.
 	freezeTimeout   = 800 * time.Millisecond
 	prepareTimeout  = 5 * time.Second
+	level0Timeout   = 3 * time.Second
 	mergePollPeriod = 5 * time.Millisecond
 )
 
@@ -245,6 +246,9 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 // prepareFreeze does the slow part of a freeze while the partition still serves: it
 // empties the memtable and, on the leader, waits until every member is up to date.
 func (r *replica) prepareFreeze(ctx context.Context, expected *protocol.Descriptor) error {
+	if err := r.store.waitForShallowLevel0(ctx, level0Timeout); err != nil {
+		return err
+	}
 	err := r.store.flush(ctx)
 	if err == nil {
 		err = r.waitForMembers(ctx)
