@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs measure-cold.sh for 30 minutes. Partitions are limited to 32 MiB in the first third, a sale
+# Runs measure-cold.sh for 30 minutes. Partitions are limited to 128 MiB in the first third, a sale
 # with a 60 s ramp takes the second third, and a backup starts during the last third.
 #
 #   scripts/measure-soak.sh DIRECTORY RATE [further flags of "bench flash-sale"]

@@ -8,7 +8,7 @@
 # SERVER                       binary of the cluster (default: bin/hotsplit)
 # DATA_DIRECTORY               directory of the cluster, which is then kept (default: a temporary one)
 # SQL_PORT                     start of 200 free ports (default: 9000)
-# SIZE_SPLIT_SECONDS           how long, from the start of the load, partitions are limited to 32 MiB
+# SIZE_SPLIT_SECONDS           how long, from the start of the load, partitions are limited to 128 MiB
 # MOVE_PARTITIONS=1            keep moving partitions during the load; needs four stores and mariadb
 # EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
@@ -42,7 +42,7 @@ enable_splits() {
 force_size_splits() {
 	wait_for_load
 	sleep 1 # Changes of the settings must not overlap.
-	"$hotsplit" settings --dir "$data" --max-partition-size 32MiB >/dev/null
+	"$hotsplit" settings --dir "$data" --max-partition-size 128MiB >/dev/null
 	sleep "$SIZE_SPLIT_SECONDS"
 	"$hotsplit" settings --dir "$data" --max-partition-size 1GiB >/dev/null
 }
