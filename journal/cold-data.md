@@ -47,3 +47,66 @@ The backup command also shared two CPUs with the router, which was a fault of th
 
 A page is now allocated once and read in [bursts](background-work.md). While requests arrive, all pages of a store share an eighth of its CPUs' time. Elapsed time is charged, so a
 busy disk or CPU slows the backup further. A limit in bytes a second was not built, because it would have to be set for each kind of machine.
+
+The second run, of 9 minutes, backed up 6.7 GiB and failed no request. Read p99 was 18 to 41 ms in a typical second of the backup, and 12 before it.
+
+## Many splits or merges at once
+
+That run also lowered the size limit to 32 MiB and later raised it again. Both were then repeated alone, at the same load on the busy machine, once for each build.
+
+| Event | Cause | Change | Worst second's read p99, ms |
+|---|---|---|---|
+| 25 to 32 size splits | Each scanned its partition at full speed, and 10 s later every replica scanned its pieces | Size scans share the pacing of backups. After a minute a scan runs at full speed, so that splits keep up with a bulk load | 2,884 before, 16 after |
+| 93 to 95 merges | Each needs two flushes. There were 32 in a second, so every seek visited 34 sublevels | A merge waits until level 0 has fewer than 4 | 401 before, 209 after, with 12 sublevels |
+
+Merges still miss the gate, because the planner starts about 50 on a store at once. The 30-minute script uses a limit of 128 MiB, which splits only the largest partitions.
+
+## Disk reads
+
+From one store's `table_reads_total` over 8 s, with one kind of request at a time:
+
+| Request | Disk reads | KiB | Target |
+|---|---|---|---|
+| Point read | 1.00 | 15.5 | 2 and 64 KiB: met |
+| New order, ascending id | 0.06 | 0.6 | None: missed by one order in 18, measured 4 s after a restart, while indexes may still have been loading |
+| New order, random id | 2.5 | 38 | |
+| List of 20 through an index, random ids | 6.1 for each read of a partition | 89 | |
+
+A random id needs the last level's block. The probe of its items' prefix has no Bloom filter, so it probably accounts for the rest.
+
+## The quiet machine
+
+The first machine held 4,200 requests/s in all six runs. A second one alternated with f897b38, 10 s measured in each run, but its host was contended. Read and write p99 in ms:
+
+| Ids, reads, CPUs a store | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| f897b38: ascending, 50%, 6 | 7.9; 9,306 | 6.8; 9,306 | 10,093; 11,928 |
+| Ascending, 50%, 6 | 12.2; 24 | 123; 123 | 10,093; 10,224 |
+| Random, 50%, 8 | 14.6; 31 | 215; 150 | 10,224; 10,486 |
+| Random, 80%, 6 | 9.1; 18 | 150; 122 | 10,093; 7,602 |
+| Ascending, 80%, 8, at 6,000, 7,500 and 9,000 requests/s | 16.9; 34 | 336; 219, and 127 writes of unknown outcome | 10,224; 5,964 |
+| Seconds for which the host withheld the vCPUs, over those four runs | 49 | 24 | 95 |
+| `fio`, 16 KiB at depth 64, reads/s, before them | 107,000 | 104,000 | 4,650 |
+
+On the first machine the host withheld 1 to 5 s in a round of two runs. Round 3 had a disk slower than the load, and requests failed in all its runs. The cause of round 2 was not
+established: it took 387 s against 247, so the disk had probably begun to slow down. No run had a wrong answer.
+
+The highest rate that held takes 17,000 to 21,500 reads/s, which is 0.16 to 0.2 of the disk's limit; the target is 0.7. At 1.3 reads and 490 µs of store CPU a request, 0.7 would be 57,000
+requests/s and 28 fully used CPUs for the stores. So CPU time is the limit. The system calls of a disk read take about 65 µs, which would be the roofline's 85 µs a request.
+
+## CPU time with cached data
+
+The mix with 50% reads at 30,000 requests/s on eight CPUs of the busy machine took 121 µs in the stores and 92 in the router.
+
+| Stores | Share | Router | Share |
+|---|---|---|---|
+| Memtable inserts | 16% | Writing to clients | 28% |
+| Reads that reach Pebble, with the checks of `INSERT` | 14% | Reading from clients | 6% |
+| Loading rows before applying | 10% | Writing to stores | 7% |
+| Evaluating writes | 9% | Scheduler | 11% |
+| System calls; scheduler | 13%; 9% | Executing and resuming statements | 35% |
+
+The third row included seeks for the items of every order whose seller has no [key ceiling](key-ceilings.md). The probe of the items' prefix already shows whether a larger key follows, so it
+now leaves a ceiling. Two clusters on the same CPUs at 12,600 requests/s: 190, 193 and 187 µs of store CPU before, and 180, 182 and 187 after.
+
+With separately measured parts and no batching, 80% reads need 100 µs in the stores and 18 in the router. The target of 140 µs is 1.2 times that roofline.

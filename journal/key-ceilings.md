@@ -17,7 +17,7 @@ That was 1.45 of 4.6 s in the profile. Summaries save disk reads, but a hot sell
 | The largest key of each hash vector and index, as an entry of the row cache | Chosen. Epochs, eviction and the check against concurrent writes exist there already. |
 
 A ceiling is loaded after eight seeks under its prefix found nothing, so a seller with an order a minute never pays for one, and a hot one has all of
-them after about 2,000 orders. Random ids gain nothing, and ids that arrive far out of order gain less.
+them after about 2,000 orders. A probe of a prefix [also leaves one](cold-data.md#cpu-time-with-cached-data). Random ids gain nothing, and ids that arrive far out of order gain less.
 
 ## Result
 
