@@ -163,8 +163,6 @@ type engine struct {
 	pacer   scanPacer
 }
 
-func (e *engine) initialize(l *lifecycle) { e.lifecycle, e.flusher.wakeup = l, make(chan struct{}, 1) }
-
 // waitForShallowLevel0 precedes a flush that can be put off. Each flush adds a sublevel that every seek visits.
 func (e *engine) waitForShallowLevel0(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -95,7 +95,7 @@ func Open(config Config) (*Store, error) {
 		workers:           workerpool.NewScheduler(config.CPUCount),
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
-	s.engine.initialize(s.lifecycle)
+	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine = &s.engine
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.listRelay = kvclient.NewListRelay(s.pool, config.Now)
