@@ -55,13 +55,15 @@ var arithmeticOperations = map[string]struct {
 }
 
 func getArithmeticType(operatorText string, left, right Type) Type {
+	isFloating := left.isFloating() || right.isFloating() // NULL is a double with no fractional digits.
+	left, right = left.getNumericType(), right.getNumericType()
 	result := Type{Kind: rowcodec.GetArithmeticKind(left.Kind, right.Kind), Scale: max(left.Scale, right.Scale)}
 	switch {
 	case operatorText == ast.IntDivStr && (left.Kind == rowcodec.KindUint || right.Kind == rowcodec.KindUint):
 		return unsignedType
 	case operatorText == ast.IntDivStr:
 		return integerType
-	case left.isFloating() || right.isFloating():
+	case isFloating:
 		return doubleType
 	case operatorText == ast.DivStr && result.Kind == rowcodec.KindDouble:
 		result.Scale += rowcodec.DivisionScaleIncrement
@@ -94,7 +96,7 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 		operand = c.toNumeric(operand)
 		operands[index], hasExtraDigits = operand.GetUnrounded(), hasExtraDigits || operand.unrounded != nil
 	}
-	resultType := getArithmeticType(operatorText, operands[0].getNumericType(), operands[1].getNumericType())
+	resultType := getArithmeticType(operatorText, operands[0].Type, operands[1].Type)
 	result := newFunction(resultType, operands, func(values []Value) (Value, error) {
 		if values[0].IsNull() || values[1].IsNull() {
 			return Value{}, nil

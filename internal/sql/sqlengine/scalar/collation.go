@@ -37,6 +37,7 @@ func getStringType(types ...Type) (result Type, ok bool) {
 		case other.Collation == nil:
 		case other.coercibility > coercibility:
 			collation, coercibility, ok = other.Collation, other.coercibility, other.coercibility != coercibilityConflict
+		case !ok && other.Collation == rowcodec.BinaryCollation:
 		case other.coercibility == coercibility && other.Collation != collation:
 			order := cmp.Compare(getCollationRank(other.Collation), getCollationRank(collation))
 			if ok = ok && order != 0 && coercibility < coercibilityConflict; order > 0 {

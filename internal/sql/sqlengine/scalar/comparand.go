@@ -51,6 +51,8 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*dominant, *other = c.toDecimal(*dominant), c.toDecimal(*other)
 	case kind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), c.toDouble(*other)
+	case otherKind.IsExact():
+		*dominant = c.toDouble(*dominant)
 	case otherKind.IsNumber():
 		*dominant, *other = c.toDouble(*dominant), (*other).GetUnrounded()
 	case kind == rowcodec.KindTime:

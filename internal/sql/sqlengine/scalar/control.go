@@ -163,6 +163,8 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
 	} else if hasJSON || subject.Kind.IsString() && candidate.isTemporal() {
 		subject, candidate = c.toText(subject), c.toText(candidate)
+	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.HasDate() {
+		return c.Fail(syntax.NewUnsupportedError("CASE on a time with a date among its candidates"))
 	} else if subject.Kind == rowcodec.KindTime {
 		candidate = c.toTime(candidate)
 	}
