@@ -47,8 +47,10 @@ type node struct {
 	clockOffset    time.Duration
 	onLog          func(message string) // Runs on the goroutine that logs.
 
-	current   *instance // Nil while the process is not running.
-	bootCount int
+	current               *instance // Nil while the process is not running.
+	bootCount, startCount int
+	// hasCopiedSinceRestart is set once a process other than the first installs a snapshot.
+	hasCopiedSinceRestart bool
 	// mayFail is set from an injected disk error until the next clean start.
 	mayFail          bool
 	isDamaged        bool
@@ -114,6 +116,7 @@ func (n *node) start() {
 		return
 	}
 	logf("start %s", n.name)
+	n.startCount++
 	n.mayFail = false
 	n.setDiskFaults(n.diskFaults)
 	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: n.newLogger()}
@@ -228,6 +231,9 @@ func (n *node) newLogger() *slog.Logger {
 			attribute.Value = slog.StringValue(formatTime(time.Now()))
 		} else if attribute.Key == slog.MessageKey && n.onLog != nil {
 			n.onLog(attribute.Value.String())
+		}
+		if attribute.Key == slog.MessageKey && attribute.Value.String() == "installed snapshot" && n.startCount > 1 {
+			n.hasCopiedSinceRestart = true
 		}
 		return attribute
 	}

@@ -14,7 +14,8 @@ const operatorDelay = 30 * time.Second
 
 // forgetLostDisksIfBlocked does the operator's part of a recovery. A partition waits
 // for "forget" only if a disk was lost together with a second failure: a reboot of
-// another voter, or the demotion of a dead one. Without one, the operator does nothing.
+// another voter, a restart that no marker can prove, or the demotion of a dead voter. Without
+// one, the operator does nothing.
 func (j *injector) forgetLostDisksIfBlocked() {
 	hasSecondFailure := func(lost *node, peers []*node) bool {
 		hasRebooted := func(peer *node) bool { return peer != lost && peer.bootCount > 1 }
@@ -31,10 +32,40 @@ func (j *injector) forgetLostDisksIfBlocked() {
 		if mayForgetController {
 			err = errors.Join(err, j.forgetEarlierController(lostController))
 		}
-		if mayForgetStore {
+		if mayForgetStore || slices.ContainsFunc(j.stores, j.hasUnprovableVoter) {
 			err = errors.Join(err, j.forgetLostStores())
 		}
 		return err
+	})
+}
+
+// hasUnprovableVoter reports whether a restarted store waits with a voter that shares a partition with
+// a lost store, in one of the three cases for which docs/guarantees.md says that a marker does not suffice.
+func (c *cluster) hasUnprovableVoter(n *node) bool {
+	if n.startCount < 2 || n.checkReady() == nil {
+		return false
+	}
+	ctx, cancel := newCallContext()
+	defer cancel()
+	var response protocol.InspectResponse
+	status, err := c.control.GetStatus(ctx)
+	if err != nil || c.pool.Call(ctx, n.address, protocol.MethodInspect, &protocol.InspectRequest{}, &response) != nil {
+		return false
+	}
+	return slices.ContainsFunc(response.Routes, func(route *protocol.Route) bool {
+		lostCount, isMoving := 0, false
+		for _, s := range status.Stores {
+			if replica := route.Partition.FindReplicaOnStore(s.StoreId); replica == nil {
+				continue
+			} else if s.State != protocol.StoreState_STORE_LOST {
+				isMoving = isMoving || !replica.IsOldVoter()
+			} else if replica.Role != protocol.ReplicaRole_ROLE_LEARNER {
+				lostCount++
+			}
+		}
+		isVoter := route.Partition.FindReplicaOnStore(response.StoreId).GetRole() != protocol.ReplicaRole_ROLE_LEARNER
+		isBlocked := isVoter && route.LeaderStoreId == 0 && lostCount > 0
+		return isBlocked && (n.hasCopiedSinceRestart || isMoving || lostCount > 1)
 	})
 }
 
