@@ -52,3 +52,13 @@ open, and the longest request 0.88 s.
 After a restart of three stores with 600 partitions, one led 508 to 552 of them in three of four runs. I guessed that the first
 store to recover was already campaigning, and restarted the stagger at each peer's ping: 469 to 600. The cause was the rank,
 position plus partition id, because a new table rotates the positions with the id too. With a hash of the id, all four runs gave 202, 200 and 198.
+
+## Where the marker does not suffice
+
+Once the simulated operator ran `forget` only after a reboot, 4 of 6,237 seeds never recovered. Each had a lost disk.
+
+| Seeds | Cause | Why it stays |
+|---|---|---|
+| 1006930, 1010433 | The store missed a split while it was down, and received the child by snapshot, without a claim | The marker does not record that a replica has never run |
+| 1009129 | The log held a move, and the only other live voter of its target had never met the restarted store | That voter cannot confirm a lineage that it has not recorded |
+| 1009137 | Two of five voters were lost, and the rest restarted together | One of the three may be a second old disk |
