@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -16,6 +17,8 @@ const (
 	sparseKeyCount   = 512
 	// minBatchBytes ends a batch. A selective filter takes many pages to reach it.
 	minBatchBytes = 128 << 10
+	// A group costs more than a row, so smaller groups on average end a scan's aggregation.
+	minRowsPerGroup = 4
 )
 
 // storageOrderSource reads several partitions ahead and delivers their rows in
@@ -28,6 +31,8 @@ type storageOrderSource struct {
 	aggregation *protocol.Aggregation
 	onGroup     func(*protocol.RowGroup) error
 	groupBytes  int // Of the latest batch.
+	// hasSmallGroups makes the batches that start later read rows instead.
+	hasSmallGroups atomic.Bool
 	// validationCost is the sum for the delivered batches, if countsCost.
 	countsCost     bool
 	validationCost uint64
@@ -96,6 +101,9 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 			return nil, false, err
 		}
 	}
+	if s.groupBytes > minBatchBytes/2 && head.rowCount < uint64(minRowsPerGroup*len(head.groups)) {
+		s.hasSmallGroups.Store(true)
+	}
 	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
 	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
 		s.batches = s.batches[1:]
@@ -136,9 +144,13 @@ func (s *storageOrderSource) startBatches(neededCount int) {
 
 func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly bool) {
 	b.resumeKey = b.selection.Start
+	aggregation := s.aggregation
+	if s.hasSmallGroups.Load() {
+		aggregation, countsOnly = nil, false
+	}
 	for byteCount := 0; byteCount < minBatchBytes && bytes.Compare(b.resumeKey, b.selection.End) < 0; {
 		scan := &protocol.ScanRequest{Selection: b.selection.WithSpan(b.resumeKey, b.selection.End), CountOnly: countsOnly, ComputeDigest: s.transaction != nil || s.countsCost}
-		scan.Aggregation = s.aggregation
+		scan.Aggregation = aggregation
 		if neededCount > 0 {
 			if len(b.rows) >= neededCount {
 				return

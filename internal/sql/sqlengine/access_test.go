@@ -18,6 +18,12 @@ func testAccessPaths(t *testing.T, _ *fixture, c *client) {
 		c.mustRun(fmt.Sprintf("INSERT INTO t%d %s SELECT i %% 7 - 2, i DIV 7, ELT(i %% 5, 'a', 'A ', 'b', '2'), NULLIF(i %% 9, 8) / 2 FROM n", index, formatSequence(60)))
 	}
 	c.mustRun("ALTER TABLE t0 SPLIT INTO PARTITIONS 4 BY HOT VALUE (1)")
+	// This scan starts with groups and continues with rows, because the groups are small.
+	c.mustRun("CREATE TABLE wide (a INT PRIMARY KEY, b INT, s VARCHAR(500)) PARTITION BY KEY (a) PARTITIONS 2")
+	c.mustRun("INSERT INTO wide " + formatSequence(60) +
+		" SELECT x.i * 100 + y.i, (x.i * 100 + y.i) % 1499, REPEAT('x', 500) FROM n x, n y")
+	const grouped = "SELECT b, COUNT(*), AVG(a), MIN(a) FROM %s t GROUP BY b"
+	c.expect(fmt.Sprintf(grouped, "wide"), c.mustRun(fmt.Sprintf(grouped, "(SELECT * FROM wide)")))
 	nonEmptyCount := 0
 	for queryIndex := range queryCount {
 		// The second half reads through a transaction's write buffer.
