@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -164,10 +165,15 @@ func (g *Group) handOverFromSlowStore() {
 	}
 	var candidates []*member
 	for _, m := range g.members {
-		if m.peer != nil && m.peer.live && !m.peer.performance.isSlow && m.IsNewVoter() && !m.lag.needsSnapshot &&
+		if m.peer != nil && m.peer.live && m.IsNewVoter() && !m.lag.needsSnapshot &&
 			m.applied >= g.announceIndex && g.node.config.Log.GetBytesAfter(g.id, m.applied) <= maxInflightBytes {
 			candidates = append(candidates, m)
 		}
+	}
+	// A slow voter, which may only be in its hold time, still serves better than an unreachable one.
+	fastCandidates := slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return m.peer.performance.isSlow })
+	if len(fastCandidates) > 0 || !g.node.performance.detector.IsUnreachable() {
+		candidates = fastCandidates
 	}
 	if len(candidates) > 0 { // A random choice spreads the leaderships, and passes over a voter that refuses.
 		g.startTransfer(candidates[rand.N(len(candidates))].ReplicaId)

@@ -86,6 +86,9 @@ type Detector struct {
 // GetReason returns why the store is slow, or "".
 func (d *Detector) GetReason() string { return d.reason }
 
+// IsUnreachable reports whether the store serves no router at all.
+func (d *Detector) IsUnreachable() bool { return d.awaitsRequest }
+
 // GetReport covers two periods, so that a delay that hits all stores is in every report
 // with which it is compared.
 func (d *Detector) GetReport() Report {

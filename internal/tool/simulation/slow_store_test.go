@@ -115,6 +115,24 @@ func TestStoreWithStarvedCPUHandsOver(t *testing.T)  { runSlowStore(t, "cpu") }
 func TestStoreCutFromRoutersHandsOver(t *testing.T)  { runSlowStore(t, "routers") }
 func TestStoreWithLostRepliesHandsOver(t *testing.T) { runSlowStore(t, "replies") }
 
+func TestUnreachableStoreHandsOverToVotersInTheirHoldTime(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount = 3, 6
+		c, partitionIDs := startLoadedCluster(options)
+		for index, faultName := range []string{"disk", "disk", "routers"} {
+			slow := c.stores[index]
+			restore := slowFaults[faultName](c, []*node{slow})
+			requireWithin("the handover of "+slow.name, handOverLimit, func() {
+				waitFor("hand over the leaderships", func() bool { return slow.countLeaderships(partitionIDs) == 0 })
+			})
+			restore()
+		}
+		c.verifyAndReport()
+	})
+}
+
 // countSlowStores adds each later change of a store's slowness to c.counts["slow-stores"].
 func (c *cluster) countSlowStores() {
 	for _, n := range c.stores {
