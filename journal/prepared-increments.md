@@ -24,7 +24,7 @@ A planted bug, in which a read ignores the later members of the batch that it me
 
 ## What each change gained
 
-[Row locks](row-locks.md#measurements) has the comparison with MariaDB. The runs below are single ones on shared CPUs, except the first.
+[docs/performance.md](../docs/performance.md#contended-rows) has the comparison with MariaDB. The runs below are single ones, on shared CPUs unless stated.
 
 | Change | Before | After |
 |---|---|---|

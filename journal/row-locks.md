@@ -20,6 +20,10 @@ Leaders keep first-come queues in memory, and validation at commit stays the onl
 
 ## Measurements
 
+[docs/performance.md](../docs/performance.md#contended-rows) has the current figures, from an idle machine. Those below are of the first
+version, before [prepared increments](prepared-increments.md). The overloaded machine flattered two ratios: when it is idle, pipelined locks reach 1.5 and
+TPC-C 0.45 and 0.63.
+
 Three stores and one router, against MariaDB with two semi-synchronous replicas, alternately on the same 8 CPUs, three runs of 4 s.
 Other work kept the machine's load average at 25 to 75 on 32 CPUs, so the ratios mean more than the rates. No transaction failed.
 
@@ -57,23 +61,55 @@ In the first run the default was slower but cheaper, probably because other work
 
 ## Distance from the roofline
 
-- **`FOR UPDATE`.** A holder has the lock for three client round trips and until its commit is applied: 4.6 ms. That is two log writes in
-  sequence once the planner has split the seller, because the order is then in another partition. MariaDB needs one, 3.0 ms in all. A design
-  that never shows an uncommitted row cannot go below one log write, so twice MariaDB's rate is out of its reach.
-- **Pipelined.** 1.35 ms for the three client round trips and the order's lock, with no log write. That is the roofline for this client.
-- **Two hot rows.** The second is prepared by one transaction at a time: prepare, commit and resolve, 6.3 ms. Prepared decrements that coexist
-  would remove that. They are not built: they change the replicated state, and what lists and backups must know of prepared rows.
-- **TPC-C.** Every new order reads `item`, another table group, so it is a two-phase commit under its district's lock. With the default
-  partitioning, by the whole primary key, a profile showed system calls at 28% of a router and 21% of a store, and range validation at 11% of a
-  store; no lock function was above 9%. In the one run whose aborts were attributed, all were stock-level queries, which read 200 stock rows
-  without locks. They need row versions.
+### FOR UPDATE
+
+One holder runs at a time, so the profile is the time for which it has the lock. These are the reciprocals of median rates on the idle machine.
+
+| Case | ms | The holder waits for |
+|---|---|---|
+| Default, 2,000 clients | 2.7 | The client's three round trips, the order's lock, and two log writes in sequence |
+| The first 0.5 s with 20 clients, before the planner splits the seller | 1.7 | The same with one log write |
+| MariaDB | 1.6 | Three round trips and one replicated commit |
+| Pipelined | 1.1 | No log write |
+| The target | 0.8 | |
+
+So a replicated log write takes 1.0 ms and the rest 0.7 ms. A design that never shows an uncommitted row needs one log write for each holder:
+its roofline is 1.7 ms, and the target is below even the log write. The lock is already granted with its row, at the leader, as the commit applies.
+
+The default is 1.6 times the roofline, because a split puts the order in another partition. Two ways to close that were not built:
+
+- **No split while the stores are idle.** The planner cannot tell this sale from one with decrements, which needs the early cut.
+- **Parallel commit**, in which a transaction has committed once all its parts are prepared. Recovery would have to ask and fence every part. The
+  hot partition would still write twice for each order, so the estimate is 2.0 ms.
+
+The rate falls by 7% from 200 to 2,000 clients. By estimate, half of that is the fast start, which weighs less in a run that takes twice as long to
+drain. The 2,000 waiters also poll 5,300 times a second. The carts gain 25 to 45% over the same range, and lose 4 to 5% from their peak at 600 clients.
+
+### TPC-C
+
+At 64 threads the three stores and the router used 5.9 to 6.1 CPUs, or 5 ms for each transaction. MariaDB and its replicas used 5.9, or 3.3 ms. With all
+8 CPUs busy, hotsplit would reach about 42,000 tpmC, 0.87 of MariaDB, so it is at 73% of its own roofline and the target needs less CPU.
+The profile, from shared CPUs, is flat:
+
+| Node | Share of its CPU time |
+|---|---|
+| Store | Compaction 26%, apply 16% (a third of it validation), point seeks 15%, system calls 14%, the lock table 2% |
+| Router | Statements without a cached plan 34% (a quarter of it parsing), system calls 18%, commit 5% |
+
+At 8 threads latency decides: a new order took 14.7 ms against 8.6. It makes 7 round trips to stores that MariaDB does not need, and two
+log writes under its district's lock, because it has read `item`, in another table group. A delivery makes 60, and took 55 ms against 13.
+
+At 64 threads, 44% of the stock-level queries failed, 1.7% of all transactions, because a row had changed by their `COMMIT`. Most had seen
+one state: that of their first read. The leader now proves that with each read, from its log of changes, which leaves 0.5%. The first version
+missed the first pages of an ordered scan over several partitions, and the independent promise check saw half of a transfer within ten minutes.
+Every page is now checked where it is decoded.
 
 ## Passing a lock on early
 
 The first version gave the lock, and the new row, to the next holder when the commit was proposed, and later already when it began to prepare.
 The successor's commit validates the row, so nothing wrong is ever stored. But the chaos test killed a router in its commit, and another
 client's `SELECT` had by then returned the row that was never committed. A returned value is an answer, whatever `COMMIT` says later. So this is
-now `hotsplit_pipeline_locks`, off by default, although it alone gains 3.4 times.
+now `hotsplit_pipeline_locks`, off by default, although it alone gains 2.3 times.
 
 ## Failures on the way
 
