@@ -49,3 +49,23 @@ partitions of 390 MiB, 500 writes/s of 8 KB rows and a 2 minute outage, the stor
 
 Truncations queued behind the write that the full disk refused. They are now also copied into a batch of their own, for which the log has
 a reserve. That alone does not recover: nothing can be truncated before a flush, and a flush was due only after 128 MiB of growth.
+
+## Pacing
+
+`hotsplit chaos --sale-only` showed the gates missed for as long as the backlog lasted: four readers took the leader's CPU. A backlog for which
+no commit or move waits is now read one page of 32 KiB at a time, with pauses. Each appended byte pays for two without a pause, so it always ends.
+A fixed rate was not built, since it fits only one disk and CPU.
+
+Three stores, 600 partitions, 8 CPUs, tmpfs, one run each. No request failed. Other work kept the host's load average at 40 to 250.
+
+| Time spent reading | Outage, requests/s | Read p99 before the return | Worst 10 s after it: read; write p99 | Longest request |
+|---|---|---|---|---|
+| Unpaced | 1 min, 4,000 | 4 ms | 14; 39 ms | 0.28 s |
+| Unpaced, one CPU for each store | 2 min, 3,000 | 3 to 17 ms | 58; 175 ms | 0.29 s |
+| A sixth, one CPU for each store | 2 min, 3,000 | 10 to 18 ms | 25; 52 ms | 0.14 s |
+| A sixth, at a load average of 250 | 2 min, 4,000 | Not read | 132; 579 ms | 1.76 s |
+| A sixth | 10 min, 3,000 | 4 ms | 16; 31 ms | 0.21 s |
+| A twelfth | 2 min, 3,000 | 15 to 22 ms | 38; 74 ms | 0.21 s |
+
+So no run held the read gate, and most were outside it before the return. In the 10-minute run the backlog ended after about 8 s, with 3 snapshots among 636 replicas,
+and the generator's own lag rose meanwhile, which points at the shared CPUs. The promotions take 20 s anyway, so the share was halved. That gain is not measured.

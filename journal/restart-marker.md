@@ -62,3 +62,10 @@ Once the simulated operator ran `forget` only after a reboot, 4 of 6,237 seeds n
 | 1006930, 1010433 | The store missed a split while it was down, and received the child by snapshot, without a claim | The marker does not record that a replica has never run |
 | 1009129 | The log held a move, and the only other live voter of its target had never met the restarted store | That voter cannot confirm a lineage that it has not recorded |
 | 1009137 | Two of five voters were lost, and the rest restarted together | One of the three may be a second old disk |
+
+## The time of a start
+
+Later runs on 8 reserved CPUs, whose figures are in docs/operations.md, did not repeat the 2.7 s. The start grows with the log, which
+it reads once for the index and again for the unapplied entries. With one store down and 9,000 writes/s, logs of 80, 128 and 192 MiB
+took 0.68, 0.77 and 1.19 s to open, and the longest requests 1.3, 1.4 and 1.6 s. A log of about twice that would pass 2 s. A saved index
+would bound it, and was not built.

@@ -38,3 +38,18 @@ A point read on another connection never failed in these runs, but waited up to 
 
 The order mix at 6,000 requests/s, alternately before and after, cost 110, 85 and 79 against 118, 94 and 75 µs a request in the router, on
 a machine whose load varied more than that. In a profile, the accounting is 0.6% of the router's samples.
+
+## Other budgets, and the stores
+
+The loads above except the last, and five more, ran against three budgets. Peaks are in MiB, one run each.
+
+| `--memory` | Peak | Exceptions |
+|---|---|---|
+| 2 GiB, the default | 1,613 | |
+| 1 GiB | 884 | |
+| 256 MiB | 213 | 335 for 300 lists of 50 rows of 1 MB; 258 for 2,000 reads of one such row |
+
+Stores with `--memory 256MiB` reached 216 under 3,000 updates of a 1 MB row with one store paused, and 237 with 1,000 such clients. Bursts of large
+reads took them to 394, and failed point reads on the same router: up to 128 MiB of replies queued on its connection. Such reads now wait for the
+connection before they run. For 200 reads of 60 rows of 1 MB, that cut the peak from 326 to 221, and the longest point read beside them from 1.1 to 0.26 s.
+The 300 lists still reach 357, and delayed a point read by 2.6 s. A limit in the router was not built, because it does not know a reply's size.

@@ -48,3 +48,19 @@ Time from the fault until the store was seen to lead nothing, on running process
 
 With nine stores at a quota of 0.4 CPUs, all throttled and offered twice the load that they served, no store declared itself slow in 27 s.
 None did in a step of 80% of the writes onto one seller either.
+
+## Under the sale
+
+Six stores at 4,000 requests/s, with faults in quick succession, found five more causes. docs/operations.md has the later figures.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Read p99 of 45 ms for 6 s after a handover | The other follower was in its hold time, so reads queued behind the slow one until the next tick | A read that must ask an avoided peer asks all |
+| A request of 2.3 s under 150 ms of delay | It lasted until the handover, which took as long | Four periods suffice above 130 ms |
+| A handover after 4.8 s under that delay | Probably the exemption of hot stores, since the shared CPUs were busy | None if even the shortest round trip is long and timers are not late |
+| 3.9, 3.1 and 2.3 s under a quota of 0.05 CPUs, and 248 errors 1180 | The starved detector ran late, and counted its runs | A late observation counts twice: 2.5, 3.0 and 1.5 s with 122 errors, then 1.8, 2.0 and 1.6 s with none |
+| 4.1 s and 127 errors 1180 after a cut from the routers; 0.9 to 1.2 s in three other cuts | Both other voters were in their hold time | An unreachable store hands over to them too. Checked only in the simulation |
+
+A store under such a quota also needs up to 0.9 s for the transfers. Followers that take over without it would be faster, and were not built.
+
+The slow disk of chaos is a wrapper of the store's file system, because a control group needs root and a block device.
