@@ -52,6 +52,10 @@ and the commit record. Even at the roofline, a one-row insert would be near 2.
 
 A lookup by a unique value read the entry, read the row, and then validated both; an `UPDATE` prepared its read of the entry. But a row that has the value
 proves the entry. Validating only the row saves the query a round trip, and lets the update commit in one partition.
+On 2,000,000 orders the medians were 2.1 and 4.3 ms before, and 1.3 and 2.1 ms after. The second run had 24 CPUs instead of 8, and its data on tmpfs, which favours the
+update. A buyer's list, which did not change, took 2.6 ms in both.
+
+On 20,000,000 orders the medians are 1.3 to 1.6 times as high. The servers were still using 14 CPUs then, 10 s after the load, presumably for compactions.
 
 ## Building under load
 
@@ -62,10 +66,14 @@ saturates the stores. `BenchmarkCreateIndexUnderLoad`, 2,000,000 orders, 8 CPUs,
 |---|---|---|---|
 | None | 1,209 | 181, for 11 s | 236, for 38 s |
 | Each worker pauses as long as its step took | 1,193 | 303, for 14 s | 367, for 49 s |
-| One step at a time, then a pause of twice its duration. Chosen. Another machine, data on tmpfs | 1,634 | 2,156, for 76 s | 797, for 184 s |
+| One step at a time, then a pause of twice its duration. Chosen; a later build | 2,343 | 2,133, for 66 s | 804, for 172 s |
+| The same on another machine, data on tmpfs | 1,634 | 2,156, for 76 s | 797, for 184 s |
 
 Pauses alone barely help, because the other workers take the freed CPU time. The rate before includes the compactions of the load, and that of a global build includes
-the checkouts' own two-phase commits.
+the checkouts' own two-phase commits. Against the 10 s after each paced build, 2,895 and 1,179/s, the checkouts kept 74% and 68%.
+
+In those 10 s an order cost 1,030 µs without the global index and 2,991 µs with it. That is 2.9 times, against 1.7 with 64 clients and an empty table. Less
+batching and the build's remaining compactions may both contribute; they were not measured apart.
 
 ## Failures
 
