@@ -59,7 +59,9 @@ Six stores at 4,000 requests/s, with faults in quick succession, found five more
 | A request of 2.3 s under 150 ms of delay | It lasted until the handover, which took as long | Four periods suffice above 130 ms |
 | A handover after 4.8 s under that delay | Probably the exemption of hot stores, since the shared CPUs were busy | None if even the shortest round trip is long and timers are not late |
 | 3.9, 3.1 and 2.3 s under a quota of 0.05 CPUs, and 248 errors 1180 | The starved detector ran late, and counted its runs | A late observation counts twice: 2.5, 3.0 and 1.5 s with 122 errors, then 1.8, 2.0 and 1.6 s with none |
-| 4.1 s and 127 errors 1180 after a cut from the routers; 0.9 to 1.2 s in three other cuts | Both other voters were in their hold time | An unreachable store hands over to them too. Checked only in the simulation |
+| 4.1 s and 127 errors 1180 after a cut from the routers; 0.9 to 1.2 s in three other cuts | Both other voters were in their hold time | An unreachable store hands over to them too. Three later cuts took 1.2 to 1.5 s |
+
+With this detector, six stores that shared 3 and then 4 saturated CPUs for 40 s, at median latencies of 10 s and 0.3 s, marked none slow.
 
 A store under such a quota also needs up to 0.9 s for the transfers. Followers that take over without it would be faster, and were not built.
 
