@@ -125,7 +125,7 @@ func Open(config Config) (*Store, error) {
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
-	s.engine.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
+	s.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
 	s.exports = exports{engine: &s.engine, replicas: &s.replicas, node: s.node}
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
