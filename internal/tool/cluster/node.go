@@ -105,8 +105,15 @@ func (n *Node) IsRunning() bool {
 	}
 }
 
-// Pause sends SIGSTOP.
-func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP and waits for it to take effect. Until the thread that
+// receives the signal gets a CPU, the others go on serving.
+func (n *Node) Pause() {
+	const pauseTimeout = 10 * time.Second
+	n.sendSignal(syscall.SIGSTOP)
+	for start := time.Now(); n.IsRunning() && !isStopped(n.GetPID()) && time.Since(start) < pauseTimeout; {
+		time.Sleep(time.Millisecond)
+	}
+}
 
 // Resume sends SIGCONT.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }

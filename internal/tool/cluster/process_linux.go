@@ -133,3 +133,9 @@ func stopForeignProcess(pid int, commandLine string) {
 		}
 	}
 }
+
+// isStopped reports whether all threads of a child process have stopped, or it has exited.
+func isStopped(pid int) bool {
+	var info unix.Siginfo
+	return unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) != nil || info.Signo != 0
+}

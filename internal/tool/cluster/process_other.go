@@ -23,3 +23,6 @@ func PinProcess([]int) error { return errPinningUnsupported }
 func FindProcesses([]NodeInfo) map[string]int { return nil }
 
 func stopRestartedNodes([]*Node) {}
+
+// isStopped assumes that SIGSTOP takes effect at once.
+func isStopped(int) bool { return true }
