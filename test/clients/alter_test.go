@@ -13,26 +13,17 @@ import (
 )
 
 func TestNotNullNeverAdmitsAConcurrentNull(t *testing.T) {
-	const roundCount = 10
-	f := startShop(t, cluster.Options{RouterCount: 2})
-	writer := f.OpenDatabase(1, "shop")
-	for round := range roundCount {
-		var insert errgroup.Group
-		insert.Go(func() error {
-			time.Sleep(time.Duration(round*round) * time.Millisecond)
-			return getError(writer.Exec("INSERT INTO orders (seller_id, order_id, total) VALUES (7, 1, 1), (8, 2, 1)"))
-		})
-		if _, err := f.db.Exec("ALTER TABLE orders MODIFY note TEXT NOT NULL"); err != nil {
-			requireErrorCode(t, err, sqlerror.InvalidNull)
-			requireNoError(t, insert.Wait())
-		} else if insert.Wait() == nil {
-			t.Fatalf("round %d: both the NULL and the NOT NULL were accepted", round)
-		}
-		f.Execute(f.db, "DELETE FROM orders", "ALTER TABLE orders MODIFY note TEXT")
-	}
+	requireMutualExclusion(t, "INSERT INTO orders (seller_id, order_id, total) VALUES (7, 1, 1), (8, 2, 1)",
+		"ALTER TABLE orders MODIFY note TEXT NOT NULL", sqlerror.InvalidNull)
 }
 
 func TestTypeChangeNeverAdmitsAConcurrentValue(t *testing.T) {
+	requireMutualExclusion(t, "INSERT INTO orders (seller_id, order_id, total, note) VALUES (7, 1, 1, 'text')",
+		"ALTER TABLE orders MODIFY note INT", sqlerror.NotSupported)
+}
+
+// requireMutualExclusion races the two statements, of which exactly one must succeed.
+func requireMutualExclusion(t *testing.T, insertStatement, alterStatement string, alterErrorCode sqlerror.Code) {
 	const roundCount = 10
 	f := startShop(t, cluster.Options{RouterCount: 2})
 	writer := f.OpenDatabase(1, "shop")
@@ -40,13 +31,13 @@ func TestTypeChangeNeverAdmitsAConcurrentValue(t *testing.T) {
 		var insert errgroup.Group
 		insert.Go(func() error {
 			time.Sleep(time.Duration(round*round) * time.Millisecond)
-			return getError(writer.Exec("INSERT INTO orders (seller_id, order_id, total, note) VALUES (7, 1, 1, 'text')"))
+			return getError(writer.Exec(insertStatement))
 		})
-		if _, err := f.db.Exec("ALTER TABLE orders MODIFY note INT"); err != nil {
-			requireErrorCode(t, err, sqlerror.NotSupported)
+		if _, err := f.db.Exec(alterStatement); err != nil {
+			requireErrorCode(t, err, alterErrorCode)
 			requireNoError(t, insert.Wait())
 		} else if insert.Wait() == nil {
-			t.Fatalf("round %d: both the text and the integer type were accepted", round)
+			t.Fatalf("round %d: both statements were accepted", round)
 		}
 		f.Execute(f.db, "DELETE FROM orders", "ALTER TABLE orders MODIFY note TEXT")
 	}
