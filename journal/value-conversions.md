@@ -47,9 +47,22 @@ pairs proved nothing and had to be corrected. A pattern still accepts any answer
 | 108, operands that may be equal | 114,628 | 7 | 4,225 | 56 |
 | 109 | 236,324 | 15 | 9,041 | 125 |
 | 110 | 236,324 | 6 | 8,952 | 103 |
+| 111 | 236,324 | 2 | 8,826 | 131 |
+| 113, cached plans from the engine's templates | 236,324 | 4 | 8,872 | 105 |
+| 114 | 236,324 | 6 | 9,027 | 116 |
 
 Independent samples are almost never equal, so most comparisons were false on both servers for different reasons. That
 `JSON_CONTAINS('[1, [2, 3]]', '2')` was 0 took over a million cases to show. A quarter of the operands now resemble the first.
+
+No fresh seed of that size has been clean: about one case in 60,000 still differs. Of seed 114's six, two are MySQL's fault with a
+`TIME` in a mixed list, outside that exclusion's pattern. These four are open:
+
+| Expression | hotsplit | MySQL |
+|---|---|---|
+| `UNIX_TIMESTAMP('0000-00-00')` | `0.000000` | `0` |
+| `JSON_ARRAY(IFNULL(int_column, decimal_column) + 0)` | `[4.000000]` | `[4]` |
+| `'a ' IN ('a', TIME '00:00:00', x'00ff', ...)` | 1 | 0, compared as binary |
+| `unsigned_column NOT BETWEEN '[1.0, ...]' AND 9223372036854775807`, for 2^63 | True | False, compared as doubles |
 
 ## Decisions
 
