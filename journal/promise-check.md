@@ -1,5 +1,7 @@
 # The promise check
 
+The [latest check](#the-changes-since-f897b38) is at the end.
+
 A model that wrote none of the system read the changes since `a6a5007`, recorded what clients sent and received under faults, and checked
 those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`, and two shorter runs
 followed the one later product change, `41ad481`.
@@ -258,9 +260,9 @@ A model that wrote no product code checked these with a launcher, a proxy, clien
 
 ### Method
 
-About 110 clients record each operation. Every row carries the id of its writer, and every write records the version that it replaces, so the
+About 100 clients record each operation. Every row carries the id of its writer, and every write records the version that it replaces, so the
 final scan gives each row's chain of versions and the outcome of each 1180. The checker joins the chains, the reads, the rows that a query did
-not return, and real time in one graph, which must have no cycle. Splits, merges, moves, backups and the rebuild of a global index repeat throughout.
+not return, and real time in one graph, which must have no cycle. Splits, merges, moves, backups and the rebuild of a global index repeat throughout most runs.
 
 | Promise | Clients and check |
 |---|---|
@@ -271,7 +273,7 @@ not return, and real time in one graph, which must have no cycle. Splits, merges
 | Stock is exact | Decrements until sold out, and transfers by two increments, against their ledgers; no false "sold out" |
 | A query or list shows one instant | Lists of 1 to 120 rows by key, index and filter, and later pages, while the newest rows change singly and in pairs |
 | A global index agrees with its table, and is unique | 24 rows compete for 40 values; reads by index are in the graph |
-| A backup is one instant | Three backups of each run are restored, and enter the graph as reads |
+| A backup is one instant | Three backups of a run are restored, and enter the graph as reads |
 | An old or empty disk catches up first | The same checks, with disks from seconds ago, from the start, from a sole voter and from `f897b38`, with and without the marker, also while the only other current replica is cut off |
 | Two stores of three serve | A query of all partitions after a restart in an outage, and after a substitution |
 | One failure delays a request by at most 2 s | The longest read, write and list during each fault, judged only on quiet CPUs |
@@ -306,6 +308,8 @@ It found two exceptions to serializability that only `sql.md` or the code stated
 
 Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Quiet" ones had 8 CPUs to themselves.
 
+"Passed" means no wrong answer and a recovery without an operator. Failed writes and their delays count only autocommit writes of one order.
+
 | Commit | Setup | Faults | Operations | Outcome |
 |---|---|---|---|---|
 | `3689c94` | 5 stores, 25 kinds of fault | 30 | 147,458 | Passed |
@@ -327,6 +331,16 @@ Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Q
 | | Upgrade; quiet | 5 and the upgrade | 100,816 | **The same**, twice. No read, write or list failed while controllers and stores were replaced |
 | `a0648ce` | Audits and transfers | 23 | 6,247 | Passed |
 | | No split seller | 20 | 68,137 | Passed |
+| `d74761d` | Mostly old and empty disks, also of controllers; prefetch | | Not checked | 4 partitions needed `forget`: they were created while one store was cut off, and another then lost its disk. That is a stated limit of promise 6 |
+| | The same, with `forget` allowed in that case | 53 | 241,847 | Passed without it |
+| | One fault at a time; quiet | 23 | 170,214 | Passed, and no read, write or list failed. The longest took 1.03, 1.11 and 1.71 s |
+| `d0728a7` | 25 kinds of fault; 2 MiB partitions; prefetch | 32 | 73,958 | Passed; one backup of 27 failed with an error, which was not recorded |
+| | 3 stores; substitutions, a last survivor | 7 | 52,621 | Passed |
+| | Disks of sole voters | 6 | 28,965 | Passed |
+| | 5 replicas | 14 | 31,963 | Passed |
+| | Upgrade | 5 and the upgrade | 36,538 | Passed |
+| | Lists; audits and transfers; no split seller | 10; 12; 9 | 20,350; 2,553; 32,963 | Passed |
+| | 5 steps with 27 held moves, at a load average of 150 | 5 | 83,989 | No wrong answer. 45 lists and 39 writes failed; the longest took 4.4 and 2.4 s |
 
 ### Tests that were changed
 
@@ -340,5 +354,7 @@ Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Q
 | Three SQL cases name `LOCAL` or expect `GLOBAL` | As strict; they keep testing error 1503 |
 | `TestDamageToASealedTailIsReported`; the chaos proxy's socket lookup; `TestLocalFaults` runs every listed fault | Stricter; as strict; stricter |
 | A simulation may take 15 minutes of real time instead of 3 | As strict; no simulated limit changed |
+| `Node.Pause` waits until the process has stopped | Stricter |
+| After 4 of 6,237 seeds failed, the simulated operator also acts [where a marker does not suffice](restart-marker.md#where-the-marker-does-not-suffice) | **Weaker**: the product was not fixed, and promise 6 now states those limits. Still stricter than `f897b38`, where any restart allowed `forget`. Its snapshot condition is for each store, which is wider than the limit. With markers disabled, three restart tests still fail |
 
 Each of the first four bugs of [safety-scripts.md](safety-scripts.md), planted alone, still fails the tests named there.
