@@ -121,6 +121,7 @@ now `hotsplit_pipeline_locks`, off by default, although it alone gains 2.3 times
 | Conflicts after a move | A former leader took the locks back for a write that it had delayed | Simulation |
 | Waits of 50 s | A holder queued behind an upgrade that waited for it; two upgrades that each waited for the other's increment published no id | Simulation |
 | A wait of 50 s after leader changes (seed 420579 at 01cdf53) | An owner held a key and also waited for it, behind a waiter for its lock: imported claims can arrive after their owner has queued again. Its polls renewed the lock, and its router did not know the lock, so it published no wait. Each poll now re-evaluates the owner's position, and only a grant or a renewal extends a lease | Simulation; `TestNoOwnerWaitsForItself` finds it in 37 seeds |
+| A wait of 50 s after lost locks (seeds 2013507 and 2023029 at d0728a7) | Two upgrades each waited for the other's increment. Such a cycle has no victim, because an increment is revoked. But only waiters that had arrived with a lock revoked, and these leaders had queued both as ordinary waiters. Each poll now revokes, at any position in the queue | Simulation, 2 of 10,702 seeds; `lost_upgrade.txt` reproduces it |
 | Deadlocks that InnoDB does not have | An upgrade revoked the increment of any waiting holder, not only of one that waits for it | Simulation |
 | 25,000 locks expired in one bulk load | A renewal between a two-phase commit and its resolution took the primary's locks again | `expired_locks_total` |
 

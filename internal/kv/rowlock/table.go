@@ -156,6 +156,12 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 	default:
 		t.enqueue(requested, held)
 	}
+	// Invariant: a cycle that describeWait marks as revocable has no victim, so revocation must end it,
+	// also for a waiter that is not among the upgrades because a leader change lost its increment.
+	if o.waiting != nil && o.waiting.entry == e && requested.preemptsIncrements {
+		t.revokeWaitingIncrements(o.waiting)
+		t.grantWaiters(e)
+	}
 	t.owners[o.id] = o // Revoking its increment may have dropped it.
 	if o.waiting != nil && o.waiting.entry == e {
 		return e.describeWait(o.waiting)
