@@ -50,12 +50,13 @@ pairs proved nothing and had to be corrected. A pattern still accepts any answer
 | 111 | 236,324 | 2 | 8,826 | 131 |
 | 113, cached plans from the engine's templates | 236,324 | 4 | 8,872 | 105 |
 | 114 | 236,324 | 6 | 9,027 | 116 |
+| 115, without further fixes | 236,324 | 4 | 8,884 | 117 |
 
 Independent samples are almost never equal, so most comparisons were false on both servers for different reasons. That
 `JSON_CONTAINS('[1, [2, 3]]', '2')` was 0 took over a million cases to show. A quarter of the operands now resemble the first.
 
-No fresh seed of that size has been clean: about one case in 60,000 still differs. Of seed 114's six, two are MySQL's fault with a
-`TIME` in a mixed list, outside that exclusion's pattern. These four are open:
+No fresh seed of that size has been clean: about one case in 50,000 still differs. Of the last ten, two are MySQL's fault with a
+`TIME` in a mixed list, outside that exclusion's pattern. These eight are open; the last probably comes from the new rule for JSON and `BIGINT`:
 
 | Expression | hotsplit | MySQL |
 |---|---|---|
@@ -63,6 +64,10 @@ No fresh seed of that size has been clean: about one case in 60,000 still differ
 | `JSON_ARRAY(IFNULL(int_column, decimal_column) + 0)` | `[4.000000]` | `[4]` |
 | `'a ' IN ('a', TIME '00:00:00', x'00ff', ...)` | 1 | 0, compared as binary |
 | `unsigned_column NOT BETWEEN '[1.0, ...]' AND 9223372036854775807`, for 2^63 | True | False, compared as doubles |
+| `decimal_column NOT BETWEEN 'paid' AND '18446744073709551615'`, for 2^64 | True | False, likewise |
+| `x'61' / 3 * 3 >= x'61'` | 0 | 1 |
+| `COALESCE(1.7976931348623157e308, '2024-...') >= JSON_ARRAY(...)` | 0 | 1 |
+| `(CAST('{"a": 1}' AS JSON), 1) <= (bigint_column, 1)` | 1 | 0 |
 
 ## Decisions
 
