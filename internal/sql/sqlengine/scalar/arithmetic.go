@@ -116,6 +116,9 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 		}
 	})
 	switch {
+	case c.isUntyped(left) && right.Kind == rowcodec.KindDecimal,
+		c.isUntyped(right) && left.Kind == rowcodec.KindDecimal:
+		result.Type = NewNull().Type // The input decides the type when the template runs.
 	case resultType.Kind == rowcodec.KindDouble && resultType.Scale > 0:
 		return result
 	case operatorText == ast.DivStr || operatorText == ast.ModStr || hasExtraDigits ||
