@@ -226,6 +226,26 @@ A store takes 2,500 requests/s from 40 routers, so hardly any message shares a p
 **Time to absorb.** The split ends 0.45 s into the step, the moves end 1.3 to 1.6 s into it, and the backlog in the clients then drains in up to 1.5 s. A step that takes 1 s
 cannot be seen much sooner, and three sources need 0.15 s to send 57 MiB. So the roofline is about 0.7 s, and the moves are at twice that.
 
+## 300 stores at 250,000 writes/s
+
+One run of d0728a7; [Scale](../docs/scale.md#300-stores-and-1200-routers) has the figures. A rehearsal on 18 stores and 72 routers, with the same load for each, failed no request,
+and its longest took 1.2 s.
+
+| Second | Event |
+|---|---|
+| 5 | The seller is cut 12 ways at 1% of the load, before its ramp, which starts at 15 |
+| 23 to 33 | The longest request of each second grows from 0.5 to 3.4 s on nearly all shards; the median stays under 30 ms |
+| 35 | At 11%, each piece is cut 10 ways. Most of the 100 moves take under 1.5 s, but six from one source take 2.3 to 4.2 s |
+| 45 | The longest request is below 2 s again, and below 0.7 s from second 60 |
+| 79 | A machine is lost |
+
+That source had the most timeouts in the routers' logs. Its machine's two stores used 2.2 of 8 cores, and the host withheld 0.5 to 1.6 more. So the queue was probably in the machine's network
+tunnel; it was not observed. A value with eight pieces or more is cut again only when one of its stores is busy, by CPU time or by its own queues, and a queue in the
+network shows in neither. The routers know each store's latency, but the planner does not use it. That was not changed, because no further run of this size could check it.
+
+A request cost 900 µs, 1.6 times that on 48 stores and 5.5 times the roofline. A store took 1,670 requests/s from 1,200 routers and a router 420, so nothing was batched, and the hot
+seller's lists read 120 pieces. System calls and the scheduler took 19% and 11% of a store, and 37% and 16% of a router.
+
 ## Wrong guesses
 
 - **Throughput is limited by the store's CPU time.** On a saturated one-core machine the store had 25 to 35% of the core. The

@@ -174,3 +174,12 @@ was not caught either, because the state machine checks each key again; the tabl
 
 At `0dad6f0`, `hotsplit chaos load` ran for 100 s on six stores on separate machines, with five power losses (two of all stores), a
 zone cut and a one-way cut. Its 390,170 operations had no violation, 302 writes had an unknown outcome, and `hotsplit check` found no problem.
+
+## Runs after row locks and restart markers
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| 01cdf53 | 10,000 | 1 | An owner waited behind a waiter for its own [lock](row-locks.md). Fixed |
+| d9b1a69 | 6,237 | 4 | The operator had been restricted to forgetting a lost disk only after a reboot. These seeds lose a disk where a [restart marker](restart-marker.md) proves nothing. Not fixed: the three cases are now stated limits, in which the operator may act |
+| d0728a7 | 10,702 | 2 | Two upgrades waited for each other's increment. Fixed |
+| 640e012 | 11,091 | 0 | |
