@@ -92,7 +92,18 @@ On the first machine the host withheld 1 to 5 s in a round of two runs. Round 3 
 established: it took 387 s against 247, so the disk had probably begun to slow down. No run had a wrong answer.
 
 The highest rate that held takes 17,000 to 21,500 reads/s, which is 0.16 to 0.2 of the disk's limit; the target is 0.7. At 1.3 reads and 490 µs of store CPU a request, 0.7 would be 57,000
-requests/s and 28 fully used CPUs for the stores. So CPU time is the limit. The system calls of a disk read take about 65 µs, which would be the roofline's 85 µs a request.
+requests/s and 28 fully used CPUs for the stores. So CPU time is the limit. The system calls of a disk read take about 65 µs, so with the 100 µs of a cached request the stores' roofline is 185 µs. They take 2.6 times that.
+
+A third machine was to repeat the random ids, but its load did not finish within the 300 s that it was given.
+
+## Thirty minutes
+
+One run of f5b99de at 4,200 requests/s a store and 80% reads, on 20 CPUs of the busy machine: five for each store, and five for router, generator and backup together.
+It had 10 splits, 19 merges and, on one store, 6,500 compactions and no write stall. No request failed. Read p99 was 11.1 ms in the median second, and under 10 ms in 38% of the seconds.
+
+Requests waited almost 3 s in the first 80 s, and once during the backup. Both times the host withheld 2 to 4 CPUs, which it did in no other minute but the one after the second.
+The first also had three size splits. To tell these causes apart, the limit was lowered to 80 MiB in the sixth minute: six splits then left the read p99 of every second under 19 ms.
+The backup raised the median second's read p99 from 10 ms to between 15 and 20 even without such waits, so its pacing is not sufficient. The run has not been repeated on a quiet machine.
 
 ## CPU time with cached data
 
@@ -110,3 +121,8 @@ The third row included seeks for the items of every order whose seller has no [k
 now leaves a ceiling. Two clusters on the same CPUs at 12,600 requests/s: 190, 193 and 187 µs of store CPU before, and 180, 182 and 187 after.
 
 With separately measured parts and no batching, 80% reads need 100 µs in the stores and 18 in the router. The target of 140 µs is 1.2 times that roofline.
+On the quiet machine that load takes 208 and 123 µs, 2.8 times the roofline. Most of the router's time is system calls and wake-ups, which the roofline counts at 13 µs a statement.
+
+Alternating with f897b38 at 46,000 requests/s, the mix takes 152, 153 and 151 µs against 133, 133 and 134, and the median held rate is 39,400 against 53,600. The lock request and the seeks of each order's first
+`INSERT` are new since then; the 14% were not divided among the changes. Four times MariaDB's rate is 72,000 requests/s, or 111 µs on eight full CPUs. At its held rate the mix takes 168 µs,
+2.7 times its [roofline](router-cpu.md#what-is-left) of 63.
