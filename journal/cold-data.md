@@ -99,9 +99,10 @@ A third machine was to repeat the random ids, but its load did not finish within
 ## Thirty minutes
 
 One run of f5b99de at 4,200 requests/s a store and 80% reads, on 20 CPUs of the busy machine: five for each store, and five for router, generator and backup together.
-It had 10 splits, 19 merges and, on one store, 6,500 compactions and no write stall. No request failed. Read p99 was 11.1 ms in the median second, and under 10 ms in 38% of the seconds.
+It had 10 splits, 19 merges and, on one store, 6,500 compactions and no write stall. No request failed, and no answer was wrong. Write p99 was 121 ms in the worst window.
+Read p99 was 11.1 ms in the median second, and under 10 ms in 38% of the seconds.
 
-Requests waited almost 3 s in the first 80 s, and once during the backup. Both times the host withheld 2 to 4 CPUs, which it did in no other minute but the one after the second.
+Requests waited almost 3 s in the first 80 s, and once during the backup. Both times the host withheld 2 to 4 CPUs, which it otherwise did only in three 10 s samples shortly after them.
 The first also had three size splits. To tell these causes apart, the limit was lowered to 80 MiB in the sixth minute: six splits then left the read p99 of every second under 19 ms.
 The backup raised the median second's read p99 from 10 ms to between 15 and 20 even without such waits, so its pacing is not sufficient. The run has not been repeated on a quiet machine.
 
