@@ -181,6 +181,13 @@ func ParseDateTime(text string, location *time.Location) (DateTime, Status) {
 	return DateTime{wallClock, scanned.scale, scanned.fieldCount > hourField}, status
 }
 
+// GetIncompleteDateScale returns the number of fractional digits in text if its month or day is zero.
+func GetIncompleteDateScale(text string) (scale int, isIncomplete bool) {
+	scanned, ok := scanDateTime(strings.TrimLeft(text, whitespace))
+	_, status := scanned.toWallClock()
+	return scanned.scale, ok && status == Incomplete
+}
+
 // IsInRange reports whether the year of wallClock has at most four digits.
 func IsInRange(wallClock time.Time) bool { return wallClock.Year() >= 0 && wallClock.Year() <= MaxYear }
 

@@ -97,7 +97,11 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 		operands[index], hasExtraDigits = operand.GetUnrounded(), hasExtraDigits || operand.unrounded != nil
 	}
 	resultType := getArithmeticType(operatorText, operands[0].Type, operands[1].Type)
-	result := newFunction(resultType, operands, func(values []Value) (Value, error) {
+	sources := operands
+	if resultType.Kind == rowcodec.KindDecimal {
+		sources = []*Expression{operands[0].getBranchValue(), operands[1].getBranchValue()}
+	}
+	result := newFunction(resultType, sources, func(values []Value) (Value, error) {
 		if values[0].IsNull() || values[1].IsNull() {
 			return Value{}, nil
 		}

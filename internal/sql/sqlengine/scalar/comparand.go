@@ -49,6 +49,10 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*dominant, *other = (*dominant).GetUnrounded(), (*other).GetUnrounded()
 	case comparesExactly(*dominant, *other) && (kind == rowcodec.KindDecimal || !c.isBlankLiteral(*other)):
 		*dominant, *other = c.toDecimal(*dominant), c.toDecimal(*other)
+	case kind.IsNumber() && (*dominant).Scale > 0 && otherKind == rowcodec.KindHex:
+		// Unlike a string, a hexadecimal literal has a fixed scale, so getTolerance applies.
+		fixedType := Type{Kind: rowcodec.KindDouble, Scale: (*dominant).Scale}
+		*dominant, *other = newConversion(fixedType, *dominant, fixedType.Cast), c.toNumeric(*other)
 	case kind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), c.toDouble(*other)
 	case otherKind.IsExact():

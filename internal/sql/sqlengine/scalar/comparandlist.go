@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -68,6 +70,20 @@ func (c Compiler) unifyListCollation(operands []*Expression) {
 	}
 }
 
+// unifyCandidateCollations converts the strings in operands[1:], in place, so that each is compared
+// with operands[0] in the collation of the whole list. operands[0] is unchanged for other candidates.
+func unifyCandidateCollations(operands []*Expression) {
+	listType, _ := getStringType(ListTypes(operands)...)
+	target := newStringType(listType.Collation, coercibilityExplicit)
+	isString := func(operand *Expression) bool { return operand.Kind.IsString() && !operand.IsJSON }
+	for index, candidate := range operands[1:] {
+		pairType, _ := getStringType(operands[0].Type, candidate.Type)
+		if isString(operands[0]) && isString(candidate) && pairType.Collation != target.Collation {
+			operands[index+1] = newUnaryFunction(target, convertCharacterSet(candidate, target), target.Cast)
+		}
+	}
+}
+
 // convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
 func (c Compiler) convertListOperands(operands []*Expression) {
 	types := newTypeSet(operands)
@@ -91,6 +107,8 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 	}
 	if types == (typeSet{hasString: true}) && len(operands) > 2 && operands[0].Kind.IsString() {
 		c.unifyListCollation(operands)
+	} else if len(operands) > 2 {
+		unifyCandidateCollations(operands)
 	}
 }
 
@@ -106,11 +124,39 @@ func (c Compiler) convertRowOperands(left, right []*Expression) (convertedLeft, 
 		return left, right
 	}
 	for index := range left {
-		pair := []*Expression{left[index], right[index]}
+		pair := []*Expression{requireJSONNumber(left[index], right[index]), requireJSONNumber(right[index], left[index])}
 		c.convertListOperands(pair)
 		convertedLeft, convertedRight = append(convertedLeft, pair[0]), append(convertedRight, pair[1])
 	}
 	return convertedLeft, convertedRight
+}
+
+// requireJSONNumber makes operand fail if it is a JSON constant other than a number and other is a
+// BIGINT column. Inside a row, MySQL does not apply the rule of convertJSONForBigint.
+func requireJSONNumber(operand, other *Expression) *Expression {
+	if !operand.IsJSON || !operand.IsConstant() || !other.hasColumnKind(protocol.TypeKind_TYPE_BIGINT) {
+		return operand
+	}
+	return newUnaryFunction(operand.Type, operand, func(value Value) (Value, error) {
+		if getJSONNode(value).Kind != jsondoc.Number {
+			return Value{}, syntax.NewUnsupportedError("comparing BIGINT with non-numeric JSON inside a row; use ->>")
+		}
+		return value, nil
+	})
+}
+
+// hasNonNumericBound reports whether a string that is not a number makes MySQL compare
+// the column operands[0] with both constant bounds of BETWEEN as doubles.
+func (c Compiler) hasNonNumericBound(operands []*Expression) bool {
+	column, hasIntegerBound := operands[0], operands[1].Kind.IsInteger() || operands[2].Kind.IsInteger()
+	return (column.Kind == rowcodec.KindDecimal || column.Kind.IsInteger() && hasIntegerBound) &&
+		slices.ContainsFunc(operands[1:], func(bound *Expression) bool {
+			if !bound.Kind.IsString() {
+				return false
+			}
+			_, isNumber := column.getColumn().ConvertComparand(c.getConstantValue(bound))
+			return !isNumber
+		})
 }
 
 // convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
@@ -134,7 +180,8 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	case !types.hasNumber:
 		c.checkCollations(operands)
 	}
-	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind)
+	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind) &&
+		!c.hasNonNumericBound(operands)
 	for index, operand := range operands {
 		switch {
 		case types.hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):

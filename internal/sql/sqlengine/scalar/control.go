@@ -129,14 +129,17 @@ func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
 		subject = shareOperands(operands)
 	}
 	for _, when := range node.Whens {
-		operand := c.Compile(when.Cond)
-		if operands, branches = append(operands, operand), append(branches, c.Compile(when.Val)); node.Expr != nil {
-			operand = c.newCaseEquality(subject.references[0], operand)
-		}
-		conditions = append(conditions, c.toNumeric(operand).GetUnrounded())
+		operands, branches = append(operands, c.Compile(when.Cond)), append(branches, c.Compile(when.Val))
 	}
 	if node.Expr != nil {
 		c.checkListTypes(operands)
+		unifyCandidateCollations(operands)
+	}
+	for _, operand := range operands[len(subject.references):] {
+		if node.Expr != nil {
+			operand = c.newCaseEquality(subject.references[0], operand)
+		}
+		conditions = append(conditions, c.toNumeric(operand).GetUnrounded())
 	}
 	elseIndex := -1
 	if node.Else != nil {

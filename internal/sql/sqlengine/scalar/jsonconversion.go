@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,11 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	if operand.IsJSON {
 		return operand
 	}
+	if operand.Operator == expression.Coalesce && operand.Kind.IsString() &&
+		slices.ContainsFunc(operand.Operands, isDoubleLiteral) {
+		// MySQL's COALESCE returns the text of that literal as a binary string.
+		return c.Fail(syntax.NewUnsupportedError("COALESCE or IFNULL of a DOUBLE literal and a string as JSON; use CAST"))
+	}
 	source := operand.GetUnrounded()
 	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {
 		source = source.uncast
@@ -60,6 +66,10 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 		node := jsondoc.NewTypedScalar(operand.getJSONScalarType(), value.String())
 		return rowcodec.NewJSON(node.Encode()), nil
 	})
+}
+
+func isDoubleLiteral(operand *Expression) bool {
+	return operand.Kind == rowcodec.KindDouble && operand.isKnown() && len(operand.Operands) == 0 && !operand.isParameter
 }
 
 var jsonScalarTypes = map[rowcodec.Kind]jsondoc.SQLType{

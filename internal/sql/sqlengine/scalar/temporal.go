@@ -67,7 +67,13 @@ func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) == 0 {
 		return NewConstant(rowcodec.NewInt(c.Now.Unix()))
 	}
-	resultType := c.toDateTime(arguments[0]).getNumericType()
+	argumentType := c.toDateTime(arguments[0]).Type
+	if arguments[0].Kind.IsString() && !arguments[0].IsJSON {
+		if scale, isIncomplete := temporal.GetIncompleteDateScale(c.getConstantValue(arguments[0]).Text()); isIncomplete {
+			argumentType.Scale = scale
+		}
+	}
+	resultType := argumentType.getNumericType()
 	seconds := newUnaryFunction(resultType, arguments[0], func(value Value) (Value, error) {
 		local, err := c.readDateTime(value)
 		instant, _ := local.ToInstant(c.Location)
