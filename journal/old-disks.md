@@ -106,3 +106,11 @@ from the parent instead of replaced.
 
 The promise check emptied two of a partition's three disks, one after the other, and then rolled back the third. That replica probed only the two
 lost stores, so it waited for good beside a healthy group. A replica that has waited for 2 s now asks the controller for a newer descriptor.
+
+## A table that a store missed
+
+Chaos `empty-in-cut` failed in one run of four: a table was created while store C was cut off, and A then lost its disk. C received its replicas by snapshot, treated them as
+possibly forgotten, and waited for A's report until an operator acted. Only children of a missed split were exempt.
+
+A store now reads the controller's next partition id once after its start, linearizably. A partition with that id or a higher one is newer than the process, so
+its first replica there has forgotten nothing. `TestTableThatAStoreMissedSurvivesALostDisk` fails without this. The rule for missed splits stays, because it needs no controller.

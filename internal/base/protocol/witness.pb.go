@@ -208,10 +208,12 @@ func (x *Substitution) GetLearnerId() uint64 {
 }
 
 type WitnessResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Witnesses     []*MembershipWitness   `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Witnesses []*MembershipWitness   `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// No partition with this id or a higher one existed when the request was sent. Zero if unknown.
+	NextPartitionId uint64 `protobuf:"varint,2,opt,name=next_partition_id,json=nextPartitionId,proto3" json:"next_partition_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -249,6 +251,13 @@ func (x *WitnessResponse) GetWitnesses() []*MembershipWitness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *WitnessResponse) GetNextPartitionId() uint64 {
+	if x != nil {
+		return x.NextPartitionId
+	}
+	return 0
 }
 
 // MembershipWitness is what is known of a partition outside its group.
@@ -353,9 +362,10 @@ const file_witness_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"L\n" +
+	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"x\n" +
 	"\x0fWitnessResponse\x129\n" +
-	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\"\xe8\x01\n" +
+	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\x12*\n" +
+	"\x11next_partition_id\x18\x02 \x01(\x04R\x0fnextPartitionId\"\xe8\x01\n" +
 	"\x11MembershipWitness\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12%\n" +

@@ -29,7 +29,7 @@ func (s *clusterState) getWitnesses(
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	response := &protocol.WitnessResponse{}
+	response := &protocol.WitnessResponse{NextPartitionId: s.cluster.NextPartitionId}
 	for _, query := range request.Queries {
 		witness := s.directory.getWitness(query.Partition, request.Node.GetStoreId())
 		witness.Substitution = s.substitutions[witness.PartitionId].GetSubstitution()

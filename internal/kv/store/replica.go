@@ -186,7 +186,7 @@ func (s *Store) loadReplica(partitionID uint64) error {
 	if state.Partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId() != applied.ReplicaId {
 		return fmt.Errorf("partition %d has no replica %d on store %d: the tables belong to another store", partitionID, applied.ReplicaId, s.config.Identity.StoreId)
 	}
-	config := multiraft.GroupConfig{Recover: !s.installer.isChildOfMissedSplit(state.Partition)}
+	config := multiraft.GroupConfig{Recover: s.installer.mustRecover(state.Partition)}
 	if replaced := s.replicas.get(partitionID); replaced != nil {
 		config.Predecessor = replaced.group
 	}

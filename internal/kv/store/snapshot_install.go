@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -28,6 +29,8 @@ type snapshotInstaller struct {
 	store *Store
 	// missedParents is owned by the applier; see isChildOfMissedSplit.
 	missedParents []*protocol.Descriptor
+	// firstNewPartitionID is zero until a witness has answered; see isCreatedSinceStart.
+	firstNewPartitionID atomic.Uint64
 }
 
 // checkSpan returns an error unless a snapshot of partition at index may replace
@@ -98,16 +101,31 @@ func (i *snapshotInstaller) recordMissedParent(r *replica) {
 	}
 }
 
-// isChildOfMissedSplit reports whether partition was created after this process
-// started, so that its replica need not recover. It runs on the applier.
+// mustRecover reports whether the store's replica of partition may have run before this process started.
+// It runs on the applier.
+func (i *snapshotInstaller) mustRecover(partition *protocol.Descriptor) bool {
+	if partition.FindReplicaOnStore(i.store.config.Identity.StoreId).GetRole() == protocol.ReplicaRole_ROLE_LEARNER {
+		return true // Its recovery blocks no quorum, and the probes tell the leader that the copy has ended.
+	}
+	return !i.isCreatedSinceStart(partition.PartitionId) && !i.isChildOfMissedSplit(partition)
+}
+
+// isCreatedSinceStart reports whether the partition is newer than this process, which has had no replica of it.
+//
+// Invariant: the controller commits each partition id before it uses it, in ascending order, and
+// firstNewPartitionID is a linearizable read of that counter that began after this process started.
+func (i *snapshotInstaller) isCreatedSinceStart(partitionID uint64) bool {
+	firstID := i.firstNewPartitionID.Load()
+	return firstID != 0 && partitionID >= firstID &&
+		i.store.replicas.get(partitionID) == nil && i.store.getTombstone(partitionID) == nil
+}
+
+// isChildOfMissedSplit proves without the controller that partition is newer than this process.
 //
 // Invariant: each of missedParents had applied everything committed before the
 // start. A partition keeps its start key for life, so a newer one that starts
 // inside such a parent was split off afterwards.
 func (i *snapshotInstaller) isChildOfMissedSplit(partition *protocol.Descriptor) bool {
-	if partition.FindReplicaOnStore(i.store.config.Identity.StoreId).GetRole() == protocol.ReplicaRole_ROLE_LEARNER {
-		return false // Its recovery blocks no quorum, and the probes tell the leader that the copy has ended.
-	}
 	return slices.ContainsFunc(i.missedParents, func(parent *protocol.Descriptor) bool {
 		return partition.Generation > parent.Generation && parent.ContainsKey(partition.Start) && !bytes.Equal(parent.Start, partition.Start)
 	})

@@ -58,11 +58,14 @@ func (h *raftHost) RequestWitness(query *protocol.WitnessQuery) {
 	h.witnesses.addQuery(query)
 }
 
+// runWitnessRequests sends the first request without a query, to learn the next partition id.
 func (s *Store) runWitnessRequests() {
-	for {
+	for firstRequestDue := time.After(0); ; {
 		select {
 		case <-s.ctx.Done():
 			return
+		case <-firstRequestDue:
+			firstRequestDue = time.After(witnessTimeout / 4)
 		case <-s.witnesses.wakeup:
 		}
 		identity := s.config.Identity
@@ -76,6 +79,10 @@ func (s *Store) runWitnessRequests() {
 		if err != nil {
 			s.logger.Debug("cannot confirm the membership of restarted replicas", "error", err)
 			continue
+		}
+		if firstRequestDue != nil {
+			firstRequestDue = nil
+			s.installer.firstNewPartitionID.Store(response.NextPartitionId)
 		}
 		s.node.ReceiveWitnesses(response.Witnesses)
 	}
