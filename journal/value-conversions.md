@@ -51,23 +51,27 @@ pairs proved nothing and had to be corrected. A pattern still accepts any answer
 | 113, cached plans from the engine's templates | 236,324 | 4 | 8,872 | 105 |
 | 114 | 236,324 | 6 | 9,027 | 116 |
 | 115, without further fixes | 236,324 | 4 | 8,884 | 117 |
+| 114 again, after the fixes for 114 and 115 | 236,324 | 2 | 9,030 | 116 |
+| 115 again, same code | 236,324 | 0 | 8,888 | 117 |
+| 116, same code | 236,324 | 4 | 8,867 | 126 |
 
 Independent samples are almost never equal, so most comparisons were false on both servers for different reasons. That
 `JSON_CONTAINS('[1, [2, 3]]', '2')` was 0 took over a million cases to show. A quarter of the operands now resemble the first.
 
-No fresh seed of that size has been clean: about one case in 50,000 still differs. Of the last ten, two are MySQL's fault with a
-`TIME` in a mixed list, outside that exclusion's pattern. These eight are open; the last probably comes from the new rule for JSON and `BIGINT`:
+No fresh seed of that size has been clean: about one case in 50,000 differs. Of the 14 differences in seeds 114 to 116,
+eight are fixed and two are refused, each with a case in `internal/sql/sqlengine/testdata/values.txt`. Four remain, and no exclusion covers them:
 
-| Expression | hotsplit | MySQL |
-|---|---|---|
-| `UNIX_TIMESTAMP('0000-00-00')` | `0.000000` | `0` |
-| `JSON_ARRAY(IFNULL(int_column, decimal_column) + 0)` | `[4.000000]` | `[4]` |
-| `'a ' IN ('a', TIME '00:00:00', x'00ff', ...)` | 1 | 0, compared as binary |
-| `unsigned_column NOT BETWEEN '[1.0, ...]' AND 9223372036854775807`, for 2^63 | True | False, compared as doubles |
-| `decimal_column NOT BETWEEN 'paid' AND '18446744073709551615'`, for 2^64 | True | False, likewise |
-| `x'61' / 3 * 3 >= x'61'` | 0 | 1 |
-| `COALESCE(1.7976931348623157e308, '2024-...') >= JSON_ARRAY(...)` | 0 | 1 |
-| `(CAST('{"a": 1}' AS JSON), 1) <= (bigint_column, 1)` | 1 | 0 |
+| Expression | Cases | hotsplit | MySQL |
+|---|---|---|---|
+| A computed `TIME` in a list, such as `CAST(TIME '10:20:30' AS TIME(6)) IN (TIME '838:59:59', TIME '10:20:30')` | 3 | 1 | 0 or NULL, although its `=` gives 1 |
+| `COALESCE(latin1_column, binary_column)`, for `'café'` | 1 | latin1 bytes | UTF-8 bytes |
+
+Manual queries on MySQL showed two related rules that are not implemented:
+
+- Without an index, `BETWEEN` compares doubles even if a string bound is a valid number, for a `DECIMAL` column or beside an integer
+  bound. hotsplit can compare such a bound exactly, which keeps the key range; the results differ only beyond 15 digits.
+  For a non-numeric bound it now compares doubles, without a key range.
+- `JSON_ARRAY(-IFNULL(int_column, decimal_column))` keeps the scale of the selected operand.
 
 ## Decisions
 

@@ -237,12 +237,16 @@ func (c Compiler) newNegation(operand *Expression) *Expression {
 			resultType.Kind = rowcodec.KindDecimal
 		}
 	}
+	minScale := resultType.Scale
+	if operand.unrounded != nil {
+		minScale = 0 // newRoundedIf applies the scale.
+	}
 	negation := newUnaryFunction(resultType, operand.GetUnrounded(), func(value Value) (Value, error) {
 		switch resultType.Kind {
 		case rowcodec.KindDouble:
 			return rowcodec.NewFixedDouble(-value.Float(), resultType.Scale), nil
 		case rowcodec.KindDecimal:
-			value = value.Rescale(max(value.Scale(), resultType.Scale))
+			value = value.Rescale(max(value.Scale(), minScale))
 		}
 		return rowcodec.Negate(value)
 	})

@@ -38,7 +38,7 @@ func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
 		digitCount = arguments[1]
 	}
 	resultType := operand.getNumericType()
-	if scale := c.getConstantValue(digitCount); !scale.IsNull() && resultType.Kind == rowcodec.KindDecimal {
+	if scale := c.getConstantValue(digitCount); digitCount.isKnown() && resultType.Kind == rowcodec.KindDecimal {
 		resultType.Scale = int(min(max(scale.Int(), 0), int64(resultType.Scale)))
 	}
 	rounded := newStrictFunction(
