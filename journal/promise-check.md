@@ -341,6 +341,8 @@ Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Q
 | | Upgrade | 5 and the upgrade | 36,538 | Passed |
 | | Lists; audits and transfers; no split seller | 10; 12; 9 | 20,350; 2,553; 32,963 | Passed |
 | | 5 steps with 27 held moves, at a load average of 150 | 5 | 83,989 | No wrong answer. 45 lists and 39 writes failed; the longest took 4.4 and 2.4 s |
+| `c96ab06` | 25 kinds of fault | 28 | 115,824 | Passed |
+| | Audits and transfers | 18 | 4,561 | Passed |
 
 ### Tests that were changed
 
