@@ -54,6 +54,7 @@ pairs proved nothing and had to be corrected. A pattern still accepts any answer
 | 114 again, after the fixes for 114 and 115 | 236,324 | 2 | 9,030 | 116 |
 | 115 again, same code | 236,324 | 0 | 8,888 | 117 |
 | 116, same code | 236,324 | 4 | 8,867 | 126 |
+| 116 again, after its fixes | 236,324 | 2 | 8,867 | 126 |
 
 Independent samples are almost never equal, so most comparisons were false on both servers for different reasons. That
 `JSON_CONTAINS('[1, [2, 3]]', '2')` was 0 took over a million cases to show. A quarter of the operands now resemble the first.
