@@ -183,3 +183,4 @@ zone cut and a one-way cut. Its 390,170 operations had no violation, 302 writes 
 | d9b1a69 | 6,237 | 4 | The operator had been restricted to forgetting a lost disk only after a reboot. These seeds lose a disk where a [restart marker](restart-marker.md) proves nothing. Not fixed: the three cases are now stated limits, in which the operator may act |
 | d0728a7 | 10,702 | 2 | Two upgrades waited for each other's increment. Fixed |
 | 640e012 | 11,091 | 0 | |
+| 6da8b03 | 10,988 | 0 | |
