@@ -288,6 +288,7 @@ so runs marked "prefetch" used a build in which the disk always counts as active
 | A sole voter asks no witness | Updates that miss their rows; wrong stock |
 | The commit does not validate locked rows | 1 lost write |
 | A backfill does not validate its rows | 7 stale reads; the index differs |
+| Every partition counts as newer than the process | Updates that miss their rows; duplicate keys. The simulation's tests of old disks passed, so `TestOlderPartitionRecoversAfterASnapshot` was added; it fails 4 of 4 seeds |
 | A list ignores changed rows | **Nothing in two runs.** All pieces answered within a millisecond, too little for a two-phase commit. With 1% of the routers' packets delayed by up to 50 ms: 9 cycles. Later runs have such delays |
 
 ### Violations
@@ -331,10 +332,10 @@ Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Q
 | | Upgrade; quiet | 5 and the upgrade | 100,816 | **The same**, twice. No read, write or list failed while controllers and stores were replaced |
 | `a0648ce` | Audits and transfers | 23 | 6,247 | Passed |
 | | No split seller | 20 | 68,137 | Passed |
-| `d74761d` | Mostly old and empty disks, also of controllers; prefetch | | Not checked | 4 partitions needed `forget`: they were created while one store was cut off, and another then lost its disk. That is a stated limit of promise 6 |
+| `d74761d` | Mostly old and empty disks, also of controllers; prefetch | | Not checked | 4 partitions needed `forget`: they were created while one store was cut off, and another then lost its disk. That was a stated limit, which `6da8b03` removed |
 | | The same, with `forget` allowed in that case | 53 | 241,847 | Passed without it |
 | | One fault at a time; quiet | 23 | 170,214 | Passed, and no read, write or list failed. The longest took 1.03, 1.11 and 1.71 s |
-| `d0728a7` | 25 kinds of fault; 2 MiB partitions; prefetch | 32 | 73,958 | Passed; one backup of 27 failed with an error, which was not recorded |
+| `d0728a7` | 25 kinds of fault; 2 MiB partitions; prefetch | 32 | 73,958 | Passed |
 | | 3 stores; substitutions, a last survivor | 7 | 52,621 | Passed |
 | | Disks of sole voters | 6 | 28,965 | Passed |
 | | 5 replicas | 14 | 31,963 | Passed |
@@ -343,6 +344,11 @@ Each ran for 1 to 4 minutes on 12 CPUs, at a load average of 30 to 240 on 32. "Q
 | | 5 steps with 27 held moves, at a load average of 150 | 5 | 83,989 | No wrong answer. 45 lists and 39 writes failed; the longest took 4.4 and 2.4 s |
 | `c96ab06` | 25 kinds of fault | 28 | 115,824 | Passed |
 | | Audits and transfers | 18 | 4,561 | Passed |
+| `0679c1e`, the last one checked | Old and empty disks: 5 stores; 3 stores; sole voters | 31; 17; 6 | 136,226; 101,736; 28,053 | Passed |
+| | Upgrade, then disks of `f897b38` | 3 and the upgrade | 32,847 | Passed |
+| | Audits and transfers | 7 | 1,889 | Passed |
+
+Four backups in all runs failed with an error under faults. Their messages were not recorded.
 
 ### Tests that were changed
 

@@ -27,3 +27,29 @@ func TestTableThatAStoreMissedSurvivesALostDisk(t *testing.T) {
 		waitUntil("replace the lost replicas", recoveryTimeout, s.checkReplication)
 	})
 }
+
+// Store 4 learns the next partition id before it receives an older partition, whose writes its disk has lost.
+func TestOlderPartitionRecoversAfterASnapshot(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		fourth := s.getStore(4)
+		s.workloads.stop()
+		oldDisk := fourth.disk.CloneAfterPowerLoss(0)
+		s.move(s.parentID, 1, 2, 4)
+		time.Sleep(time.Second)
+		s.dropMessages(isAppendTo("store2"))
+		s.writeWatchedRow()
+		s.getStore(1).kill()
+		fourth.kill()
+		s.intercept = isRaftTo("store4")
+		s.startControllers()
+		fourth.replaceDisk(oldDisk)
+		fourth.start()
+		time.Sleep(3 * time.Second)
+		s.intercept = nil
+		waitFor("install the partition on store 4", func() bool {
+			route, _ := fourth.getLocalRoute(s.parentID)
+			return route != nil
+		})
+		s.readDirectly(5*time.Second, 2, 4)
+	})
+}
