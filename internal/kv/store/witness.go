@@ -58,9 +58,10 @@ func (h *raftHost) RequestWitness(query *protocol.WitnessQuery) {
 	h.witnesses.addQuery(query)
 }
 
-// runWitnessRequests sends the first request without a query, to learn the next partition id.
+// runWitnessRequests repeats its first request, even without a query, until it has learned the next partition id.
 func (s *Store) runWitnessRequests() {
-	for firstRequestDue := time.After(0); ; {
+	wait.Notify(s.witnesses.wakeup)
+	for firstRequestDue := time.After(witnessTimeout / 4); ; {
 		select {
 		case <-s.ctx.Done():
 			return
