@@ -69,3 +69,4 @@ Three stores, 600 partitions, 8 CPUs, tmpfs, one run each. No request failed. Ot
 
 So no run held the read gate, and most were outside it before the return. In the 10-minute run the backlog ended after about 8 s, with 3 snapshots among 636 replicas,
 and the generator's own lag rose meanwhile, which points at the shared CPUs. The promotions take 20 s anyway, so the share was halved. That gain is not measured.
+On a quiet machine, three outages of one minute then held the gates; see docs/operations.md.

@@ -65,7 +65,10 @@ Once the simulated operator ran `forget` only after a reboot, 4 of 6,237 seeds n
 
 ## The time of a start
 
-Later runs on 8 reserved CPUs, whose figures are in docs/operations.md, did not repeat the 2.7 s. The start grows with the log, which
+docs/operations.md has the figures of a quiet machine. On 8 CPUs of a busy one, at 6,000 requests/s, six restarts of a store served after 0.9 to 1.7 s,
+five of all nodes after 1.5 to 2.5 s, and six without markers after 3.5 to 4.6 s. None repeated the 2.7 s of a single store.
+
+The start grows with the log, which
 it reads once for the index and again for the unapplied entries. With one store down and 9,000 writes/s, logs of 80, 128 and 192 MiB
 took 0.68, 0.77 and 1.19 s to open, and the longest requests 1.3, 1.4 and 1.6 s. A log of about twice that would pass 2 s. A saved index
 would bound it, and was not built.

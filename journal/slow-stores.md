@@ -66,3 +66,5 @@ With this detector, six stores that shared 3 and then 4 saturated CPUs for 40 s,
 A store under such a quota also needs up to 0.9 s for the transfers. Followers that take over without it would be faster, and were not built.
 
 The slow disk of chaos is a wrapper of the store's file system, because a control group needs root and a block device.
+
+One of three runs on a quiet machine still had a read p99 of 48 ms after `delay-store`. That is one tick, so some reads probably still wait for a hedge. It was not traced.
