@@ -98,3 +98,15 @@ The relay has been tested in the simulation but not timed by itself. Four busy r
 
 With `--workload varied --list-ratio 0.1`, lists took about 20% of store CPU in one profile on a busy machine, two thirds of it for the rows that
 filters examine. A list of 100 rows with a filter that accepts 2% has to examine 5,000, and eight pieces examine about twice that.
+
+## A step with 10% lists
+
+Twelve one-CPU stores at 30,000 requests/s.
+
+| Seeds | Commit | Longest request, s |
+|---|---|---|
+| 1, 2, 3 | 5098f9e | 0.83, 0.74, 0.54 |
+| 4, 5, 6, with `--hot-preload` 200000, 50000 and 2000 | 2a34930 | 6.3 (the host withheld 5 CPUs), 1.6, 0.6 |
+| Three random ones, with `--hot-preload` 50000 | bcbb4f6 | 3.3, 3.3, 2.4 |
+
+In the last three the host withheld 3.7, 1.3 and 0.4 CPUs on average. They were not profiled, so it is unknown whether the host, the seeds or the code made them worse.

@@ -104,6 +104,20 @@ a run that the host disturbed), against 49 to 377 ms at 65,000 to 68,000 without
 
 Runs with routers, generator and stores on one 8-CPU machine were useless: the generator starved first.
 
+## Against f897b38
+
+`scripts/measure-overload.sh` on one 32-CPU machine, three alternating runs, without the first 3 s of the step. 1e2d097 precedes the [key ceilings](key-ceilings.md).
+
+| Offered, 1,000/s | f897b38 served | Others' read p99 by second, ms | 1e2d097 served | Others' read p99 by second, ms |
+|---|---|---|---|---|
+| 40 | 40, 40, 40 | 5 to 65 | 29, 29, 35 | 7 to 70 |
+| 55 | 55, 53, 55 | 7 to 55 | 37, 32, 38 | 7 to 266 |
+| 80 | 42, 54, 63 | 17 to 2,130 | 32, 40, 42 | 8 to 61 |
+| 130 | 34, 31, 48 | 15 to 2,261 | 30, 24, 32 | 10 to 33 after three more seconds |
+
+The ceilings did not visibly raise these rates; [the later runs](../docs/overload.md#measured) were on a more disturbed host. This is an open regression. The leader saturates sooner, since each
+order also takes a lock, and saturation control then lowers its capacity, which keeps it congested. Whether it would serve 40,000 without that control was not measured.
+
 ## Bulk inserts under row locks
 
 A preload by 24 generators never ended. Their 768 connections each inserted 128 orders and about 320 items in one transaction, all in one partition. Lock requests
