@@ -65,7 +65,7 @@ eight are fixed and two are refused, each with a case in `internal/sql/sqlengine
 | Expression | Cases | hotsplit | MySQL |
 |---|---|---|---|
 | A computed `TIME` in a list, such as `CAST(TIME '10:20:30' AS TIME(6)) IN (TIME '838:59:59', TIME '10:20:30')` | 3 | 1 | 0 or NULL, although its `=` gives 1 |
-| `COALESCE(latin1_column, binary_column)`, for `'café'` | 1 | latin1 bytes | UTF-8 bytes |
+| `COALESCE(latin1_column, binary_column)`, for `'café'` | 1 | latin1 bytes; refused since | UTF-8 bytes |
 
 Manual queries on MySQL showed two related rules that are not implemented:
 

@@ -40,6 +40,9 @@ func (c Compiler) newChoice(
 	}
 	converted, unrounded, uncast := slices.Clone(branches), slices.Clone(branches), slices.Clone(branches)
 	for index, branch := range branches {
+		if resultType.Kind == rowcodec.KindBytes && branch.Collation != nil && branch.Collation.CharacterSet == "latin1" {
+			c.Fail(syntax.NewUnsupportedError("a conditional with latin1 and binary results"))
+		}
 		if branch.uncast != nil {
 			uncast[index] = branch.uncast
 		}
