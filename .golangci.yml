@@ -1,6 +1,5 @@
 version: "2"
 run:
-  build-tags: [gms_pure_go]
   allow-parallel-runners: true
 linters:
   default: standard

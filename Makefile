@@ -1,5 +1,3 @@
-# gms_pure_go selects go-mysql-server's regular expressions that do not need libicu.
-TAGS := gms_pure_go
 PROTOS ?= $(notdir $(wildcard internal/base/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -7,7 +5,7 @@ RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(
 .PHONY: simulate build install dist compare demo test test-race test-chaos lint generate
 
 build:
-	CGO_ENABLED=0 go build -tags $(TAGS) -trimpath -o bin/hotsplit ./cmd/hotsplit
+	CGO_ENABLED=0 go build -trimpath -o bin/hotsplit ./cmd/hotsplit
 
 install: build
 	install -d $(DESTDIR)$(PREFIX)/bin
@@ -31,7 +29,7 @@ compare: build
 
 test:
 	scripts/install-test-dependencies.sh
-	go test -tags $(TAGS) -timeout 30m ./...
+	go test -timeout 30m ./...
 	go -C peers test ./...
 
 # The core packages whose tests run them inside the test process.
@@ -40,13 +38,13 @@ RACE_PACKAGES := base/transport base/workerpool control/controlclient control/co
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
 test-race:
-	go test -tags $(TAGS) -race -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
+	go test -race -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
 
 test-chaos:
-	HOTSPLIT_ALL_FAULTS=1 go test -tags $(TAGS) -timeout 15m -run '^TestAllFaults$$' ./test/chaos
+	HOTSPLIT_ALL_FAULTS=1 go test -timeout 15m -run '^TestAllFaults$$' ./test/chaos
 
 lint:
-	go vet -tags $(TAGS) ./...
+	go vet ./...
 	golangci-lint run
 	cd peers && go vet ./... && golangci-lint run
 

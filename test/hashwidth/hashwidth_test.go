@@ -1,7 +1,7 @@
 // Package hashwidth measures the trade-off of LAST_HASH_BITS; see
 // journal/last-hash-width.md. Run it with
 //
-//	go test -tags gms_pure_go ./test/hashwidth -bench . -benchtime 5s -timeout 1h
+//	go test ./test/hashwidth -bench . -benchtime 5s -timeout 1h
 package hashwidth
 
 import (

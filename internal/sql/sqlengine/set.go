@@ -2,14 +2,12 @@ package sqlengine
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -146,8 +144,7 @@ func (x *execution) setSystemVariable(
 
 // convertVariable checks that a variable can be set, to the type of defaultValue.
 func convertVariable(name string, value rowcodec.Value, defaultValue any) (rowcodec.Value, error) {
-	variable, _, isStandard := sql.SystemVariables.GetGlobal(name)
-	if isStandard && (variable.IsReadOnly() || variable.IsGlobalOnly()) || name == "max_allowed_packet" {
+	if getVariableDefinitions()[name].isReadOnly {
 		return value, sqlerror.New(sqlerror.ReadOnlyVariable, "Variable '%s' is a read only variable", name)
 	}
 	isValid := len(value.Text()) <= maxSystemVariableBytes
@@ -162,8 +159,8 @@ func convertVariable(name string, value rowcodec.Value, defaultValue any) (rowco
 		isValid = value.Kind().IsInteger() && value.ToDouble() >= 0 &&
 			(name == "sql_select_limit" || value.Uint() <= math.MaxUint32)
 	case strings.HasSuffix(name, "_isolation"):
-		_, _, err := variable.GetType().Convert(context.Background(), value.String())
-		isValid = err == nil
+		levels := []string{"READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"}
+		isValid = slices.Contains(levels, strings.ToUpper(value.String()))
 	}
 	if !isValid {
 		return value, sqlerror.New(sqlerror.WrongVariableValue,

@@ -2,12 +2,9 @@ package sqlengine
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -23,39 +20,11 @@ const (
 	maxSystemVariableBytes = 4096
 )
 
-// variableDefaults adds to, and overrides, the library's registry of MySQL's
-// system variables. A bool marks a switch.
-var variableDefaults = map[string]any{
-	"version": ServerVersion, "version_comment": "hotsplit", "license": "Apache-2.0", "max_allowed_packet": MaxPacketBytes,
-	"sql_mode": defaultSQLMode, "lower_case_table_names": 2, "system_time_zone": "UTC", "sql_select_limit": uint64(math.MaxUint64),
-	"collation_server": rowcodec.DefaultCollationName, "collation_database": rowcodec.DefaultCollationName,
-	"group_concat_max_len": MaxPacketBytes, "local_infile": true, "secure_file_priv": nil, "query_cache_size": 0,
-	"performance_schema": false, "log_bin": false, "timestamp": 0,
-	"hotsplit_plan_cache": true, "hotsplit_check_inserts": true, "hotsplit_load_batch_rows": 0,
-	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false, "hotsplit_insert_batch_rows": 0,
-}
 
 // fixedVariables would change results, so they accept only their defaults.
 var fixedVariables = strings.Fields(`auto_increment_increment auto_increment_offset completion_type default_week_format
 	div_precision_increment explicit_defaults_for_timestamp insert_id lc_time_names sql_auto_is_null sql_safe_updates timestamp`)
 
-// getDefaultVariable returns a variable's value in a new session.
-func getDefaultVariable(name string) (native any, err error) {
-	native, found := getDefaultSettings().getVariable(name)
-	if !found {
-		native, found = variableDefaults[name]
-	}
-	if !found {
-		var variable sql.SystemVariable
-		if variable, native, found = sql.SystemVariables.GetGlobal(name); !found {
-			return nil, sqlerror.New(sqlerror.UnknownSystemVariable, "Unknown system variable '%.64s'", name)
-		}
-		if _, isSwitch := variable.GetType().(types.SystemBoolType); isSwitch {
-			native = scalar.NewValue(native).IsTrue()
-		}
-	}
-	return native, nil
-}
 
 // getSystemVariable returns an operand of scalar.NewValue. name is in lower case.
 func (s *Session) getSystemVariable(name string) (any, error) {
@@ -86,9 +55,6 @@ func (s *Session) getSystemVariable(name string) (any, error) {
 
 func (s *Session) getNumericVariable(name string) uint64 {
 	native, _ := s.getSystemVariable(name)
-	if number, isInt := native.(int64); isInt {
-		return uint64(number)
-	}
 	return scalar.NewValue(native).Uint()
 }
 
@@ -106,10 +72,8 @@ func (s expressionSession) GetVariable(name string, scope ast.SetScope) (rowcode
 }
 
 func (s *Session) listVariables(isGlobal bool) [][]any {
-	names := slices.Concat(slices.Collect(maps.Keys(sql.SystemVariables.GetAllGlobalVariables())), slices.Collect(maps.Keys(variableDefaults)))
-	slices.Sort(names)
 	var rows [][]any
-	for _, name := range slices.Compact(names) {
+	for _, name := range slices.Sorted(maps.Keys(getVariableDefinitions())) {
 		native, _ := s.getSystemVariable(name)
 		if isGlobal {
 			native, _ = getDefaultVariable(name)

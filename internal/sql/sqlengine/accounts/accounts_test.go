@@ -58,6 +58,11 @@ func encodeAndDecode(t *testing.T, current *Accounts, version clusterversion.Ver
 	return decoded
 }
 
+func requireEqualAccounts(t *testing.T, expected, actual *Accounts) {
+	require.True(t, proto.Equal(
+		&protocol.AccountList{Accounts: expected.sorted}, &protocol.AccountList{Accounts: actual.sorted}))
+}
+
 func TestRevokeRemovesExactlyTheNamedGrants(t *testing.T) {
 	const usage = "GRANT USAGE ON *.* TO u@%"
 	for script, expected := range map[string]string{
@@ -165,9 +170,23 @@ func FuzzAccountStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		initial := applyAll(t, NewRoot("", false), "CREATE USER u; CREATE ROLE r; GRANT r TO u")
 		if changed, err := tryApply(initial, text); err == nil {
-			decoded := encodeAndDecode(t, changed, clusterversion.Latest)
-			require.True(t, proto.Equal(
-				&protocol.AccountList{Accounts: changed.sorted}, &protocol.AccountList{Accounts: decoded.sorted}))
+			requireEqualAccounts(t, changed, encodeAndDecode(t, changed, clusterversion.Latest))
+		}
+	})
+}
+
+func FuzzDecodeFirstFormat(f *testing.F) {
+	stored, err := os.ReadFile("testdata/f897b38.bin")
+	require.NoError(f, err)
+	f.Add(stored)
+	f.Add(stored[:len(stored)/2])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := Decode(encoded); err == nil && !strings.HasPrefix(string(encoded), formatHeader) {
+			repeated := encodeAndDecode(t, decoded, clusterversion.V1)
+			for _, account := range decoded.sorted {
+				identity := Identity{Name: getName(account)}
+				require.Equal(t, decoded.GetGrants(identity), repeated.GetGrants(identity))
+			}
 		}
 	})
 }

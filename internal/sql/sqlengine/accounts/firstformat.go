@@ -1,32 +1,49 @@
 package accounts
 
 import (
+	"errors"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
-
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// decodeFirstFormat reads the encoding of go-mysql-server, which clusters at version 1 and
-// their backups hold. A sql.PrivilegeType is the index of a bit of Privilege.
+// The first format is the FlatBuffers schema of go-mysql-server, which clusters at version 1 and
+// their backups hold. These are the indexes of the fields that have an effect.
+const (
+	fieldUsers, fieldRoleEdges, fieldSuperUsers = 0, 1, 3
+
+	fieldUser, fieldHost, fieldPrivilegeSet, fieldPlugin, fieldPassword, fieldLocked = 0, 1, 2, 3, 4, 6
+
+	fieldRoleHost, fieldRoleUser, fieldMemberHost, fieldMemberUser = 0, 1, 2, 3
+
+	fieldGlobalBits, fieldDatabases = 0, 2
+
+	// A table has the first two fields of a database.
+	fieldObjectName, fieldObjectBits, fieldTables = 0, 1, 2
+)
+
 func decodeFirstFormat(encoded []byte) ([]*protocol.Account, error) {
-	database := mysql_db.CreateEmptyMySQLDb()
-	if err := database.LoadData(sql.NewEmptyContext(), encoded); err != nil {
-		return nil, err
+	if len(encoded) == 0 {
+		return nil, nil
 	}
-	reader := database.Reader()
-	defer reader.Close()
 	var decoded Accounts
-	reader.VisitUsers(func(user *mysql_db.User) { decoded.addAccount(convertFromLibrary(user)) })
-	reader.VisitRoleEdges(func(edge *mysql_db.RoleEdge) {
-		if member := decoded.getAccount(Name{edge.ToUser, edge.ToHost}); member != nil {
-			addRole(member, Name{edge.FromUser, strings.ToLower(edge.FromHost)}, false)
+	root := (&flatReader{buffer: encoded}).readRoot()
+	for _, user := range slices.Concat(root.readTables(fieldSuperUsers), root.readTables(fieldUsers)) {
+		decoded.addAccount(decodeUser(user))
+	}
+	for _, edge := range root.readTables(fieldRoleEdges) {
+		member := decoded.getAccount(Name{edge.readString(fieldMemberUser), edge.readString(fieldMemberHost)})
+		if member != nil {
+			addRole(member, Name{edge.readString(fieldRoleUser), strings.ToLower(edge.readString(fieldRoleHost))}, false)
 		}
-	})
+	}
+	if root.isMalformed {
+		return nil, errors.New("malformed accounts of cluster version 1")
+	}
 	// Of hosts that differ only in case, Decode keeps the first, which is the one that logins used.
 	for _, account := range decoded.sorted {
 		account.Host = strings.ToLower(account.Host)
@@ -34,77 +51,89 @@ func decodeFirstFormat(encoded []byte) ([]*protocol.Account, error) {
 	return decoded.sorted, nil
 }
 
-func convertFromLibrary(user *mysql_db.User) *protocol.Account {
-	hash, err := parsePasswordHash(user.AuthString)
-	account := &protocol.Account{User: user.User, Host: user.Host, PasswordHash: hash}
-	account.Locked = user.Locked || err != nil
+func decodeUser(user flatTable) *protocol.Account {
+	hash, err := parsePasswordHash(user.readString(fieldPassword))
+	account := &protocol.Account{User: user.readString(fieldUser), Host: user.readString(fieldHost), PasswordHash: hash}
+	account.Locked = user.readBool(fieldLocked) || err != nil
 	// One object can appear in several spellings, and all of them were in effect.
-	addPrivileges := func(target object, types []sql.PrivilegeType) {
-		for _, bit := range types {
-			setPrivileges(account, target, getPrivileges(account, target)|1<<uint(bit))
+	addPrivileges := func(target object, bits []int) {
+		for _, bit := range bits {
+			setPrivileges(account, target, getPrivileges(account, target)|1<<bit)
 		}
 	}
-	addPrivileges(object{}, user.PrivilegeSet.ToSlice())
-	for _, database := range user.PrivilegeSet.GetDatabases() {
-		if name := database.Name(); name == "" || name != wildcardUnescaper.Replace(name) {
+	privileges := user.readTable(fieldPrivilegeSet)
+	addPrivileges(object{}, privileges.readIntegers(fieldGlobalBits))
+	for databaseName, database := range listObjects(privileges.readTables(fieldDatabases)) {
+		if databaseName != wildcardUnescaper.Replace(databaseName) {
 			continue // It matched no database, and must not begin to.
 		}
-		addPrivileges(newObject(database.Name(), ""), database.ToSlice())
-		for _, table := range database.GetTables() {
-			if table.Name() != "" {
-				addPrivileges(newObject(database.Name(), table.Name()), table.ToSlice())
-			}
+		addPrivileges(newObject(databaseName, ""), database.readIntegers(fieldObjectBits))
+		for tableName, table := range listObjects(database.readTables(fieldTables)) {
+			addPrivileges(newObject(databaseName, tableName), table.readIntegers(fieldObjectBits))
 		}
 	}
 	return account
 }
 
+// listObjects yields databases or tables by name. Of those with one spelling, only the last was in effect.
+func listObjects(objects []flatTable) iter.Seq2[string, flatTable] {
+	objectsByName := map[string]flatTable{}
+	for _, current := range objects {
+		objectsByName[current.readString(fieldObjectName)] = current
+	}
+	return func(yield func(string, flatTable) bool) {
+		for _, name := range slices.Sorted(maps.Keys(objectsByName)) {
+			if name != "" && !yield(name, objectsByName[name]) {
+				return
+			}
+		}
+	}
+}
+
 // encodeFirstFormat lets the old routers of a rolling upgrade enforce a change too.
 func (a *Accounts) encodeFirstFormat() ([]byte, error) {
-	database, persisted := mysql_db.CreateEmptyMySQLDb(), &persister{}
-	database.SetPersister(persisted)
-	editor := database.Editor()
-	defer editor.Close()
+	var users, edges []flatFields
 	for _, account := range a.sorted {
-		editor.PutUser(convertToLibrary(account))
+		users = append(users, flatFields{
+			fieldUser: account.User, fieldHost: account.Host, fieldPrivilegeSet: encodePrivilegeSet(account),
+			fieldPlugin: nativePasswordPlugin, fieldPassword: formatPasswordHash(account.PasswordHash),
+			fieldLocked: account.Locked,
+		})
 		for _, role := range account.Roles {
 			if role.AdminOption {
 				return nil, syntax.NewUnsupportedError("WITH ADMIN OPTION until every node is upgraded")
 			}
-			editor.PutRoleEdge(&mysql_db.RoleEdge{
-				FromUser: role.User, FromHost: role.Host, ToUser: account.User, ToHost: account.Host,
+			edges = append(edges, flatFields{
+				fieldRoleHost: role.Host, fieldRoleUser: role.User,
+				fieldMemberHost: account.Host, fieldMemberUser: account.User,
 			})
 		}
 	}
-	err := database.Persist(sql.NewEmptyContext(), editor)
-	return persisted.encoded, err
+	return encodeFlatBuffer(flatFields{fieldUsers: users, fieldRoleEdges: edges}), nil
 }
 
-func convertToLibrary(account *protocol.Account) *mysql_db.User {
-	privileges := mysql_db.NewPrivilegeSet()
-	for _, grant := range account.Grants {
-		for _, bit := range Privilege(grant.Privileges).listBits() {
-			switch privilege := sql.PrivilegeType(bit); {
-			case grant.Database == "":
-				privileges.AddGlobalStatic(privilege)
-			case grant.Table == "":
-				privileges.AddDatabase(grant.Database, privilege)
-			default:
-				privileges.AddTable(grant.Database, grant.Table, privilege)
-			}
+func encodePrivilegeSet(account *protocol.Account) flatFields {
+	listBits := func(target object) (bits []uint32) {
+		for _, bit := range getPrivileges(account, target).listBits() {
+			bits = append(bits, uint32(bit))
 		}
+		return bits
 	}
-	return &mysql_db.User{
-		User: account.User, Host: account.Host, Locked: account.Locked, PrivilegeSet: privileges,
-		Plugin: nativePasswordPlugin, AuthString: formatPasswordHash(account.PasswordHash),
+	tablesByDatabase := map[string][]flatFields{}
+	for _, grant := range account.Grants {
+		tables := tablesByDatabase[grant.Database]
+		if grant.Table != "" {
+			bits := listBits(newObject(grant.Database, grant.Table))
+			tables = append(tables, flatFields{fieldObjectName: grant.Table, fieldObjectBits: bits})
+		}
+		tablesByDatabase[grant.Database] = tables
 	}
-}
-
-type persister struct {
-	encoded []byte
-}
-
-func (p *persister) Persist(_ *sql.Context, encoded []byte) error {
-	p.encoded = slices.Clone(encoded)
-	return nil
+	delete(tablesByDatabase, "")
+	var databases []flatFields
+	for _, name := range slices.Sorted(maps.Keys(tablesByDatabase)) {
+		databases = append(databases, flatFields{
+			fieldObjectName: name, fieldObjectBits: listBits(newObject(name, "")), fieldTables: tablesByDatabase[name],
+		})
+	}
+	return flatFields{fieldGlobalBits: listBits(object{}), fieldDatabases: databases}
 }

@@ -1,19 +1,16 @@
 // Package metadata presents the catalog as information_schema tables and SHOW
 // results, restricted to what one account may see.
 //
-// go-mysql-server supplies the tables' column lists. A table of objects that
-// hotsplit does not have, such as TRIGGERS, is empty.
+// A table of objects that hotsplit does not have, such as TRIGGERS, is empty.
 package metadata
 
 import (
 	"cmp"
+	_ "embed"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -44,16 +41,16 @@ type View struct {
 	hasFailedEstimate bool
 }
 
+// tableColumns has one line for each table of MySQL's information_schema: its name, then its columns.
+//
+//go:embed columns.txt
+var tableColumns string
+
 var getColumnNamesByTable = sync.OnceValue(func() map[string][]string {
-	ctx, database := sql.NewEmptyContext(), information_schema.NewInformationSchemaDatabase()
 	columnNames := map[string][]string{}
-	// These calls only read static definitions and return no error.
-	tableNames, _ := database.GetTableNames(ctx)
-	for _, tableName := range tableNames {
-		table, _, _ := database.GetTableInsensitive(ctx, tableName)
-		for _, column := range table.Schema(ctx) {
-			columnNames[tableName] = append(columnNames[tableName], column.Name)
-		}
+	for line := range strings.Lines(tableColumns) {
+		names := strings.Fields(line)
+		columnNames[names[0]] = names[1:]
 	}
 	return columnNames
 })

@@ -63,7 +63,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer unlock()
-	command := exec.Command("go", "build", "-tags", "gms_pure_go", "-buildvcs=false", "-o", path, "./cmd/hotsplit")
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/hotsplit")
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
