@@ -19,8 +19,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // ErrUnsupported means that the statement was not run and needs the engine.
@@ -37,7 +37,7 @@ const (
 	planBytes = 256
 
 	// Statements with more values are left to the engine and its memory limit.
-	maxValueCount = syntax.MaxParameterCount
+	maxValueCount = lexer.MaxParameterCount
 )
 
 // Cache holds the plans of all sessions of a router. It is safe for concurrent use.
@@ -66,13 +66,16 @@ func (c *Cache) GetPlanCount() int {
 
 // appendKeyPrefix starts a cache key. The shape of a text statement or the text
 // of a prepared one follows. Database names hold no zero byte.
-func appendKeyPrefix(key []byte, database string) []byte {
-	return append(append(key, database...), 0)
+func appendKeyPrefix(key []byte, database string, isPrepared bool) []byte {
+	if key = append(append(key, database...), 0); isPrepared {
+		return append(key, 'p')
+	}
+	return append(key, 't')
 }
 
-// getPlan returns the plan for key, and builds it if the cached one is missing
+// getPlan returns the plan for key. It builds one from text if the cached one is missing
 // or belongs to another version of the catalog.
-func (c *Cache) getPlan(key []byte, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
+func (c *Cache) getPlan(key []byte, text string, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
 	c.mu.RLock()
 	cached := c.plans[string(key)]
 	c.mu.RUnlock()
@@ -80,8 +83,9 @@ func (c *Cache) getPlan(key []byte, snapshot *catalog.Snapshot, memory *memorybu
 		return cached
 	}
 	ownedKey := string(key)
-	database, text, _ := strings.Cut(ownedKey, "\x00")
-	built := buildPlan(text, database, snapshot, memory)
+	database, rest, _ := strings.Cut(ownedKey, "\x00")
+	built := buildPlan(strings.Clone(text), rest[0] == 'p', database, snapshot, memory)
+	built.text = rest[1:]
 	if built.EstimatedBytes += planBytes + len(key); built.EstimatedBytes <= maxPlanBytes {
 		c.addPlan(ownedKey, built)
 	}

@@ -40,8 +40,8 @@ type execution struct {
 	// heldCharge covers heldRows, and charge everything else.
 	charge, heldCharge memorybudget.Charge
 
-	lexer lexer
-	shape []byte
+	// shape is the cache key, and decoded holds the literals that differ from their text.
+	shape, decoded []byte
 	// buffer holds encoded keys, rows and expressions until the statement ends.
 	buffer    []byte
 	row       []rowcodec.Value
@@ -71,11 +71,11 @@ func (e *execution) bind(s *Session, plan *plan, writer *mysqlserver.ResultWrite
 
 func (e *execution) release() {
 	e.memory.Release(&e.charge)
-	if cap(e.buffer)+cap(e.shape)+cap(e.lexer.unescaped) > maxPooledBufferBytes || max(cap(e.values), cap(e.heldRows)) > maxPooledValueCount {
+	if cap(e.buffer)+cap(e.shape)+cap(e.decoded) > maxPooledBufferBytes || max(cap(e.values), cap(e.heldRows)) > maxPooledValueCount {
 		return
 	}
 	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]
-	e.now, e.skippedRowCount = time.Time{}, 0
+	e.decoded, e.now, e.skippedRowCount = e.decoded[:0], time.Time{}, 0
 	e.executions.Put(e)
 }
 

@@ -19,8 +19,9 @@ type plan struct {
 	query.Template
 	catalogVersion uint64
 	// text is the statement with "?" for its parameters.
-	text           string
-	parameterCount int
+	text string
+	// parsed is nil after a syntax error.
+	parsed *syntax.Statement
 	// operation is nil if the statement must be compiled for each execution.
 	operation operation
 	// columns describes the result of a SELECT.
@@ -28,20 +29,23 @@ type plan struct {
 }
 
 // buildPlan compiles text with the engine's parser and compiler, and charges memory meanwhile.
-func buildPlan(text, database string, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
-	p := &plan{catalogVersion: snapshot.GetVersion(), text: text}
-	parsed, err := syntax.ParseIfAdmitted(text, syntax.Mode{}, func(tokenCount int) error {
+func buildPlan(
+	text string, isPrepared bool, database string, snapshot *catalog.Snapshot, memory *memorybudget.Account,
+) *plan {
+	p := &plan{catalogVersion: snapshot.GetVersion()}
+	admit := func(tokenCount int) error {
 		// The caller has reserved memory for each comma of a long statement.
 		const freeTokenCount, tokensPerValue = 4096, 4
 		if tokenCount > freeTokenCount+tokensPerValue*strings.Count(text, ",") {
 			return ErrUnsupported
 		}
 		return nil
-	})
+	}
+	parsed, err := syntax.Parse(text, syntax.Options{ExtractsLiterals: !isPrepared, Admit: admit})
 	if err != nil {
 		return p
 	}
-	p.parameterCount = parsed.ParameterCount
+	p.parsed = &syntax.Statement{ParameterCount: parsed.ParameterCount, FixedValues: parsed.FixedValues}
 	if p.operation = findTransactionControl(parsed.Node); p.operation != nil {
 		return p
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 )
 
 func newTestSnapshot(t testing.TB, version uint64) *catalog.Snapshot {
@@ -39,14 +40,14 @@ func newTestAccount() *memorybudget.Account { return memorybudget.New(1 << 30).N
 
 // describePlan says how a text statement runs.
 func describePlan(statement string, snapshot *catalog.Snapshot) string {
-	shape, values, isSupported := new(lexer).normalizeStatement([]byte(statement), nil, nil)
-	plan := buildPlan(string(shape), "shop", snapshot, newTestAccount())
-	if !isSupported || plan.operation == nil {
+	var shape lexer.Shape
+	plan := buildPlan(statement, false, "shop", snapshot, newTestAccount())
+	if !shape.AppendStatement(statement, false) || plan.operation == nil {
 		return "engine"
-	} else if plan.parameterCount != len(values) {
+	} else if !plan.parsed.AcceptsParameters(shape.Values) {
 		return "wrong parameter count"
 	}
-	e := &execution{values: values}
+	e := &execution{values: shape.Values}
 	e.appendDerivedValues(plan)
 	switch operation := plan.operation.(type) {
 	case *selectOperation:
@@ -114,7 +115,7 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 		"SELECT *" + byKey + " AND id" + strings.Repeat(" + id", 4096), "SELECT id" + strings.Repeat(", orders.*", 1024) + byKey,
 		"SELECT * FROM orders", "SELECT * FROM other.orders WHERE seller = 1",
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY created", // Its index is not public.
-		"SELECT * FROM orders WHERE seller = 1 ORDER BY status, created DESC", "SELECT * FROM orders WHERE seller = 1 ORDER BY 1",
+		"SELECT * FROM orders WHERE seller = 1 ORDER BY status, created DESC", "SELECT * FROM orders WHERE seller = 1 ORDER BY 5",
 		"SELECT * FROM orders WHERE seller = 1 AND id IN (1, 2)",
 		"SELECT * FROM orders WHERE seller = 1 AND (id = 1 OR id = 2)",
 		"SELECT * FROM orders WHERE seller = 1 AND status = 1 + 1",
@@ -136,7 +137,7 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 func TestCacheIsBoundedAndFollowsTheCatalog(t *testing.T) {
 	cache, snapshot := NewCache(nil, nil, nil), newTestSnapshot(t, 1)
 	getPlan := func(statement string, snapshot *catalog.Snapshot) *plan {
-		return cache.getPlan(append(appendKeyPrefix(nil, "shop"), statement...), snapshot, newTestAccount())
+		return cache.getPlan(append(appendKeyPrefix(nil, "shop", true), statement...), statement, snapshot, newTestAccount())
 	}
 	first := getPlan("BEGIN", snapshot)
 	if getPlan("BEGIN", snapshot) != first || getPlan("BEGIN", newTestSnapshot(t, 2)) == first {
@@ -165,7 +166,7 @@ func FuzzBuildPlan(f *testing.F) {
 	}
 	snapshot := newTestSnapshot(f, 1)
 	f.Fuzz(func(t *testing.T, statement string) {
-		buildPlan(statement, "shop", snapshot, newTestAccount())
+		buildPlan(statement, true, "shop", snapshot, newTestAccount())
 		if describePlan(statement, snapshot) == "wrong parameter count" {
 			t.Fatalf("%q: the plan and the shape have different parameter counts", statement)
 		}

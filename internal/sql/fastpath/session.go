@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 )
@@ -53,13 +54,13 @@ func (s *Session) Query(ctx context.Context, statement []byte, writer *mysqlserv
 	if len(statement) > minChargedBytes && e.reserveValues(bytes.Count(statement, []byte(","))) != nil {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	database := s.session.GetDatabase()
-	var isSupported bool
-	e.shape, e.values, isSupported = e.lexer.normalizeStatement(statement, appendKeyPrefix(e.shape, database), e.values)
-	if !isSupported {
+	text := rowcodec.NewText(statement).Text()
+	shape := lexer.Shape{Text: appendKeyPrefix(e.shape, s.session.GetDatabase(), false), Values: e.values, Decoded: e.decoded}
+	isValid := shape.AppendStatement(text, false)
+	if e.shape, e.values, e.decoded = shape.Text, shape.Values, shape.Decoded; !isValid {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	return s.runPlan(ctx, s.cache.getPlan(e.shape, s.cache.watcher.Get(), s.memory), e, writer)
+	return s.runPlan(ctx, s.cache.getPlan(e.shape, text, s.cache.watcher.Get(), s.memory), e, writer)
 }
 
 // Statement is a prepared statement. It holds its plan, even after eviction.
@@ -84,8 +85,8 @@ func (s *Statement) getPlan() *plan {
 	if s.plan != nil && s.plan.catalogVersion == snapshot.GetVersion() {
 		return s.plan
 	}
-	key := append(appendKeyPrefix(nil, s.database), s.text...)
-	plan := cache.getPlan(key, snapshot, s.session.memory)
+	key := append(appendKeyPrefix(nil, s.database, true), s.text...)
+	plan := cache.getPlan(key, s.text, snapshot, s.session.memory)
 	if plan.EstimatedBytes <= maxPlanBytes {
 		s.plan = plan
 	}
@@ -101,7 +102,7 @@ func (s *Statement) Describe() (parameterCount int, columns []mysqlserver.Column
 	if !s.session.session.AllowsFastPath() || plan.operation == nil || !s.session.isAuthorized(plan) {
 		return 0, nil, ErrUnsupported
 	}
-	return plan.parameterCount, plan.columns, nil
+	return plan.parsed.ParameterCount, plan.columns, nil
 }
 
 // Execute runs the statement or returns ErrUnsupported.
@@ -141,7 +142,7 @@ func (s *Session) isAuthorized(plan *plan) bool {
 }
 
 func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	if plan.operation == nil || len(e.values) != plan.parameterCount || !s.isAuthorized(plan) {
+	if plan.operation == nil || !plan.parsed.AcceptsParameters(e.values) || !s.isAuthorized(plan) {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
 	e.appendDerivedValues(plan)

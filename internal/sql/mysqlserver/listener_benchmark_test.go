@@ -8,40 +8,28 @@ import (
 	"strings"
 	"testing"
 
-	vitess "github.com/dolthub/vitess/go/mysql"
-	"github.com/dolthub/vitess/go/sqltypes"
-	"github.com/dolthub/vitess/go/vt/proto/query"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// BenchmarkListener compares this package with the listener of go-mysql-server,
-// for journal/mysql-listener.md. Both answer every statement with the same row of
-// eight columns. The client is sysbench, so this process's CPU time is the
-// server's alone.
+// BenchmarkListener answers every statement with the same row of eight columns, for
+// journal/mysql-listener.md. The client is sysbench, so this process's CPU time is the server's alone.
 func BenchmarkListener(b *testing.B) {
-	for _, server := range []struct {
-		name  string
-		start func(*testing.B, net.Listener)
-	}{{"own", startOwnListener}, {"stock", startStockListener}} {
-		for _, protocol := range []struct{ name, mode string }{{"text", "disable"}, {"prepared", "auto"}} {
-			b.Run(server.name+"/"+protocol.name, func(b *testing.B) {
-				listener, err := net.Listen("tcp", "127.0.0.1:0")
-				if err != nil {
-					b.Fatal(err)
-				}
-				server.start(b, listener)
-				b.ReportAllocs()
-				start := osutil.GetProcessCPUTime()
-				if output, err := exec.Command("sysbench", "oltp_point_select", "--mysql-host=127.0.0.1", "--mysql-user=root", "--threads=32", "--time=0",
-					fmt.Sprint("--mysql-port=", listener.Addr().(*net.TCPAddr).Port), fmt.Sprint("--events=", b.N), "--db-ps-mode="+protocol.mode, "run").CombinedOutput(); err != nil {
-					b.Fatalf("sysbench: %v\n%s", err, output)
-				}
-				b.ReportMetric(float64(osutil.GetProcessCPUTime()-start)/1000/float64(b.N), "cpu-µs/op")
-			})
-		}
+	for _, protocol := range []struct{ name, mode string }{{"text", "disable"}, {"prepared", "auto"}} {
+		b.Run(protocol.name, func(b *testing.B) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				b.Fatal(err)
+			}
+			startFixedRowServer(b, listener)
+			b.ReportAllocs()
+			start := osutil.GetProcessCPUTime()
+			if output, err := exec.Command("sysbench", "oltp_point_select", "--mysql-host=127.0.0.1", "--mysql-user=root", "--threads=32", "--time=0",
+				fmt.Sprint("--mysql-port=", listener.Addr().(*net.TCPAddr).Port), fmt.Sprint("--events=", b.N), "--db-ps-mode="+protocol.mode, "run").CombinedOutput(); err != nil {
+				b.Fatalf("sysbench: %v\n%s", err, output)
+			}
+			b.ReportMetric(float64(osutil.GetProcessCPUTime()-start)/1000/float64(b.N), "cpu-µs/op")
+		})
 	}
 }
 
@@ -57,7 +45,7 @@ type fixedRowSession struct {
 	row     []rowcodec.Value
 }
 
-func startOwnListener(b *testing.B, listener net.Listener) {
+func startFixedRowServer(b *testing.B, listener net.Listener) {
 	session := &fixedRowSession{}
 	var columns []Column
 	for index, text := range benchmarkRow {
@@ -86,54 +74,4 @@ func (s *fixedRowSession) Query(ctx context.Context, _ []byte, writer *ResultWri
 func (s *fixedRowSession) Execute(_ context.Context, _ []rowcodec.Value, writer *ResultWriter) (Result, error) {
 	writer.WriteColumns(s.columns)
 	return Result{}, writer.WriteRow(s.row)
-}
-
-type fixedRowStockHandler struct {
-	vitess.Handler // Nil: the remaining methods are not called.
-	result         *sqltypes.Result
-}
-
-func startStockListener(b *testing.B, listener net.Listener) {
-	result := &sqltypes.Result{Rows: make([][]sqltypes.Value, 1)}
-	for index, text := range benchmarkRow {
-		field := &query.Field{Database: "shop", Table: "orders", Name: fmt.Sprint("column_", index), Type: sqltypes.VarChar}
-		if index < benchmarkIntegerCount {
-			field.Type = sqltypes.Int64
-		}
-		result.Fields, result.Rows[0] = append(result.Fields, field), append(result.Rows[0], sqltypes.MakeTrusted(field.Type, []byte(text)))
-	}
-	server, err := vitess.NewListenerWithConfig(vitess.ListenerConfig{
-		Listener: listener, AuthServer: vitess.NewAuthServerNone(), Handler: &fixedRowStockHandler{result: result}, ConnReadBufferSize: vitess.DefaultConnBufferSize,
-	})
-	if err != nil {
-		b.Fatal(err)
-	}
-	go server.Accept()
-	b.Cleanup(server.Close)
-}
-
-func (*fixedRowStockHandler) NewConnection(*vitess.Conn)                 {}
-func (*fixedRowStockHandler) ConnectionClosed(*vitess.Conn)              {}
-func (*fixedRowStockHandler) ConnectionAuthenticated(*vitess.Conn) error { return nil }
-func (*fixedRowStockHandler) ComInitDB(*vitess.Conn, string) error       { return nil }
-func (*fixedRowStockHandler) WarningCount(*vitess.Conn) uint16           { return 0 }
-
-func (*fixedRowStockHandler) ParserOptionsForConnection(*vitess.Conn) (sqlparser.ParserOptions, error) {
-	return sqlparser.ParserOptions{}, nil
-}
-
-func (h *fixedRowStockHandler) ComQuery(_ context.Context, _ *vitess.Conn, _ string, callback vitess.ResultSpoolFn) error {
-	return callback(h.result, false)
-}
-
-func (h *fixedRowStockHandler) ComMultiQuery(_ context.Context, _ *vitess.Conn, _ string, callback vitess.ResultSpoolFn) (string, error) {
-	return "", callback(h.result, false)
-}
-
-func (h *fixedRowStockHandler) ComPrepare(context.Context, *vitess.Conn, string, *vitess.PrepareData) ([]*query.Field, error) {
-	return h.result.Fields, nil
-}
-
-func (h *fixedRowStockHandler) ComStmtExecute(_ context.Context, _ *vitess.Conn, _ *vitess.PrepareData, callback func(*sqltypes.Result) error) error {
-	return callback(h.result)
 }

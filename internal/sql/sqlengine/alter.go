@@ -6,30 +6,26 @@ import (
 	"fmt"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // alterTable checks all clauses on a copy of the table, then applies them one by one.
-func (x *execution) alterTable(node *ast.AlterTable) error {
-	if len(node.PartitionSpecs) > 0 {
-		return syntax.NewUnsupportedError("MySQL's partition maintenance; use SPLIT, MERGE or MOVE PARTITIONS")
-	}
+func (x *execution) alterTable(node *syntax.AlterTable) error {
 	schema, err := x.ResolveTable(node.Table, accounts.PrivilegeAlter)
-	if err != nil && !slices.ContainsFunc(node.Statements, func(clause *ast.DDL) bool { return clause.IndexSpec == nil }) {
+	if err != nil && !slices.ContainsFunc(node.Clauses, requiresAlterPrivilege) {
 		schema, err = x.ResolveTable(node.Table, accounts.PrivilegeIndex)
 	}
 	if err != nil {
 		return err
 	}
 	trial := schema.Table.CloneVT()
-	clauses, err := x.planClauses(trial, node.Statements)
+	clauses, err := x.planClauses(trial, node.Clauses)
 	if err != nil {
 		return err
 	}
@@ -52,8 +48,16 @@ func (x *execution) alterTable(node *ast.AlterTable) error {
 	return nil
 }
 
+func requiresAlterPrivilege(clause any) bool {
+	switch clause.(type) {
+	case *syntax.IndexDefinition, *syntax.DropIndex, *syntax.RenameIndex:
+		return false
+	}
+	return true
+}
+
 // planClauses applies clauses to trial, and returns them together with those that they imply.
-func (x *execution) planClauses(trial *protocol.Table, clauses []*ast.DDL) (steps []*ast.DDL, err error) {
+func (x *execution) planClauses(trial *protocol.Table, clauses []any) (steps []any, err error) {
 	for _, clause := range clauses {
 		for _, step := range ddl.ExpandClause(trial, clause) {
 			if _, err := ddl.ApplyClause(trial, step, x.evaluateForColumn, x.isClusterUpgraded()); err != nil {
@@ -65,19 +69,14 @@ func (x *execution) planClauses(trial *protocol.Table, clauses []*ast.DDL) (step
 	return steps, nil
 }
 
-func (x *execution) applyClause(table *protocol.Table, clause *ast.DDL) error {
-	switch {
-	case clause.Action == ast.RenameStr:
-		return x.renameTable(ast.TableName{DbQualifier: ast.NewTableIdent(table.Database), Name: ast.NewTableIdent(table.Name)}, clause.ToTables[0])
-	case clause.AutoIncSpec != nil:
-		next, err := x.evaluate(clause.AutoIncSpec.Value)
-		if err != nil || getMaxAutoIncrement(table) == 0 {
-			return err
+func (x *execution) applyClause(table *protocol.Table, clause any) error {
+	switch clause := clause.(type) {
+	case *syntax.RenameTable:
+		return x.renameTable(ast.TableName{Database: table.Database, Name: table.Name}, clause.To)
+	case *syntax.ObjectOptions:
+		if clause.AutoIncrement != nil && getMaxAutoIncrement(table) != 0 {
+			return x.engine.setMinAutoIncrement(x.ctx, table, *clause.AutoIncrement)
 		}
-		if !next.Kind().IsInteger() || next.ToDouble() < 0 {
-			return sqlerror.New(sqlerror.Syntax, "syntax error: AUTO_INCREMENT = %s is not an unsigned integer", next)
-		}
-		return x.engine.setMinAutoIncrement(x.ctx, table, next.Uint())
 	}
 	original := table.CloneVT()
 	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn, x.isClusterUpgraded())
@@ -118,12 +117,12 @@ func (x *execution) updateAfterChecks(original, restricted, final *protocol.Tabl
 func (x *execution) checkRows(table *protocol.Table, checks []ddl.RowCheck) error {
 	for _, check := range checks {
 		parsed, err := syntax.Parse(fmt.Sprintf("SELECT 1 FROM %s.%s WHERE %s LIMIT 1",
-			syntax.QuoteName(table.Database), syntax.QuoteName(table.Name), check.Condition), syntax.Mode{})
+			ast.QuoteName(table.Database), ast.QuoteName(table.Name), check.Condition), syntax.Options{})
 		if err != nil {
 			return err
 		}
 		err = x.retryWithNewerCatalog(func() error {
-			relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.SelectStatement))
+			relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.Query))
 			if err != nil {
 				return err
 			}

@@ -8,13 +8,12 @@ import (
 	"strings"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -24,7 +23,7 @@ func (x *execution) resolveTableOrIndex(name ast.TableName, privilege Privilege)
 	if database, entriesName := x.qualifyName(name); x.snapshot.GetTable(database, entriesName) == nil {
 		for _, schema := range x.snapshot.ListTables(database) {
 			for _, index := range schema.GlobalIndexes {
-				owner := ast.TableName{DbQualifier: name.DbQualifier, Name: ast.NewTableIdent(schema.Table.Name)}
+				owner := ast.TableName{Database: name.Database, Name: schema.Table.Name}
 				if entries := index.Global.Entries; strings.EqualFold(entries.Table.Name, entriesName) &&
 					x.checkTableAccess(owner, privilege) == nil {
 					return entries, nil

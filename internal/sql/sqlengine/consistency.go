@@ -2,12 +2,12 @@ package sqlengine
 
 import (
 	"context"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -56,13 +56,13 @@ func (s *Session) admitUnderLock(isRead, isWrite bool) error {
 }
 
 // isBlindInsert reports whether node stores rows without depending on any.
-func isBlindInsert(node ast.Statement) bool {
+func isBlindInsert(node ast.Write) bool {
 	insert, isInsert := node.(*ast.Insert)
-	if !isInsert || len(insert.OnDup) > 0 {
+	if !isInsert || len(insert.OnDuplicate) > 0 {
 		return false
 	}
-	values, hasValues := insert.Rows.(*ast.AliasedValues)
-	return hasValues && !query.ContainsSubquery(values.Values)
+	return insert.Query == nil &&
+		!slices.ContainsFunc(insert.Rows, func(row ast.Tuple) bool { return ast.ContainsSubquery(row) })
 }
 
 // getRetainedReads returns the set against which each query of the session is
@@ -86,7 +86,7 @@ type queryConsumer func(statement *query.Statement, result *scalar.Relation) err
 
 // runQuery passes the result of a compiled query to consume, with the validation
 // that the session's state requires.
-func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statement, relation *scalar.Relation, consume queryConsumer) error {
+func (x *execution) runQuery(node ast.Query, statement *query.Statement, relation *scalar.Relation, consume queryConsumer) error {
 	if !statement.ReadsStoredTables() {
 		return consume(statement, relation)
 	}
@@ -125,7 +125,7 @@ func (x *execution) runQuery(node ast.SelectStatement, statement *query.Statemen
 
 // emitValidatedRows holds the rows of a query back until its reads are validated.
 // A query that turns out to be too large for that is streamed.
-func (x *execution) emitValidatedRows(node ast.SelectStatement, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
+func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
 	var heldRows [][]rowcodec.Value
 	statement, isRetry := first, false
 	isSnapshot, err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {

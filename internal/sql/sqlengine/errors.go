@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"math"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // maxWarningCount limits the rows of SHOW WARNINGS.
@@ -57,18 +56,18 @@ func convertErrorAfterCommit(err error) error {
 }
 
 // adviseOnLargeWrite appends to error 1197 how to run node in batches.
-func adviseOnLargeWrite(node ast.Statement, err error) error {
+func adviseOnLargeWrite(node ast.Write, err error) error {
 	if err == nil || !sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
 		return err
 	}
 	advice := ""
 	switch node := node.(type) {
 	case *ast.Insert:
-		if _, hasValues := node.Rows.(*ast.AliasedValues); !hasValues {
+		if node.Query != nil {
 			advice = "; to commit the rows in batches, SET hotsplit_insert_batch_rows = 10000"
 		}
 	case *ast.Delete:
-		if node.Limit == nil {
+		if node.Clauses.Limit == nil {
 			advice = "; to delete in batches, repeat the statement with LIMIT 5000"
 		}
 	}

@@ -6,12 +6,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -59,8 +58,6 @@ type execution struct {
 	generatedID   uint64
 	// assignedID is the argument of LAST_INSERT_ID(expression), if it was called.
 	assignedID *uint64
-	// assignsID caches AssignsLastInsertID.
-	assignsID *bool
 }
 
 // Execute runs one statement. An error may follow rows that sink has received.
@@ -141,15 +138,15 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, error) {
 	const minReservedLength, copyCount, treeBytesPerToken = 4 << 10, 5, 48
 	if len(text) < minReservedLength {
-		return syntax.Parse(text, mode)
+		return syntax.Parse(text, syntax.Options{Mode: mode})
 	}
 	reservation := x.treeMemory.NewReservation("the statement's size")
 	if err := reservation.AddEntry(copyCount * len(text)); err != nil {
 		return nil, err
 	}
-	return syntax.ParseIfAdmitted(text, mode, func(tokenCount int) error {
+	return syntax.Parse(text, syntax.Options{Mode: mode, Admit: func(tokenCount int) error {
 		return reservation.AddEntry(treeBytesPerToken * tokenCount)
-	})
+	}})
 }
 
 func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
@@ -162,21 +159,21 @@ func (x *execution) prepare(text string) (parameterCount int, columns []Column, 
 		compiler := x.newStatement()
 		compiler.IsPreparing = true
 		switch node := statement.Node.(type) {
-		case ast.SelectStatement:
+		case ast.Query:
 			relation, err := compiler.CompileSelect(node)
 			if compiler.IsForUpdate && x.getCharacteristics().isReadOnly {
 				return errReadOnly
-			} else if err == nil && node.GetInto() == nil {
+			} else if err == nil && statement.Into == nil {
 				columns = DescribeFields(relation.Fields)
 			}
 			return err
-		case *ast.Insert, *ast.Update, *ast.Delete:
+		case ast.Write:
 			if x.getCharacteristics().isReadOnly {
 				return errReadOnly
 			}
-			_, err := compiler.CompileWrite(node.(ast.Statement))
+			_, err := compiler.CompileWrite(node)
 			return err
-		case *ast.Prepare, *ast.Execute, *ast.Deallocate:
+		case *syntax.Prepare, *syntax.Execute, *syntax.Deallocate:
 			return sqlerror.New(sqlerror.NotPreparable, "PREPARE, EXECUTE and DEALLOCATE cannot be prepared")
 		}
 		return nil
@@ -192,13 +189,13 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	switch node := statement.Node.(type) {
 	case nil, *syntax.ActivateAllRoles:
 		return nil
-	case ast.SelectStatement:
+	case ast.Query:
 		return x.retryWithNewerCatalog(func() error { return x.runSelect(node) })
-	case *ast.Insert, *ast.Update, *ast.Delete:
-		return x.retryWithNewerCatalog(func() error { return x.runWrite(node.(ast.Statement)) })
-	case *ast.Explain:
+	case ast.Write:
+		return x.retryWithNewerCatalog(func() error { return x.runWrite(node) })
+	case *syntax.Explain:
 		return x.retryWithNewerCatalog(func() error { return x.explain(node) })
-	case *ast.Load:
+	case *syntax.Load:
 		return x.loadData(node)
 	case *syntax.Do:
 		return x.evaluateAndDiscard(node.Expressions)
@@ -208,31 +205,31 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return x.endTransaction(node)
 	case *syntax.SetTransaction:
 		return x.setTransaction(node)
-	case *ast.Savepoint:
-		return x.createSavepoint(node.Identifier)
-	case *ast.RollbackSavepoint:
-		return x.rollBackToSavepoint(node.Identifier)
-	case *ast.ReleaseSavepoint:
-		return x.releaseSavepoint(node.Identifier)
+	case *syntax.Savepoint:
+		return x.createSavepoint(node.Name)
+	case *syntax.RollbackToSavepoint:
+		return x.rollBackToSavepoint(node.Name)
+	case *syntax.ReleaseSavepoint:
+		return x.releaseSavepoint(node.Name)
 	case *syntax.Set:
 		return x.setVariables(node)
-	case *ast.Use:
-		return x.UseDatabase(x.ctx, node.DBName.String())
-	case *ast.Prepare:
+	case *syntax.Use:
+		return x.UseDatabase(x.ctx, node.Database)
+	case *syntax.Prepare:
 		return x.prepareNamed(node)
-	case *ast.Execute:
+	case *syntax.Execute:
 		return x.executeNamed(node)
-	case *ast.Deallocate:
+	case *syntax.Deallocate:
 		return x.deallocateNamed(node.Name)
-	case *ast.Kill:
+	case *syntax.Kill:
 		return x.kill(node)
 	case *syntax.ShowWarnings:
 		return x.showWarnings(node)
-	case *ast.Show:
+	case *syntax.Show:
 		return x.show(node)
 	case *syntax.ShowTopology, *syntax.ShowTableGroups, *syntax.ShowHotKeys, *syntax.ShowStores, *syntax.ShowClusterEvents:
 		return x.showCluster(node)
-	case *ast.LockTables, *ast.UnlockTables, *ast.Flush, *ast.Analyze, *syntax.ToggleKeys:
+	case *syntax.Maintenance:
 		return x.runMaintenance(node)
 	case *syntax.ShowGrants:
 		return x.showGrants(node)
@@ -312,10 +309,10 @@ func (x *execution) releaseMemory() {
 // evaluate validates the reads of a subquery in node like those of any query.
 func (x *execution) evaluate(node ast.Expr) (value rowcodec.Value, err error) {
 	statement := x.newStatement()
-	if !query.ContainsSubquery(node) {
+	if !ast.ContainsSubquery(node) {
 		return statement.Evaluate(node)
 	}
-	wrapper := &ast.Select{SelectExprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node}}}
+	wrapper := &ast.Select{Items: []ast.SelectItem{{Expr: node}}}
 	relation, err := statement.CompileSelect(wrapper)
 	if err != nil {
 		return value, err

@@ -1,55 +1,35 @@
 package sqlengine
 
 import (
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // runMaintenance accepts the statements that dumps and tools send and that
 // change nothing on the stores. They keep MySQL's implicit commit.
-func (x *execution) runMaintenance(statement any) error {
-	var names ast.TableNames
-	switch node := statement.(type) {
-	case *ast.UnlockTables:
-		if x.tableLock == nil {
-			return nil
-		}
+func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
+	switch kind := statement.Kind; {
+	case kind == syntax.UnlockTables && x.tableLock == nil:
+		return nil
+	case kind == syntax.UnlockTables || kind == syntax.LockTables:
 		x.tableLock = nil
-	case *ast.LockTables:
-		x.tableLock = nil
-		for _, lock := range node.Tables {
-			if reference, ok := lock.Table.(*ast.AliasedTableExpr); ok {
-				name, _ := reference.Expr.(ast.TableName)
-				names = append(names, name)
-			}
-		}
-	case *ast.Flush:
-		if node.Option != nil && node.Option.ReadLock {
-			return syntax.NewUnsupportedError("FLUSH TABLES WITH READ LOCK")
-		}
-	case *syntax.ToggleKeys:
-		names = append(names, node.Table)
-	case *ast.Analyze:
-		names = node.Tables
 	}
 	if err := x.commitImplicitly(); err != nil {
 		return err
 	}
 	x.refreshCatalog()
 	var rows [][]any
-	for _, name := range names {
+	for _, name := range statement.Tables {
 		schema, err := x.ResolveTable(name, 0)
 		if err != nil {
 			return err
 		}
 		rows = append(rows, []any{schema.Table.Database + "." + schema.Table.Name, "analyze", "status", "OK"})
 	}
-	switch statement.(type) {
-	case *ast.LockTables:
+	switch statement.Kind {
+	case syntax.LockTables:
 		x.tableLock = &tableLock{reads: x.engine.kv.NewReadSet()}
-	case *ast.Analyze:
+	case syntax.Analyze:
 		return x.sendRelation(scalar.NewTable([]string{"Table", "Op", "Msg_type", "Msg_text"}, rows))
 	}
 	return nil

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -39,7 +38,7 @@ func (s *Session) resolveDatabase(snapshot *catalog.Snapshot, name string) (*pro
 
 // qualifyName returns the database and the table that name refers to.
 func (s *Session) qualifyName(name ast.TableName) (database, table string) {
-	return cmp.Or(name.DbQualifier.String(), s.database), name.Name.String()
+	return cmp.Or(name.Database, s.database), name.Name
 }
 
 // checkTableAccess requires privilege, or any privilege if it is zero, on a table

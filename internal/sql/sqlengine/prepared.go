@@ -3,8 +3,6 @@ package sqlengine
 import (
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -32,18 +30,19 @@ func (p PreparedStatement) HasDefaultGrammar() bool { return p.mode == syntax.Mo
 
 // runInDatabase runs statement with database, which may be "", as the current one.
 func (x *execution) runInDatabase(database string, statement *syntax.Statement) error {
-	if _, isUse := statement.Node.(*ast.Use); !isUse && database != x.database {
+	if _, isUse := statement.Node.(*syntax.Use); !isUse && database != x.database {
 		defer x.setDatabase(x.database)
 		x.setDatabase(database)
 	}
 	return x.runStatement(statement)
 }
 
-func (x *execution) prepareNamed(node *ast.Prepare) error {
-	name, text := strings.ToLower(node.Name), node.Expr
-	if variable, isVariable := strings.CutPrefix(text, "@"); isVariable {
-		text = x.getUserVariable(variable).String()
+func (x *execution) prepareNamed(node *syntax.Prepare) error {
+	value, err := x.evaluate(node.Text)
+	if err != nil {
+		return err
 	}
+	name, text := strings.ToLower(node.Name), value.String()
 	delete(x.namedStatements, name)
 	if len(x.namedStatements) == maxNamedStatementCount || len(name)+len(text) > maxNamedStatementBytes {
 		return sqlerror.New(sqlerror.TooManyPreparedStatements, "a session can PREPARE %d statements of %d bytes each", maxNamedStatementCount, maxNamedStatementBytes)
@@ -61,7 +60,7 @@ func (x *execution) prepareNamed(node *ast.Prepare) error {
 	return nil
 }
 
-func (x *execution) executeNamed(node *ast.Execute) error {
+func (x *execution) executeNamed(node *syntax.Execute) error {
 	prepared, found := x.namedStatements[strings.ToLower(node.Name)]
 	if !found {
 		return newUnknownStatementError(node.Name)
@@ -70,11 +69,11 @@ func (x *execution) executeNamed(node *ast.Execute) error {
 	if err != nil {
 		return err
 	}
-	if statement.ParameterCount != len(node.VarList) {
+	if statement.ParameterCount != len(node.Variables) {
 		return sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to EXECUTE")
 	}
 	x.parameters = nil
-	for _, variable := range node.VarList {
+	for _, variable := range node.Variables {
 		x.parameters = append(x.parameters, x.getUserVariable(variable))
 	}
 	return x.runInDatabase(prepared.database, statement)

@@ -10,12 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 const maxShownStatementBytes = 1024
@@ -101,8 +100,8 @@ func (s *Session) describeProcess() metadata.Row {
 	return row
 }
 
-func (x *execution) kill(node *ast.Kill) error {
-	value, err := x.evaluate(node.ConnID)
+func (x *execution) kill(node *syntax.Kill) error {
+	value, err := x.evaluate(node.ConnectionID)
 	if err != nil {
 		return err
 	}
@@ -111,7 +110,7 @@ func (x *execution) kill(node *ast.Kill) error {
 		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %.64s", value)
 	}
 	request := &protocol.KillRequest{
-		ConnectionId: uint32(id), ClosesConnection: node.Connection,
+		ConnectionId: uint32(id), ClosesConnection: !node.IsQueryOnly,
 		User: x.account.User, Host: x.account.Host, AccountId: x.account.ID,
 		IsPrivileged: x.getGrants().Check("", "", accounts.PrivilegeSuper) == nil,
 	}

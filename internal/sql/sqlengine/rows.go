@@ -3,26 +3,17 @@ package sqlengine
 import (
 	"cmp"
 	"context"
-	"strconv"
-	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-var errServerFile = sqlerror.New(sqlerror.OptionPreventsStatement, "SQL has no access to the router's files; use LOAD DATA LOCAL INFILE, or write the result on the client")
-
-func (x *execution) runSelect(node ast.SelectStatement) (err error) {
-	into := node.GetInto()
-	if into != nil && len(into.Variables) == 0 {
-		return errServerFile
-	}
+func (x *execution) runSelect(node ast.Query) (err error) {
 	x.applySelectLimit(node)
 	if timeout := cmp.Or(x.parsed.Timeout, x.GetQueryTimeout()); timeout > 0 {
 		unlimited := x.ctx
@@ -37,14 +28,14 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 		}()
 	}
 	statement := x.newStatement()
-	statement.QueryText = x.parsed.Text
+	statement.Parsed = x.parsed
 	relation, err := statement.CompileSelect(node)
 	if err != nil {
 		return err
 	}
 	return x.runQuery(node, statement, relation, func(statement *query.Statement, result *scalar.Relation) error {
-		if into != nil {
-			err := x.selectInto(result, into.Variables)
+		if x.parsed.Into != nil {
+			err := x.selectInto(result, x.parsed.Into)
 			if err == nil && x.result.AffectedRows == 0 {
 				x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.NoData, "No data - zero rows selected"))
 			}
@@ -59,7 +50,7 @@ func (x *execution) runSelect(node ast.SelectStatement) (err error) {
 
 // readSerializably runs a locking read outside a transaction. It holds the rows
 // until they are validated, and reads them again after a conflict.
-func (x *execution) readSerializably(node ast.SelectStatement) (statement *query.Statement, result *scalar.Relation, err error) {
+func (x *execution) readSerializably(node ast.Query) (statement *query.Statement, result *scalar.Relation, err error) {
 	err = x.engine.kv.RunTransaction(x.ctx, func(transaction *kvclient.Transaction) error {
 		x.discardAttempt()
 		statement = x.newStatement()
@@ -81,16 +72,10 @@ func (x *execution) readSerializably(node ast.SelectStatement) (statement *query
 }
 
 // applySelectLimit gives @@sql_select_limit to a query without a LIMIT.
-func (x *execution) applySelectLimit(node ast.SelectStatement) {
+func (x *execution) applySelectLimit(node ast.Query) {
 	value, isSet := x.systemVariables["sql_select_limit"]
-	if !isSet {
-		return
-	}
-	limit := &ast.Limit{Rowcount: ast.NewIntVal(strconv.AppendUint(nil, value.Uint(), 10))}
-	if plain, ok := node.(*ast.Select); ok && plain.Limit == nil {
-		plain.Limit = limit
-	} else if combined, ok := node.(*ast.SetOp); ok && combined.Limit == nil {
-		combined.Limit = limit
+	if clauses := node.GetClauses(); isSet && clauses.Limit == nil {
+		clauses.Limit = &ast.Literal{Value: value}
 	}
 }
 
@@ -117,7 +102,7 @@ func (x *execution) sendRelation(relation *scalar.Relation) error {
 	return sendColumns()
 }
 
-func (x *execution) selectInto(relation *scalar.Relation, variables ast.Variables) error {
+func (x *execution) selectInto(relation *scalar.Relation, variables []string) error {
 	if len(variables) != len(relation.Fields) {
 		return sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns")
 	}
@@ -126,11 +111,7 @@ func (x *execution) selectInto(relation *scalar.Relation, variables ast.Variable
 		if x.result.AffectedRows++; x.result.AffectedRows > 1 {
 			return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
 		}
-		for index, variable := range variables {
-			name, isVariable := strings.CutPrefix(variable.String(), "@")
-			if !isVariable {
-				return sqlerror.New(sqlerror.Syntax, "syntax error: INTO %s: expected a user variable", name)
-			}
+		for index, name := range variables {
 			if err := x.setUserVariable(name, row[index]); err != nil {
 				return err
 			}
@@ -139,7 +120,7 @@ func (x *execution) selectInto(relation *scalar.Relation, variables ast.Variable
 	})
 }
 
-func (x *execution) runWrite(node ast.Statement) error {
+func (x *execution) runWrite(node ast.Write) error {
 	if x.tableLock != nil {
 		if err := x.admitUnderLock(!isBlindInsert(node), true); err != nil {
 			return err
@@ -217,10 +198,7 @@ func (x *execution) runAttempts(attempt func(*kvclient.Transaction) error) error
 
 var errReadOnly = sqlerror.New(sqlerror.ReadOnlyTransaction, "Cannot execute statement in a READ ONLY transaction")
 
-func (x *execution) loadData(node *ast.Load) error {
-	if !node.Local {
-		return errServerFile
-	}
+func (x *execution) loadData(node *syntax.Load) error {
 	if x.options.OpenLocalFile == nil {
 		return sqlerror.New(sqlerror.LocalFileDisabled, "LOAD DATA LOCAL is disabled; enable local files in the client")
 	}
@@ -234,7 +212,7 @@ func (x *execution) loadData(node *ast.Load) error {
 		if err != nil {
 			return query.WriteResult{}, err
 		}
-		file, err := x.options.OpenLocalFile(node.Infile)
+		file, err := x.options.OpenLocalFile(node.FileName)
 		if err != nil {
 			return query.WriteResult{}, err
 		}
@@ -243,20 +221,17 @@ func (x *execution) loadData(node *ast.Load) error {
 	})
 }
 
-func (x *execution) explain(node *ast.Explain) (err error) {
+func (x *execution) explain(node *syntax.Explain) (err error) {
 	statement := x.newStatement()
-	switch explained := node.Statement.(type) {
-	case ast.SelectStatement:
-		statement.QueryText = ast.String(explained)
+	statement.Parsed = x.parsed
+	switch explained := node.Node.(type) {
+	case ast.Query:
 		_, err = statement.CompileSelect(explained)
-	default:
+	case ast.Write:
 		_, err = statement.CompileWrite(explained)
 	}
 	if err != nil {
 		return err
-	}
-	if node.Analyze {
-		return syntax.NewUnsupportedError("EXPLAIN ANALYZE")
 	}
 	relation, err := statement.Explain()
 	if err != nil {

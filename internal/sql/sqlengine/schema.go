@@ -4,13 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -28,27 +27,18 @@ func (x *execution) findSchemaChange(statement any) func() error {
 		return func() error { return x.dropTableGroup(node) }
 	case *syntax.AlterPartitions:
 		return func() error { return x.alterPartitions(node) }
-	case *ast.AlterTable:
+	case *syntax.AlterTable:
 		return func() error { return x.alterTable(node) }
-	case *syntax.ChangeIndex:
-		node.Change.Statements[0].IfExists, node.Change.Statements[0].IfNotExists = true, true
-		return func() error { return x.alterTable(node.Change) }
-	case *ast.DBDDL:
-		switch node.Action {
-		case ast.CreateStr:
-			return func() error { return x.createDatabase(node) }
-		case ast.DropStr:
-			return func() error { return x.dropDatabase(node) }
-		}
-	case *ast.DDL:
-		switch {
-		case node.Action == ast.DropStr && len(node.FromTables) > 0 && !node.Temporary:
-			return func() error { return x.dropTables(node) }
-		case node.Action == ast.TruncateStr:
-			return func() error { return x.truncateTable(node.Table) }
-		case node.Action == ast.RenameStr && len(node.FromTables) == 1:
-			return func() error { return x.renameTable(node.FromTables[0], node.ToTables[0]) }
-		}
+	case *syntax.CreateDatabase:
+		return func() error { return x.createDatabase(node) }
+	case *syntax.DropDatabase:
+		return func() error { return x.dropDatabase(node) }
+	case *syntax.DropTables:
+		return func() error { return x.dropTables(node) }
+	case *syntax.TruncateTable:
+		return func() error { return x.truncateTable(node.Table) }
+	case *syntax.RenameTable:
+		return func() error { return x.renameTable(node.From, node.To) }
 	}
 	return nil
 }
@@ -95,34 +85,27 @@ func (x *execution) checkDatabaseChange(name string, privilege Privilege) error 
 	return x.getGrants().Check(name, "", privilege)
 }
 
-func (x *execution) createDatabase(node *ast.DBDDL) error {
-	if err := x.checkDatabaseChange(node.DBName, accounts.PrivilegeCreate); err != nil {
+func (x *execution) createDatabase(node *syntax.CreateDatabase) error {
+	if err := x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate); err != nil {
 		return err
 	}
-	options := map[string]string{"encryption": "N"}
-	for _, option := range node.CharsetCollate {
-		options[strings.Replace(strings.ToLower(option.Type), "charset", "character set", 1)] = option.Value
-	}
-	if !strings.EqualFold(options["encryption"], "N") {
-		return syntax.NewUnsupportedError("ENCRYPTION; encrypt the stores' disks instead")
-	}
-	collation, err := ddl.ResolveCollation(options["character set"], options["collate"], "")
+	collation, err := ddl.ResolveCollation(node.Options.CharacterSet, node.Options.Collation, "")
 	if err != nil {
 		return err
 	}
 	x.result.AffectedRows = 1
-	operation := &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: node.DBName, Collation: collation}}
+	operation := &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: node.Name, Collation: collation}}
 	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfNotExists, sqlerror.DatabaseExists)
 }
 
-func (x *execution) dropDatabase(node *ast.DBDDL) error {
-	if err := x.checkDatabaseChange(node.DBName, accounts.PrivilegeDrop); err != nil {
+func (x *execution) dropDatabase(node *syntax.DropDatabase) error {
+	if err := x.checkDatabaseChange(node.Name, accounts.PrivilegeDrop); err != nil {
 		return err
 	}
-	x.result.AffectedRows = uint64(len(x.snapshot.ListTables(node.DBName)))
-	operation := &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: node.DBName}
+	x.result.AffectedRows = uint64(len(x.snapshot.ListTables(node.Name)))
+	operation := &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: node.Name}
 	err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfExists, sqlerror.DropUnknownDatabase)
-	if err == nil && strings.EqualFold(node.DBName, x.database) {
+	if err == nil && strings.EqualFold(node.Name, x.database) {
 		x.setDatabase("")
 	}
 	return err
@@ -160,12 +143,12 @@ func newUnknownGroupError(name string) error {
 }
 
 func (x *execution) createTable(node *syntax.CreateTable) error {
-	if err := x.checkTableAccess(node.Definition.Table, accounts.PrivilegeCreate); err != nil {
+	if err := x.checkTableAccess(node.Table, accounts.PrivilegeCreate); err != nil {
 		return err
 	}
-	if database, name := x.qualifyName(node.Definition.Table); x.snapshot.GetTable(database, name) != nil {
+	if database, name := x.qualifyName(node.Table); x.snapshot.GetTable(database, name) != nil {
 		err := sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", name)
-		return x.tolerateError(err, node.Definition.IfNotExists)
+		return x.tolerateError(err, node.IfNotExists)
 	}
 	request, err := x.defineTable(node)
 	if err == nil && node.CreatesGroup && x.snapshot.GetGroup(node.GroupName) == nil {
@@ -175,7 +158,7 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 		return err
 	}
 	operation := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}
-	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.Definition.IfNotExists, sqlerror.TableExists)
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfNotExists, sqlerror.TableExists)
 }
 
 func (x *execution) isClusterUpgraded() bool {
@@ -183,18 +166,18 @@ func (x *execution) isClusterUpgraded() bool {
 }
 
 func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable, error) {
-	databaseName, name := x.qualifyName(node.Definition.Table)
+	databaseName, name := x.qualifyName(node.Table)
 	database, err := x.resolveDatabase(x.snapshot, databaseName)
 	if err != nil {
 		return nil, err
 	}
-	if node.Definition.OptLike == nil {
+	if node.Like.IsEmpty() {
 		return ddl.NewTable(node, database, x.evaluateForColumn, x.isClusterUpgraded())
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
 	}
-	original, err := x.ResolveTable(node.Definition.OptLike.LikeTables[0], PrivilegeSelect)
+	original, err := x.ResolveTable(node.Like, PrivilegeSelect)
 	if err != nil {
 		return nil, err
 	}
@@ -202,9 +185,9 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 }
 
 // dropTables drops nothing if one of the tables cannot be dropped.
-func (x *execution) dropTables(node *ast.DDL) error {
+func (x *execution) dropTables(node *syntax.DropTables) error {
 	var tableIDs []uint32
-	for _, name := range node.FromTables {
+	for _, name := range node.Tables {
 		schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
 		if sqlerror.HasCode(err, sqlerror.UnknownTable) {
 			database, table := x.qualifyName(name)

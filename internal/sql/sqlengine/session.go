@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"regexp"
 	"strings"
 	"time"
 
@@ -232,13 +231,8 @@ func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
 
 func (s expressionSession) SetLastInsertID(id uint64) { s.assignedID = &id }
 
-var insertIDAssignmentPattern = regexp.MustCompile("(?i)last_insert_id`?" + `\s*\(\s*[^\s)]`)
-
 func (s expressionSession) AssignsLastInsertID() bool {
-	if s.assignsID == nil {
-		s.assignsID = new(s.parsed != nil && insertIDAssignmentPattern.MatchString(s.parsed.Text))
-	}
-	return *s.assignsID
+	return s.parsed != nil && s.parsed.AssignsLastInsertID
 }
 
 func (s expressionSession) GetNamedLocks() (*namedlock.Set, error) {

@@ -8,10 +8,9 @@ import (
 	"strings"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -25,7 +24,7 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 			return err
 		}
 	}
-	assignments := expandSetNames(statement)
+	assignments := statement.Assignments
 	values := make([]rowcodec.Value, len(assignments))
 	for index, assignment := range assignments {
 		if values[index], err = x.evaluateAssignment(assignment); err != nil {
@@ -35,29 +34,30 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 	changed, next, overrides := x.settings, x.next, map[string]rowcodec.Value{}
 	maps.Copy(overrides, x.systemVariables)
 	for index, assignment := range assignments {
-		switch name := assignment.Name.Name.Lowered(); assignment.Scope {
-		case ast.SetScope_User:
-		case ast.SetScope_None, ast.SetScope_Session:
-			err = x.setSystemVariable(&changed, overrides, name, values[index])
-			next = next.withVariable(name, changed.characteristics)
-		case syntax.NextTransactionScope:
+		switch name, scope := assignment.Name, assignment.Scope; {
+		case scope == ast.ScopeUser:
+		case scope == ast.ScopeGlobal:
+			err = syntax.NewUnsupportedError(
+				"SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
+		// Without SESSION, these mean the same as SET TRANSACTION.
+		case scope == ast.ScopeDefault && (name == "transaction_isolation" || name == "transaction_read_only"):
 			scratch := changed
 			err = x.setSystemVariable(&scratch, maps.Clone(overrides), name, values[index])
 			err = cmp.Or(err, x.checkNoTransaction())
 			next = cmp.Or(next, &changed.characteristics).withVariable(name, scratch.characteristics)
 		default:
-			err = syntax.NewUnsupportedError(
-				"SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
+			err = x.setSystemVariable(&changed, overrides, name, values[index])
+			next = next.withVariable(name, changed.characteristics)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	for index, assignment := range assignments {
-		if assignment.Scope != ast.SetScope_User {
+		if assignment.Scope != ast.ScopeUser {
 			continue
 		}
-		if err := x.setUserVariable(assignment.Name.Name.String(), values[index]); err != nil {
+		if err := x.setUserVariable(assignment.Name, values[index]); err != nil {
 			return err
 		}
 	}
@@ -80,39 +80,11 @@ func (x *execution) installSettings(changed settings, overrides map[string]rowco
 	return nil
 }
 
-// expandSetNames replaces SET NAMES and SET CHARACTER SET by what they assign.
-func expandSetNames(statement *syntax.Set) (assignments ast.SetVarExprs) {
-	add := func(name string, value ast.Expr) {
-		assignments = append(assignments, &ast.SetVarExpr{Name: ast.NewColName(name), Expr: value})
+func (x *execution) evaluateAssignment(assignment syntax.VariableAssignment) (rowcodec.Value, error) {
+	if _, isDefault := assignment.Value.(*ast.Default); isDefault {
+		return expressionSession{x}.GetVariable(assignment.Name, ast.ScopeGlobal)
 	}
-	for _, assignment := range statement.Assignments {
-		name := assignment.Name.Name.Lowered()
-		if assignment.Scope == ast.SetScope_User || name != "names" && name != "charset" {
-			assignments = append(assignments, assignment)
-			continue
-		}
-		for _, name := range []string{"character_set_client", "character_set_results", "character_set_connection"} {
-			add(name, assignment.Expr)
-		}
-		if assignment.Name.Name.EqualString("charset") {
-			add("collation_connection", ast.NewColName("@@collation_database"))
-		} else if statement.NamesCollation != "" {
-			add("collation_connection", ast.NewStrVal([]byte(statement.NamesCollation)))
-		}
-	}
-	return assignments
-}
-
-func (x *execution) evaluateAssignment(assignment *ast.SetVarExpr) (rowcodec.Value, error) {
-	if assignment.Scope != ast.SetScope_User {
-		if _, isDefault := assignment.Expr.(*ast.Default); isDefault {
-			return expressionSession{x}.GetVariable(assignment.Name.Name.String(), ast.SetScope_Global)
-		}
-		if word, ok := assignment.Expr.(*ast.ColName); ok && !scalar.IsVariable(word) {
-			return rowcodec.NewString(word.Name.String()), nil
-		}
-	}
-	return x.evaluate(assignment.Expr)
+	return x.evaluate(assignment.Value)
 }
 
 func (x *execution) setSystemVariable(

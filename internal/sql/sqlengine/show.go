@@ -5,26 +5,21 @@ import (
 	"strings"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-func (x *execution) show(node *ast.Show) error {
-	options := cmp.Or(node.ShowTablesOpt, &ast.ShowTablesOpt{})
-	database := cmp.Or(options.DbName, node.Database, node.Table.DbQualifier.String(), x.database)
-	relation, err := x.buildShowResult(node, database)
+func (x *execution) show(node *syntax.Show) error {
+	relation, err := x.buildShowResult(node, cmp.Or(node.Table.Database, x.database))
 	if err != nil {
 		return err
 	}
-	condition := cmp.Or(node.ShowIndexFilterOpt, node.ShowCollationFilterOpt)
-	if filter := cmp.Or(node.Filter, options.Filter); filter != nil && filter.Filter != nil {
-		condition = filter.Filter
-	} else if filter != nil {
-		condition = &ast.ComparisonExpr{Operator: ast.LikeStr, Left: ast.NewColName(relation.Fields[0].Name), Right: ast.NewStrVal([]byte(filter.Like))}
+	condition := node.Where
+	if node.Like != nil {
+		condition = &ast.Comparison{Operator: "like", Left: &ast.Column{Name: relation.Fields[0].Name}, Right: node.Like}
 	}
 	if condition != nil {
 		if relation, err = x.newStatement().FilterRelation(relation, condition); err != nil {
@@ -34,17 +29,17 @@ func (x *execution) show(node *ast.Show) error {
 	return x.sendRelation(relation.ResolveRows())
 }
 
-func (x *execution) buildShowResult(node *ast.Show, database string) (*scalar.Relation, error) {
-	kind := strings.ToLower(node.Type)
+func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar.Relation, error) {
+	kind := node.Kind
 	switch kind {
 	case "variables":
-		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listVariables(strings.EqualFold(node.Scope, ast.GlobalStr))), nil
+		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listVariables(node.IsGlobal)), nil
 	case "status":
 		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listStatus()), nil
 	}
 	view := x.newMetadataView()
 	switch kind {
-	case "tables", "table status", "triggers", "events", "create database", "create schema":
+	case "tables", "table status", "triggers", "events", "create database":
 		definition, err := x.resolveDatabase(x.snapshot, database)
 		if err != nil {
 			return nil, err
@@ -52,17 +47,17 @@ func (x *execution) buildShowResult(node *ast.Show, database string) (*scalar.Re
 		if database = definition.Name; strings.HasPrefix(kind, "create") {
 			return scalar.NewTable([]string{"Database", "Create Database"}, [][]any{{database, ddl.FormatCreateDatabase(definition, node.IfNotExists)}}), nil
 		}
-	case "columns", "fields", "index", ast.CreateTableStr:
-		schema, err := x.ResolveTable(ast.TableName{DbQualifier: ast.NewTableIdent(database), Name: node.Table.Name}, 0)
+	case "columns", "index", "create table":
+		schema, err := x.ResolveTable(ast.TableName{Database: database, Name: node.Table.Name}, 0)
 		if err != nil {
 			return nil, err
 		}
-		if table := schema.Table; kind == ast.CreateTableStr {
+		if table := schema.Table; kind == "create table" {
 			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), x.engine.peekAutoIncrement(x.ctx, table), x.settings.location)
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}
 	}
-	if relation := view.Show(kind, node.Full, database, node.Table.Name.String()); relation != nil {
+	if relation := view.Show(kind, node.IsFull, database, node.Table.Name); relation != nil {
 		return relation, nil
 	}
 	return nil, syntax.NewUnsupportedError("SHOW %s", strings.ToUpper(kind))

@@ -5,10 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -20,11 +19,9 @@ const (
 	maxSystemVariableBytes = 4096
 )
 
-
 // fixedVariables would change results, so they accept only their defaults.
 var fixedVariables = strings.Fields(`auto_increment_increment auto_increment_offset completion_type default_week_format
 	div_precision_increment explicit_defaults_for_timestamp insert_id lc_time_names sql_auto_is_null sql_safe_updates timestamp`)
-
 
 // getSystemVariable returns an operand of scalar.NewValue. name is in lower case.
 func (s *Session) getSystemVariable(name string) (any, error) {
@@ -58,13 +55,12 @@ func (s *Session) getNumericVariable(name string) uint64 {
 	return scalar.NewValue(native).Uint()
 }
 
-func (s expressionSession) GetVariable(name string, scope ast.SetScope) (rowcodec.Value, error) {
-	name = strings.ToLower(name)
+func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (rowcodec.Value, error) {
 	getVariable := s.getSystemVariable
 	switch scope {
-	case ast.SetScope_User:
+	case ast.ScopeUser:
 		return s.getUserVariable(name), nil
-	case ast.SetScope_Global:
+	case ast.ScopeGlobal:
 		getVariable = getDefaultVariable
 	}
 	native, err := getVariable(name)
@@ -87,20 +83,14 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 	return rows
 }
 
-// normalizeVariableName makes @a, @A and @`a` one variable.
-func normalizeVariableName(name string) string {
-	return strings.ToLower(strings.Trim(strings.TrimPrefix(name, "@"), "`"))
-}
-
 func (s *Session) getUserVariable(name string) rowcodec.Value {
-	return s.userVariables[normalizeVariableName(name)]
+	return s.userVariables[name]
 }
 
 func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
 	if value.IsJSON() {
 		value = rowcodec.NewString(value.String()) // A variable holds a document as text.
 	}
-	name = normalizeVariableName(name)
 	byteCount := len(value.Text())
 	for otherName, other := range s.userVariables {
 		if otherName != name {
@@ -123,6 +113,6 @@ func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
 	case rowcodec.KindHex:
 		value = rowcodec.NewBytes(value.Bytes())
 	}
-	s.userVariables[name] = scalar.CloneValue(value)
+	s.userVariables[strings.Clone(name)] = scalar.CloneValue(value)
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 const (
@@ -27,7 +27,7 @@ type Name struct {
 
 func (n Name) String() string { return "'" + n.User + "'@'" + n.Host + "'" }
 
-func (n Name) quote() string { return syntax.QuoteName(n.User) + "@" + syntax.QuoteName(n.Host) }
+func (n Name) quote() string { return ast.QuoteName(n.User) + "@" + ast.QuoteName(n.Host) }
 
 func compareNames(left, right Name) int {
 	return cmp.Or(cmp.Compare(left.User, right.User), cmp.Compare(left.Host, right.Host))

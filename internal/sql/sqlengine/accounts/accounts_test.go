@@ -18,7 +18,7 @@ import (
 var root = Identity{Name: Name{rootUser, localHost}}
 
 func tryApply(current *Accounts, text string) (*Accounts, error) {
-	parsed, err := syntax.Parse(text, syntax.Mode{})
+	parsed, err := syntax.Parse(text, syntax.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -105,9 +106,9 @@ func (o object) String() string {
 	case o.database == "":
 		return "*.*"
 	case o.table == "":
-		return syntax.QuoteName(o.database) + ".*"
+		return ast.QuoteName(o.database) + ".*"
 	}
-	return syntax.QuoteName(o.database) + "." + syntax.QuoteName(o.table)
+	return ast.QuoteName(o.database) + "." + ast.QuoteName(o.table)
 }
 
 func (o object) getAllPrivileges() Privilege {

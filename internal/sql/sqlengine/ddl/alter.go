@@ -5,12 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -19,44 +18,46 @@ import (
 // request is nil if the clause changes nothing. Renames of the table and
 // AUTO_INCREMENT are left to the caller.
 func ApplyClause(
-	table *protocol.Table, clause *ast.DDL, evaluate Evaluator, isUpgraded bool,
+	table *protocol.Table, clause any, evaluate Evaluator, isUpgraded bool,
 ) (request *protocol.ChangeSchemaRequest, err error) {
 	request = &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: table}}
-	switch {
-	case clause.ColumnAction == ast.AddStr:
+	switch clause := clause.(type) {
+	case *syntax.AddColumn:
 		request, err = addColumn(table, clause, evaluate, isUpgraded)
-	case clause.ColumnAction == ast.RenameStr || clause.ColumnAction == ast.ModifyStr || clause.ColumnAction == ast.ChangeStr:
-		err = redefineColumn(table, clause, evaluate)
-	case clause.DefaultSpec != nil:
-		column := findColumn(table, clause.DefaultSpec.Column.String())
-		if column == nil {
-			return nil, newUnknownColumnError(table, clause.DefaultSpec.Column)
-		}
-		err = setDefault(column, clause.DefaultSpec.Value, evaluate)
-	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.CreateStr:
+	case *syntax.ChangeColumn:
+		err = changeColumn(table, clause.Name, func(column *protocol.Column) error {
+			return redefineColumn(table, column, clause, evaluate)
+		})
+	case *syntax.RenameColumn:
+		err = changeColumn(table, clause.From, func(column *protocol.Column) error {
+			column.Name = clause.To
+			return nil
+		})
+	case *syntax.SetDefault:
+		err = changeColumn(table, clause.Column, func(column *protocol.Column) error {
+			return setDefault(column, clause.Value, evaluate)
+		})
+	case *syntax.DropColumn:
+		err = dropColumn(table, clause.Name)
+	case *syntax.IndexDefinition:
 		request, err = createIndex(table, clause, isUpgraded)
-	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.DropStr:
-		request, err = dropIndex(table, clause.IndexSpec.ToName.String(), clause.IndexSpec.Type == ast.PrimaryStr, clause.IfExists)
-	case clause.IndexSpec != nil && clause.IndexSpec.Action == ast.RenameStr:
-		position := findIndex(table, clause.IndexSpec.FromName.String())
+	case *syntax.DropIndex:
+		request, err = dropIndex(table, clause.Name, clause.IfExists)
+	case *syntax.RenameIndex:
+		position := findIndex(table, clause.From)
 		if position < 0 {
-			return nil, sqlerror.New(sqlerror.UnknownIndex, "Key '%s' doesn't exist in table '%s'", clause.IndexSpec.FromName.String(), table.Name)
+			return nil, sqlerror.New(sqlerror.UnknownIndex, "Key '%s' doesn't exist in table '%s'", clause.From, table.Name)
 		}
-		table.Indexes[position].Name = clause.IndexSpec.ToName.String()
-	case clause.ConstraintAction == ast.DropStr:
-		request, err = dropIndex(table, clause.TableSpec.Constraints[0].Name, false, clause.ConstraintIfExists)
-	case clause.ConstraintAction == ast.AddStr:
+		table.Indexes[position].Name = clause.To
+	case *syntax.Check:
 		original := table.CloneVT()
-		err = cmp.Or(applyConstraint(table, clause.TableSpec.Constraints[0]), catalog.ValidateRedefinition(original, table))
-	case clause.AlterCommentSpec != nil:
-		table.Comment = clause.AlterCommentSpec.Comment
-	case clause.ColumnAction == ast.DropStr:
-		err = dropColumn(table, clause.Column.String())
-	case clause.AlterCollationSpec != nil || clause.IndexSpec != nil || clause.ColumnAction != "" || clause.PartitionSpec != nil ||
-		clause.NotNullSpec != nil || clause.ColumnTypeSpec != nil:
-		err = syntax.NewUnsupportedError("the clause %.80q", ast.String(clause))
-	default:
-		// ALGORITHM, LOCK and the physical table options.
+		err = cmp.Or(applyChecks(table, clause.Condition), catalog.ValidateRedefinition(original, table))
+	case *syntax.ObjectOptions:
+		if clause.Comment == nil {
+			return nil, nil
+		}
+		table.Comment = *clause.Comment
+	case *syntax.RenameTable:
 		return nil, nil
 	}
 	if err != nil {
@@ -65,15 +66,22 @@ func ApplyClause(
 	return request, catalog.ValidateTable(table)
 }
 
-func newUnknownColumnError(table *protocol.Table, name ast.ColIdent) error {
-	return sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", name.String(), table.Name)
+func changeColumn(table *protocol.Table, name string, change func(*protocol.Column) error) error {
+	if column := findColumn(table, name); column != nil {
+		return change(column)
+	}
+	return newUnknownColumnError(table, name)
+}
+
+func newUnknownColumnError(table *protocol.Table, name string) error {
+	return sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", name, table.Name)
 }
 
 func addColumn(
-	table *protocol.Table, clause *ast.DDL, evaluate Evaluator, isUpgraded bool,
+	table *protocol.Table, clause *syntax.AddColumn, evaluate Evaluator, isUpgraded bool,
 ) (*protocol.ChangeSchemaRequest, error) {
-	node := clause.TableSpec.Columns[0]
-	if bool(node.Type.Autoincrement) || node.Type.KeyOpt != columnKeyNone && !isDeclaredUnique(node) {
+	node := clause.Column
+	if node.IsAutoIncrement || node.IsPrimary {
 		return nil, syntax.NewUnsupportedError("adding a primary key or AUTO_INCREMENT column")
 	}
 	column, err := newColumn(node, table.Collation, evaluate)
@@ -84,16 +92,14 @@ func addColumn(
 	if isUpgraded {
 		reserveNullMarkers(table, column)
 	}
-	if err = applyConstraint(&protocol.Table{Columns: []*protocol.Column{column}}, node.Type.Constraint); err == nil {
-		err = setMissingValue(column, node.Type.Default, evaluate)
+	if err = applyChecks(&protocol.Table{Columns: []*protocol.Column{column}}, node.Checks...); err == nil {
+		err = setMissingValue(column, node.Default, evaluate)
 	}
-	operation := &protocol.AddColumn{TableId: table.Id, Column: column}
-	if order := clause.ColumnOrder; order != nil && order.First {
-		operation.First = true
-	} else if order != nil {
-		previous := findColumn(table, order.AfterColumn.String())
+	operation := &protocol.AddColumn{TableId: table.Id, Column: column, First: clause.Position.IsFirst}
+	if name := clause.Position.After; name != "" {
+		previous := findColumn(table, name)
 		if previous == nil || previous == column {
-			return nil, newUnknownColumnError(table, order.AfterColumn)
+			return nil, newUnknownColumnError(table, name)
 		}
 		operation.AfterColumnId = &previous.Id
 	}
@@ -124,31 +130,24 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 	return nil
 }
 
-func createIndex(table *protocol.Table, clause *ast.DDL, isUpgraded bool) (*protocol.ChangeSchemaRequest, error) {
-	specification := clause.IndexSpec
-	if clause.IfNotExists && findIndex(table, specification.ToName.String()) >= 0 {
+func createIndex(
+	table *protocol.Table, definition *syntax.IndexDefinition, isUpgraded bool,
+) (*protocol.ChangeSchemaRequest, error) {
+	if definition.IfNotExists && findIndex(table, definition.Name) >= 0 {
 		return nil, nil
 	}
-	kind := strings.ToLower(specification.Type)
-	if specification.Predicate != nil {
-		return nil, syntax.NewUnsupportedError("partial indexes")
-	}
-	err := addIndexDefinition(table, &ast.IndexDefinition{Fields: specification.Fields, Info: &ast.IndexInfo{
-		Name: specification.ToName, Primary: kind == ast.PrimaryStr, Unique: kind == ast.UniqueStr,
-		Spatial: kind == ast.SpatialStr, Fulltext: kind == ast.FulltextStr, Vector: kind == ast.VectorStr,
-	}})
-	if err != nil {
+	if err := addIndexDefinition(table, definition); err != nil {
 		return nil, err
 	}
 	operation := &protocol.CreateIndex{TableId: table.Id, Index: table.Indexes[len(table.Indexes)-1]}
-	err = setIndexScope(table, operation.Index, specification.Options, isUpgraded)
+	err := setIndexScope(table, operation.Index, definition, isUpgraded)
 	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateIndex{CreateIndex: operation}}, err
 }
 
-func dropIndex(table *protocol.Table, name string, isPrimary, ifExists bool) (*protocol.ChangeSchemaRequest, error) {
+func dropIndex(table *protocol.Table, name string, ifExists bool) (*protocol.ChangeSchemaRequest, error) {
 	position := findIndex(table, name)
 	switch {
-	case isPrimary || strings.EqualFold(name, "primary"):
+	case strings.EqualFold(name, "primary"):
 		return nil, syntax.NewUnsupportedError("dropping the primary key")
 	case position < 0 && ifExists:
 		return nil, nil

@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -37,51 +35,32 @@ var typeSynonyms = map[string]string{
 // Evaluator computes a constant expression as the session would store it in column.
 type Evaluator func(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error)
 
-func newColumn(node *ast.ColumnDefinition, tableCollation string, evaluate Evaluator) (*protocol.Column, error) {
-	name, attributes := node.Name.String(), &node.Type
-	switch {
-	case attributes.GeneratedExpr != nil:
-		return nil, syntax.NewUnsupportedError("generated columns (column '%s')", name)
-	case attributes.ForeignKeyDef != nil:
-		return nil, syntax.NewUnsupportedError("foreign keys (column '%s')", name)
-	case bool(attributes.Zerofill):
-		return nil, syntax.NewUnsupportedError("ZEROFILL (column '%s')", name)
-	}
-	columnType, err := newColumnType(attributes, tableCollation)
+func newColumn(node *syntax.ColumnDefinition, tableCollation string, evaluate Evaluator) (*protocol.Column, error) {
+	columnType, err := newColumnType(node, tableCollation)
 	if err != nil {
 		return nil, err
 	}
 	column := &protocol.Column{
-		Name: name, Type: columnType, AutoIncrement: bool(attributes.Autoincrement),
-		Nullable: !bool(attributes.NotNull || attributes.Autoincrement),
+		Name: node.Name, Type: columnType, AutoIncrement: node.IsAutoIncrement,
+		Nullable: !node.IsNotNull && !node.IsAutoIncrement, Comment: node.Comment,
 	}
-	if attributes.Comment != nil {
-		column.Comment = string(attributes.Comment.Val)
-	}
-	if attributes.OnUpdate != nil {
-		if column.OnUpdateSql = formatCurrentTimestamp(attributes.OnUpdate, columnType); column.OnUpdateSql == "" {
-			return nil, sqlerror.New(sqlerror.InvalidOnUpdate, "Invalid ON UPDATE clause for '%s' column", name)
+	if node.OnUpdate != nil {
+		if column.OnUpdateSql = formatCurrentTimestamp(node.OnUpdate, columnType); column.OnUpdateSql == "" {
+			return nil, sqlerror.New(sqlerror.InvalidOnUpdate, "Invalid ON UPDATE clause for '%s' column", node.Name)
 		}
 	}
-	return column, setDefault(column, attributes.Default, evaluate)
+	return column, setDefault(column, node.Default, evaluate)
 }
 
-func parseSize(literal *ast.SQLVal) uint64 {
-	if literal == nil {
-		return 0
-	}
-	// ParseUint saturates, and validation refuses a size that large.
-	size, _ := strconv.ParseUint(string(literal.Val), 10, 32)
-	return size
-}
-
-func newColumnType(node *ast.ColumnType, tableCollation string) (_ *protocol.ColumnType, err error) {
-	written := strings.ToLower(node.Type)
+func newColumnType(node *syntax.ColumnDefinition, tableCollation string) (_ *protocol.ColumnType, err error) {
+	written, hasLength := node.Type.Name, node.Type.Length != ast.NoSize
 	name := cmp.Or(typeSynonyms[written], written)
-	result := &protocol.ColumnType{Unsigned: bool(node.Unsigned), Length: parseSize(node.Length), Scale: uint32(parseSize(node.Scale))}
+	result := &protocol.ColumnType{
+		Unsigned: node.IsUnsigned, Length: uint64(max(node.Type.Length, 0)), Scale: uint32(max(node.Type.Scale, 0)),
+	}
 	for _, size := range largeObjectSizes {
 		isSelected := name == size.prefix+"text" || name == size.prefix+"blob"
-		if node.Length != nil && (name == "text" || name == "blob") {
+		if hasLength && (name == "text" || name == "blob") {
 			isSelected = result.Length*map[string]uint64{"text": 4, "blob": 1}[name] <= size.byteCount
 		}
 		if isSelected {
@@ -101,7 +80,7 @@ func newColumnType(node *ast.ColumnType, tableCollation string) (_ *protocol.Col
 		result.Length = cmp.Or(result.Length, 10)
 	case "float", "double":
 		const maxFloatPrecision = 24
-		if node.Scale != nil {
+		if node.Type.Scale != ast.NoSize {
 			return nil, syntax.NewUnsupportedError("%s(M,D); use DECIMAL(M,D) or DOUBLE", strings.ToUpper(name))
 		} else if result.Length > maxFloatPrecision {
 			result.Kind = protocol.TypeKind_TYPE_DOUBLE
@@ -110,11 +89,11 @@ func newColumnType(node *ast.ColumnType, tableCollation string) (_ *protocol.Col
 	case "datetime", "timestamp", "time":
 		result.Length, result.Scale = 0, uint32(result.Length)
 	case "char", "binary":
-		if node.Length == nil {
+		if !hasLength {
 			result.Length = 1
 		}
 	case "varchar", "varbinary":
-		if node.Length == nil {
+		if !hasLength {
 			return nil, sqlerror.New(sqlerror.Syntax, "syntax error: %s requires a length", strings.ToUpper(name))
 		}
 	case "enum":
@@ -126,7 +105,8 @@ func newColumnType(node *ast.ColumnType, tableCollation string) (_ *protocol.Col
 		return nil, syntax.NewUnsupportedError("the column type %s", strings.ToUpper(written))
 	}
 	if slices.Contains([]string{"char", "varchar", "text", "enum"}, name) {
-		if result.Collation, err = ResolveCollation(node.Charset, node.Collate, tableCollation); err == nil && node.BinaryCollate {
+		result.Collation, err = ResolveCollation(node.Type.CharacterSet, node.Collation, tableCollation)
+		if err == nil && node.HasBinaryCollation {
 			characterSet, _, _ := strings.Cut(result.Collation, "_")
 			result.Collation, err = ResolveCollation("", characterSet+"_bin", "")
 		}
@@ -173,8 +153,8 @@ func getCollationName(collation *rowcodec.Collation) string {
 
 // formatCurrentTimestamp returns "" unless node is the current time and the type has a time.
 func formatCurrentTimestamp(node ast.Expr, columnType *protocol.ColumnType) string {
-	call, ok := node.(*ast.FuncExpr)
-	if !ok || !slices.Contains([]string{"now", "current_timestamp", "localtime", "localtimestamp"}, call.Name.Lowered()) ||
+	call, ok := node.(*ast.Call)
+	if !ok || !slices.Contains([]string{"now", "current_timestamp", "localtime", "localtimestamp"}, call.Name) ||
 		columnType.Kind != protocol.TypeKind_TYPE_DATETIME && columnType.Kind != protocol.TypeKind_TYPE_TIMESTAMP {
 		return ""
 	}
@@ -192,9 +172,7 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 		_, err := rowcodec.NewType(column.Type)
 		return err
 	}
-	if parenthesized, ok := node.(*ast.ParenExpr); ok {
-		return setDefault(column, parenthesized.Expr, evaluate)
-	}
+	node = ast.StripParentheses(node)
 	isLiteral, err := classifyDefault(node)
 	if err != nil {
 		return err
@@ -204,13 +182,13 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 	case err != nil:
 		return err
 	case !isLiteral:
-		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+ast.String(node)+")")
+		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+node.String()+")")
 	case value.Kind().IsNumber():
 		column.DefaultSql = value.String()
 	case value.Kind() == rowcodec.KindBytes:
 		column.DefaultSql = fmt.Sprintf("X'%X'", value.Bytes())
 	case !value.IsNull():
-		column.DefaultSql = syntax.QuoteString(value.String())
+		column.DefaultSql = ast.QuoteString(value.String())
 	}
 	return nil
 }
@@ -225,25 +203,20 @@ func LocalizeDefault(column *protocol.Column, location *time.Location) string {
 		return column.DefaultSql
 	}
 	_, offset := instant.Time().In(location).Zone()
-	return syntax.QuoteString(rowcodec.NewDateTime(instant.Time().Add(time.Duration(offset)*time.Second), instant.Scale()).String())
+	return ast.QuoteString(rowcodec.NewDateTime(instant.Time().Add(time.Duration(offset)*time.Second), instant.Scale()).String())
 }
 
 func classifyDefault(node ast.Expr) (isLiteral bool, err error) {
 	isLiteral = true
-	err = ast.Walk(func(part ast.SQLNode) (bool, error) {
-		switch part := part.(type) {
-		case *ast.SQLVal:
-			if part.Type == ast.ValArg {
-				return false, syntax.NewUnsupportedError("placeholders in a default")
-			}
-		case *ast.NullVal, ast.BoolVal, *ast.UnaryExpr:
-		case *ast.Subquery, *ast.ColName:
-			return false, syntax.NewUnsupportedError("columns, variables or subqueries in a default")
+	ast.Walk(node, func(part ast.Expr) {
+		switch part.(type) {
+		case *ast.Literal, *ast.Unary:
+		case *ast.Subquery, *ast.Column, *ast.Variable, *ast.Parameter:
+			err = syntax.NewUnsupportedError("columns, variables, placeholders or subqueries in a default")
 		default:
 			isLiteral = false
 		}
-		return true, nil
-	}, node)
+	})
 	return isLiteral, err
 }
 

@@ -3,56 +3,57 @@ package ddl
 import (
 	"fmt"
 	"slices"
-	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // ExpandClause returns clause together with the changes of indexes that it implies for table.
-func ExpandClause(table *protocol.Table, clause *ast.DDL) (steps []*ast.DDL) {
-	if dropped := findColumn(table, clause.Column.String()); dropped != nil && clause.ColumnAction == ast.DropStr &&
-		!slices.Contains(table.PrimaryKeyColumnIds, dropped.Id) {
-		for _, index := range table.Indexes {
-			steps = append(steps, removeIndexColumn(table, index, dropped.Id)...)
+func ExpandClause(table *protocol.Table, clause any) (steps []any) {
+	switch clause := clause.(type) {
+	case *syntax.AddColumn:
+		return appendUniqueIndex(splitRequiredDate(clause), clause.Column)
+	case *syntax.ChangeColumn:
+		return appendUniqueIndex([]any{clause}, clause.Column)
+	case *syntax.ObjectOptions: // Setting the counter can change the table's version.
+		if clause.Comment != nil && clause.AutoIncrement != nil {
+			return []any{&syntax.ObjectOptions{Comment: clause.Comment}, &syntax.ObjectOptions{AutoIncrement: clause.AutoIncrement}}
+		}
+	case *syntax.DropColumn:
+		if dropped := findColumn(table, clause.Name); dropped != nil && !slices.Contains(table.PrimaryKeyColumnIds, dropped.Id) {
+			for _, index := range table.Indexes {
+				steps = append(steps, removeIndexColumn(table, index, dropped.Id)...)
+			}
 		}
 	}
-	steps = append(steps, splitRequiredDate(clause)...)
-	if definition := clause.TableSpec; definition != nil && slices.ContainsFunc(definition.Columns, isDeclaredUnique) {
-		steps = append(steps, &ast.DDL{IndexSpec: &ast.IndexSpec{
-			Action: ast.CreateStr, Type: ast.UniqueStr, Fields: []*ast.IndexField{{Column: definition.Columns[0].Name}},
-		}})
+	return append(steps, clause)
+}
+
+func appendUniqueIndex(steps []any, column *syntax.ColumnDefinition) []any {
+	if column.IsUnique {
+		return append(steps, getColumnIndexDefinition(column))
 	}
 	return steps
 }
 
 // splitRequiredDate adds a NOT NULL date without a default as a nullable column first. There is no zero
 // date for existing rows, so the second clause succeeds only on an empty table, as in MySQL.
-func splitRequiredDate(clause *ast.DDL) []*ast.DDL {
-	if clause.ColumnAction != ast.AddStr {
-		return []*ast.DDL{clause}
+func splitRequiredDate(clause *syntax.AddColumn) []any {
+	nullable := *clause.Column
+	isDate := slices.Contains([]string{"date", "datetime", "timestamp"}, nullable.Type.Name)
+	if !isDate || !nullable.IsNotNull || nullable.Default != nil {
+		return []any{clause}
 	}
-	nullable := *clause.TableSpec.Columns[0]
-	isDate := slices.Contains([]string{"date", "datetime", "timestamp"}, strings.ToLower(nullable.Type.Type))
-	if !isDate || !bool(nullable.Type.NotNull) || nullable.Type.Default != nil {
-		return []*ast.DDL{clause}
+	nullable.IsNotNull = false
+	return []any{
+		&syntax.AddColumn{Column: &nullable, Position: clause.Position},
+		&syntax.ChangeColumn{Name: nullable.Name, AddColumn: *clause},
 	}
-	add, modify := *clause, *clause
-	nullable.Type.NotNull = false
-	add.TableSpec = &ast.TableSpec{Columns: []*ast.ColumnDefinition{&nullable}}
-	modify.ColumnAction, modify.Column = ast.ModifyStr, nullable.Name
-	return []*ast.DDL{&add, &modify}
-}
-
-func isDeclaredUnique(node *ast.ColumnDefinition) bool {
-	return node.Type.KeyOpt == columnKeyUnique || node.Type.KeyOpt == columnKeyUniqueKey
 }
 
 // removeIndexColumn returns the clauses that replace index by one without the column. The replacement
 // is built first, so queries and uniqueness checks always have an index.
-func removeIndexColumn(table *protocol.Table, index *protocol.Index, columnID uint32) []*ast.DDL {
+func removeIndexColumn(table *protocol.Table, index *protocol.Index, columnID uint32) []any {
 	coveringIDs := index.Global.GetCoveringColumnIds()
 	if !slices.Contains(index.ColumnIds, columnID) && !slices.Contains(coveringIDs, columnID) {
 		return nil
@@ -66,22 +67,16 @@ func removeIndexColumn(table *protocol.Table, index *protocol.Index, columnID ui
 		}
 		return names
 	}
-	name := ast.NewColIdent(index.Name)
-	temporaryName := ast.NewColIdent(chooseIndexName(table, fmt.Sprintf("%.50s_new", index.Name)))
-	scope := syntax.IndexScope{
+	create := &syntax.IndexDefinition{
+		Name: chooseIndexName(table, fmt.Sprintf("%.50s_new", index.Name)), IsUnique: index.Unique,
 		IsGlobal: index.Global != nil, IsLocal: index.Global == nil, CoveringColumns: listOtherNames(coveringIDs),
 	}
-	create := &ast.IndexSpec{Action: ast.CreateStr, ToName: temporaryName, Options: scope.ToOptions()}
 	for _, columnName := range listOtherNames(index.ColumnIds) {
-		create.Fields = append(create.Fields, &ast.IndexField{Column: ast.NewColIdent(columnName)})
+		create.Parts = append(create.Parts, syntax.KeyPart{Column: columnName})
 	}
-	if index.Unique {
-		create.Type = ast.UniqueStr
+	drop := &syntax.DropIndex{Name: index.Name}
+	if create.Parts == nil {
+		return []any{drop}
 	}
-	drop := &ast.DDL{IndexSpec: &ast.IndexSpec{Action: ast.DropStr, ToName: name}}
-	if create.Fields == nil {
-		return []*ast.DDL{drop}
-	}
-	rename := &ast.IndexSpec{Action: ast.RenameStr, FromName: temporaryName, ToName: name}
-	return []*ast.DDL{{IndexSpec: create}, drop, {IndexSpec: rename}}
+	return []any{create, drop, &syntax.RenameIndex{From: create.Name, To: index.Name}}
 }

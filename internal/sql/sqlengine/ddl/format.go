@@ -9,7 +9,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // FormatTypeName returns the lower-case keyword of a type, such as "mediumtext".
@@ -31,7 +32,7 @@ func FormatType(columnType *rowcodec.Type) string {
 	case columnType.ValueKind == rowcodec.KindEnum:
 		labels := make([]string, len(columnType.EnumValues))
 		for index, label := range columnType.EnumValues {
-			labels[index] = syntax.QuoteString(label)
+			labels[index] = ast.QuoteString(label)
 		}
 		text += "(" + strings.Join(labels, ",") + ")"
 	case columnType.ValueKind == rowcodec.KindDecimal:
@@ -54,7 +55,7 @@ func FormatCreateDatabase(database *protocol.Database, ifNotExists bool) string 
 		condition = "/*!32312 IF NOT EXISTS*/ "
 	}
 	characterSet, collation := splitCollation(database.Collation)
-	return fmt.Sprintf("CREATE DATABASE %s%s /*!40100 DEFAULT CHARACTER SET %s COLLATE %s */", condition, syntax.QuoteName(database.Name), characterSet, collation)
+	return fmt.Sprintf("CREATE DATABASE %s%s /*!40100 DEFAULT CHARACTER SET %s COLLATE %s */", condition, ast.QuoteName(database.Name), characterSet, collation)
 }
 
 func splitCollation(name string) (characterSet, collation string) {
@@ -80,26 +81,26 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 			lines = append(lines, formatIndex(schema, position))
 		}
 	}
-	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", syntax.QuoteName(table.Name), strings.Join(lines, ",\n  "))
+	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", ast.QuoteName(table.Name), strings.Join(lines, ",\n  "))
 	if nextAutoIncrement > 1 {
 		text += fmt.Sprintf(" AUTO_INCREMENT=%d", nextAutoIncrement)
 	}
 	text += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", characterSet, collation)
 	if table.Comment != "" {
-		text += " COMMENT=" + syntax.QuoteString(table.Comment)
+		text += " COMMENT=" + ast.QuoteString(table.Comment)
 	}
 	if !schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
 		text += "\n PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
 	}
 	extensions := ""
 	if !group.Implicit {
-		extensions += " TABLEGROUP = " + syntax.QuoteName(group.Name) + " AUTO_CREATE"
+		extensions += " TABLEGROUP = " + ast.QuoteName(group.Name) + " AUTO_CREATE"
 	}
 	if !table.Layout.EqualVT(hashvector.NewLayout(len(schema.PartitionColumns))) {
 		extensions += fmt.Sprintf(" LAST_HASH_BITS = %d", table.Layout.LastHashBits)
 	}
 	if extensions != "" {
-		text += "\n" + syntax.ExtensionCommentPrefix + extensions + " */"
+		text += "\n" + lexer.ExtensionCommentPrefix + extensions + " */"
 	}
 	return text
 }
@@ -107,14 +108,14 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 func formatColumnList(schema *rowcodec.Schema, columnIndexes []int) string {
 	names := make([]string, len(columnIndexes))
 	for position, columnIndex := range columnIndexes {
-		names[position] = syntax.QuoteName(schema.Columns[columnIndex].Name)
+		names[position] = ast.QuoteName(schema.Columns[columnIndex].Name)
 	}
 	return "(" + strings.Join(names, ",") + ")"
 }
 
 func formatColumn(column *rowcodec.Column, tableCollation string, location *time.Location) string {
 	definition := column.Definition
-	text := syntax.QuoteName(column.Name) + " " + FormatType(column.Type)
+	text := ast.QuoteName(column.Name) + " " + FormatType(column.Type)
 	if definition.Type.Collation != "" && column.Collation.Name != tableCollation {
 		text += " CHARACTER SET " + column.Collation.CharacterSet + " COLLATE " + column.Collation.Name
 	}
@@ -134,7 +135,7 @@ func formatColumn(column *rowcodec.Column, tableCollation string, location *time
 		text += " AUTO_INCREMENT"
 	}
 	if definition.Comment != "" {
-		text += " COMMENT " + syntax.QuoteString(definition.Comment)
+		text += " COMMENT " + ast.QuoteString(definition.Comment)
 	}
 	return text
 }

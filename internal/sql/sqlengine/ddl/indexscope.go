@@ -4,11 +4,11 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -18,9 +18,8 @@ func isGlobalByDefault[ID comparable](columns, partitionColumns []ID, isUnique b
 		isUnique && slices.ContainsFunc(partitionColumns, func(id ID) bool { return !slices.Contains(columns, id) })
 }
 
-// setIndexScope makes index global if options say so, or if they are silent and allowsGlobal is set.
-func setIndexScope(table *protocol.Table, index *protocol.Index, options []*ast.IndexOption, allowsGlobal bool) error {
-	scope := syntax.GetIndexScope(options)
+// setIndexScope makes index global if scope says so, or if it is silent and allowsGlobal is set.
+func setIndexScope(table *protocol.Table, index *protocol.Index, scope *syntax.IndexDefinition, allowsGlobal bool) error {
 	if scope.IsLocal && scope.CoveringColumns != nil {
 		return syntax.NewUnsupportedError("COVERING for the local index '%s'", index.Name)
 	}
@@ -45,11 +44,11 @@ func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 		text = "UNIQUE "
 	}
 	if index.Global != nil {
-		text += syntax.ExtensionCommentPrefix + " GLOBAL */ "
+		text += lexer.ExtensionCommentPrefix + " GLOBAL */ "
 	} else if isGlobalByDefault(index.Columns, schema.PartitionColumns, index.Unique) {
-		text += syntax.ExtensionCommentPrefix + " LOCAL */ "
+		text += lexer.ExtensionCommentPrefix + " LOCAL */ "
 	}
-	text += "KEY " + syntax.QuoteName(index.Name) + " " + formatColumnList(schema, index.Columns)
+	text += "KEY " + ast.QuoteName(index.Name) + " " + formatColumnList(schema, index.Columns)
 	var covering []int
 	for columnIndex, column := range schema.Table.Columns {
 		if slices.Contains(schema.Table.Indexes[position].Global.GetCoveringColumnIds(), column.Id) {
@@ -58,7 +57,7 @@ func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 	}
 	// A name with "*/" would end the comment. The clause affects only speed.
 	if list := formatColumnList(schema, covering); covering != nil && !strings.Contains(list, "*/") {
-		text += " " + syntax.ExtensionCommentPrefix + " COVERING " + list + " */"
+		text += " " + lexer.ExtensionCommentPrefix + " COVERING " + list + " */"
 	}
 	return text
 }

@@ -3,8 +3,6 @@ package ddl
 import (
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -13,17 +11,11 @@ import (
 
 // redefineColumn accepts the changes that leave the stored values as they are. Some need a check
 // of the rows first; see RestrictWrites.
-func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) error {
-	column := findColumn(table, clause.Column.String())
-	if column == nil {
-		return newUnknownColumnError(table, clause.Column)
-	}
-	if clause.ColumnAction == ast.RenameStr {
-		column.Name = clause.ToColumn.String()
-		return nil
-	}
-	node := clause.TableSpec.Columns[0]
-	if node.Type.KeyOpt != columnKeyNone && !isDeclaredUnique(node) || node.Type.Constraint != nil {
+func redefineColumn(
+	table *protocol.Table, column *protocol.Column, clause *syntax.ChangeColumn, evaluate Evaluator,
+) error {
+	node := clause.Column
+	if node.IsPrimary || node.Checks != nil {
 		return syntax.NewUnsupportedError("adding a key or constraint while changing column '%s'", column.Name)
 	}
 	changed, err := newColumn(node, table.Collation, evaluate)
@@ -36,7 +28,7 @@ func redefineColumn(table *protocol.Table, clause *ast.DDL, evaluate Evaluator) 
 	changed.Nullable = changed.Nullable && !slices.Contains(table.PrimaryKeyColumnIds, column.Id)
 	changed.KeepsNullMarker = !changed.Nullable && (column.Nullable || column.KeepsNullMarker)
 	original := table.CloneVT()
-	if err := replaceColumn(table, column, changed, clause.ColumnOrder); err != nil {
+	if err := replaceColumn(table, column, changed, clause.Position); err != nil {
 		return err
 	}
 	restricted, _ := RestrictWrites(original, table)
@@ -51,14 +43,14 @@ func reserveNullMarkers(table *protocol.Table, columns ...*protocol.Column) {
 	}
 }
 
-func replaceColumn(table *protocol.Table, column, changed *protocol.Column, order *ast.ColumnOrder) error {
+func replaceColumn(table *protocol.Table, column, changed *protocol.Column, order syntax.ColumnPosition) error {
 	position := slices.Index(table.Columns, column)
 	table.Columns = slices.Delete(table.Columns, position, position+1)
-	if order != nil && order.First {
+	if order.IsFirst {
 		position = 0
-	} else if order != nil {
-		if position = 1 + slices.Index(table.Columns, findColumn(table, order.AfterColumn.String())); position == 0 {
-			return newUnknownColumnError(table, order.AfterColumn)
+	} else if order.After != "" {
+		if position = 1 + slices.Index(table.Columns, findColumn(table, order.After)); position == 0 {
+			return newUnknownColumnError(table, order.After)
 		}
 	}
 	table.Columns = slices.Insert(table.Columns, position, changed)

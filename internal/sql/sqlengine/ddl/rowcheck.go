@@ -8,7 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // RowCheck is a search for a row that prevents a change of a column.
@@ -27,7 +27,7 @@ func RestrictWrites(current, changed *protocol.Table) (restricted *protocol.Tabl
 		if index < 0 {
 			continue
 		}
-		name := syntax.QuoteName(column.Name)
+		name := ast.QuoteName(column.Name)
 		if !catalog.IsWidening(column.Type, changed.Columns[index].Type) {
 			column.RejectsNewValues = true
 			checks = append(checks, RowCheck{name + " IS NOT NULL", sqlerror.New(sqlerror.NotSupported,

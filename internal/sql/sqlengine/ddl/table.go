@@ -6,12 +6,10 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -20,50 +18,38 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// The values of ast.ColumnType.KeyOpt, which the library does not export.
-const (
-	columnKeyNone ast.ColumnKeyOption = iota
-	columnKeyPrimary
-	columnKeySpatial
-	columnKeyUnique
-	columnKeyUniqueKey
-	columnKeyPlain
-	columnKeyFulltext
-)
-
 // NewTable translates CREATE TABLE with a column list. Until the cluster isUpgraded to
 // version 2, indexes are local by default and a primary key is required.
 func NewTable(
 	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, isUpgraded bool,
 ) (*protocol.CreateTable, error) {
-	specification := statement.Definition.TableSpec
-	if specification == nil || statement.Definition.OptSelect != nil {
-		return nil, syntax.NewUnsupportedError("CREATE TABLE ... SELECT; use CREATE TABLE, then INSERT ... SELECT")
-	}
-	table := &protocol.Table{Database: database.Name, Name: statement.Definition.Table.Name.String(), NextColumnId: 1}
-	request := &protocol.CreateTable{Table: table, GroupName: statement.GroupName, PartitionCount: statement.PartitionCount}
-	if err := applyTableOptions(request, specification.TableOpts, database.Collation); err != nil {
+	options := statement.Options
+	collation, err := ResolveCollation(options.CharacterSet, options.Collation, database.Collation)
+	if err != nil {
 		return nil, err
 	}
-	var indexes []*ast.IndexDefinition
-	constraints := slices.Clone(specification.Constraints)
-	for _, node := range specification.Columns {
+	table := &protocol.Table{
+		Database: database.Name, Name: statement.Table.Name, NextColumnId: 1,
+		Collation: collation, Comment: *cmp.Or(options.Comment, new("")),
+	}
+	request := &protocol.CreateTable{
+		Table: table, GroupName: statement.GroupName, PartitionCount: statement.PartitionCount,
+		AutoIncrementStart: *cmp.Or(options.AutoIncrement, new(uint64)),
+	}
+	var indexes []*syntax.IndexDefinition
+	for _, node := range statement.Columns {
 		column, err := newColumn(node, table.Collation, evaluate)
 		if err != nil {
 			return nil, err
 		}
-		appendColumn(table, column)
-		constraints = append(constraints, node.Type.Constraint)
-		if index := getColumnIndexDefinition(node); index != nil {
-			indexes = append(indexes, index)
+		if appendColumn(table, column); node.IsPrimary || node.IsUnique {
+			indexes = append(indexes, getColumnIndexDefinition(node))
 		}
 	}
-	for _, constraint := range constraints {
-		if err := applyConstraint(table, constraint); err != nil {
-			return nil, err
-		}
+	if err := applyChecks(table, statement.Checks...); err != nil {
+		return nil, err
 	}
-	if err := defineKeys(table, statement, append(indexes, specification.Indexes...), isUpgraded); err != nil {
+	if err := defineKeys(table, statement, append(indexes, statement.Indexes...), isUpgraded); err != nil {
 		return nil, err
 	}
 	return request, catalog.ValidateTable(table)
@@ -71,14 +57,14 @@ func NewTable(
 
 // defineKeys sets the primary key, the partitioning and the indexes of a new table.
 func defineKeys(
-	table *protocol.Table, statement *syntax.CreateTable, indexes []*ast.IndexDefinition, isUpgraded bool,
+	table *protocol.Table, statement *syntax.CreateTable, indexes []*syntax.IndexDefinition, isUpgraded bool,
 ) error {
-	options := map[*protocol.Index][]*ast.IndexOption{}
+	definitions := map[*protocol.Index]*syntax.IndexDefinition{}
 	for _, node := range indexes {
 		if err := addIndexDefinition(table, node); err != nil {
 			return err
-		} else if !node.Info.Primary {
-			options[table.Indexes[len(table.Indexes)-1]] = node.Options
+		} else if !node.IsPrimary {
+			definitions[table.Indexes[len(table.Indexes)-1]] = node
 		}
 	}
 	if promoteUniqueIndex(table); table.PrimaryKeyColumnIds == nil && isUpgraded {
@@ -93,7 +79,7 @@ func defineKeys(
 		return err
 	}
 	for _, index := range table.Indexes {
-		if err := setIndexScope(table, index, options[index], isUpgraded); err != nil {
+		if err := setIndexScope(table, index, definitions[index], isUpgraded); err != nil {
 			return err
 		}
 	}
@@ -130,63 +116,26 @@ func findIndex(table *protocol.Table, name string) int {
 	return slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool { return strings.EqualFold(index.Name, name) })
 }
 
-func applyTableOptions(request *protocol.CreateTable, options []*ast.TableOption, databaseCollation string) (err error) {
-	var characterSet, collation string
-	for _, option := range options {
-		switch strings.ToLower(option.Name) {
-		case "character set":
-			characterSet = option.Value
-		case "collate":
-			collation = option.Value
-		case "comment":
-			request.Table.Comment = option.Value
-		case "auto_increment":
-			if request.AutoIncrementStart, err = strconv.ParseUint(option.Value, 10, 64); err != nil {
-				return sqlerror.New(sqlerror.Syntax, "syntax error: AUTO_INCREMENT = %s is not an unsigned integer", option.Value)
-			}
-		case "encryption":
-			if !strings.EqualFold(option.Value, "n") {
-				return syntax.NewUnsupportedError("ENCRYPTION; encrypt the stores' disks instead")
-			}
-		}
-	}
-	request.Table.Collation, err = ResolveCollation(characterSet, collation, databaseCollation)
-	return err
+// getColumnIndexDefinition returns the key that is part of a column definition.
+func getColumnIndexDefinition(node *syntax.ColumnDefinition) *syntax.IndexDefinition {
+	parts := []syntax.KeyPart{{Column: node.Name}}
+	return &syntax.IndexDefinition{Parts: parts, IsPrimary: node.IsPrimary, IsUnique: node.IsUnique}
 }
 
-// getColumnIndexDefinition returns the key that is part of a column definition, or nil.
-func getColumnIndexDefinition(node *ast.ColumnDefinition) *ast.IndexDefinition {
-	option := node.Type.KeyOpt
-	if option == columnKeyNone {
-		return nil
-	}
-	return &ast.IndexDefinition{Fields: []*ast.IndexField{{Column: node.Name}}, Info: &ast.IndexInfo{
-		Primary: option == columnKeyPrimary || option == columnKeyPlain,
-		Unique:  option == columnKeyUnique || option == columnKeyUniqueKey,
-		Spatial: option == columnKeySpatial, Fulltext: option == columnKeyFulltext,
-	}}
-}
-
-func addIndexDefinition(table *protocol.Table, node *ast.IndexDefinition) error {
-	info := node.Info
-	if info.Spatial || info.Fulltext || info.Vector {
-		return syntax.NewUnsupportedError("SPATIAL, FULLTEXT or VECTOR indexes")
-	}
-	index := &protocol.Index{Name: info.Name.String(), Unique: info.Unique || info.Primary, Public: true}
-	for _, field := range node.Fields {
-		column := findColumn(table, field.Column.String())
+func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) error {
+	index := &protocol.Index{Name: node.Name, Unique: node.IsUnique || node.IsPrimary, Public: true}
+	for _, field := range node.Parts {
+		column := findColumn(table, field.Column)
 		switch {
-		case field.Expression != nil:
-			return syntax.NewUnsupportedError("indexes on expressions")
 		case column == nil:
-			return sqlerror.New(sqlerror.UnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column.String())
-		case index.Unique && field.Length != nil && parseSize(field.Length) != column.Type.Length:
+			return sqlerror.New(sqlerror.UnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column)
+		case index.Unique && field.PrefixLength != 0 && field.PrefixLength != column.Type.Length:
 			return syntax.NewUnsupportedError("a unique key on a prefix of column '%s'", column.Name)
 		}
 		index.ColumnIds = append(index.ColumnIds, column.Id)
-		column.Nullable = column.Nullable && !info.Primary
+		column.Nullable = column.Nullable && !node.IsPrimary
 	}
-	if info.Primary {
+	if node.IsPrimary {
 		if table.HasRowID() {
 			return syntax.NewUnsupportedError("adding a primary key; add a UNIQUE index, or copy the rows to a new table")
 		} else if table.PrimaryKeyColumnIds != nil {
@@ -196,7 +145,7 @@ func addIndexDefinition(table *protocol.Table, node *ast.IndexDefinition) error 
 		return nil
 	}
 	if index.Name == "" {
-		index.Name = chooseIndexName(table, findColumn(table, node.Fields[0].Column.String()).Name)
+		index.Name = chooseIndexName(table, findColumn(table, node.Parts[0].Column).Name)
 	}
 	table.Indexes = append(table.Indexes, index)
 	return nil

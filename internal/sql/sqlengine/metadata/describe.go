@@ -6,10 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -99,8 +98,8 @@ func describeDefault(text string) any {
 		return text[1 : len(text)-1]
 	}
 	node, _ := syntax.ParseExpression(text)
-	if literal, ok := node.(*ast.SQLVal); ok {
-		return string(literal.Val)
+	if literal, ok := node.(*ast.Literal); ok && literal.Value.Kind().IsString() {
+		return literal.Value.Text()
 	}
 	return text
 }

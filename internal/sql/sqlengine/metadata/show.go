@@ -46,7 +46,6 @@ var showForms = map[string]showForm{
 // Show returns the unfiltered result of SHOW kind, or nil if kind is unknown.
 // database and table are empty for the kinds that have none.
 func (v *View) Show(kind string, isFull bool, database, table string) *scalar.Relation {
-	kind = strings.NewReplacer("schemas", "databases", "fields", "columns").Replace(kind)
 	schemas := v.listSchemas(database, table)
 	if kind == "tables" {
 		return v.showTables(database, isFull, v.listRows("tables", schemas))

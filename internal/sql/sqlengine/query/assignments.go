@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -25,14 +24,14 @@ type target struct {
 }
 
 // compileAssignments returns the tables, among candidates, that nodes assign to.
-func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*table) []*target {
+func (s *scope) compileAssignments(nodes []ast.Assignment, candidates []*table) []*target {
 	s.clause = "field list"
 	var targets []*target
 	for _, node := range nodes {
-		column := s.resolveAssignedColumn(node.Name)
+		column := s.resolveAssignedColumn(node.Column)
 		tableIndex := slices.IndexFunc(candidates, func(candidate *table) bool { return candidate.source == column.Source })
 		if tableIndex < 0 || candidates[tableIndex].schema == nil {
-			s.Fail(newNotUpdatableError(node.Name.Qualifier.Name.String()))
+			s.Fail(newNotUpdatableError(node.Column.Table.Name))
 			return nil
 		}
 		owner := candidates[tableIndex]
@@ -41,10 +40,10 @@ func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*tabl
 			targetIndex, targets = len(targets), append(targets, &target{table: owner})
 		}
 		added := assignment{columnIndex: column.ColumnIndex}
-		if isDefaultKeyword(node.Expr) {
+		if isDefaultKeyword(node.Value) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
-			added.value = s.compile(node.Expr).PrepareForColumn(owner.schema.Columns[column.ColumnIndex])
+			added.value = s.compile(node.Value).PrepareForColumn(owner.schema.Columns[column.ColumnIndex])
 		}
 		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
 	}
@@ -52,7 +51,7 @@ func (s *scope) compileAssignments(nodes ast.AssignmentExprs, candidates []*tabl
 }
 
 // resolveAssignedColumn ignores the tables that an INSERT ... SELECT only reads.
-func (s *scope) resolveAssignedColumn(name *ast.ColName) *scalar.Expression {
+func (s *scope) resolveAssignedColumn(name *ast.Column) *scalar.Expression {
 	withoutSource := *s
 	withoutSource.insertSource = nil
 	return withoutSource.ResolveColumn(name)

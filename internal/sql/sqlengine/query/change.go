@@ -4,12 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -24,20 +23,15 @@ type change struct {
 }
 
 func (s *scope) compileUpdate(node *ast.Update) Write {
-	if node.Ignore != "" {
-		s.Fail(syntax.NewUnsupportedError("UPDATE IGNORE"))
-	}
-	s.refuseExtensions(node.Returning, nil)
-	s.declareCommonTables(node.With)
-	s.from = s.compileFrom(node.TableExprs, 0)
-	c := &change{scope: s, targets: s.compileAssignments(node.Exprs, s.from.tables)}
-	return c.compileMatches(node.Where, node.OrderBy, node.Limit, accounts.PrivilegeUpdate)
+	s.declareCommonTables(node.Clauses.With)
+	s.from = s.compileFrom(node.From, 0)
+	c := &change{scope: s, targets: s.compileAssignments(node.Assignments, s.from.tables)}
+	return c.compileMatches(&node.Matches, accounts.PrivilegeUpdate)
 }
 
 func (s *scope) compileDelete(node *ast.Delete) Write {
-	s.refuseExtensions(node.Returning, node.Partitions)
-	s.declareCommonTables(node.With)
-	s.from = s.compileFrom(node.TableExprs, 0)
+	s.declareCommonTables(node.Clauses.With)
+	s.from = s.compileFrom(node.From, 0)
 	c := &change{scope: s, isDelete: true}
 	tables := s.from.tables
 	if len(node.Targets) > 0 {
@@ -45,7 +39,7 @@ func (s *scope) compileDelete(node *ast.Delete) Write {
 	}
 	for _, name := range node.Targets {
 		if found := s.from.findTable(name); found == nil {
-			s.Fail(sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%s' in MULTI DELETE", name.Name.String()))
+			s.Fail(sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%s' in MULTI DELETE", name.Name))
 		} else if !slices.Contains(tables, found) {
 			tables = append(tables, found)
 		}
@@ -59,15 +53,16 @@ func (s *scope) compileDelete(node *ast.Delete) Write {
 	if len(tables) == 0 {
 		s.Fail(sqlerror.New(sqlerror.NoTablesUsed, "No tables used"))
 	}
-	return c.compileMatches(node.Where, node.OrderBy, node.Limit, accounts.PrivilegeDelete)
+	return c.compileMatches(&node.Matches, accounts.PrivilegeDelete)
 }
 
-func (c *change) compileMatches(where *ast.Where, orderBy ast.OrderBy, limit *ast.Limit, privilege accounts.Privilege) Write {
+func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege) Write {
 	if c.Err() != nil {
 		return nil
 	}
-	c.checkPrivileges(privilege, where != nil || len(orderBy) > 0)
-	c.compileWhere(where)
+	hasOrderOrLimit := node.Clauses.OrderBy != nil || node.Clauses.Limit != nil
+	c.checkPrivileges(privilege, node.Where != nil || node.Clauses.OrderBy != nil)
+	c.compileWhere(node.Where)
 	for _, changed := range c.targets {
 		changed.readOptions.Lock = kvclient.ForUpdate
 	}
@@ -77,14 +72,14 @@ func (c *change) compileMatches(where *ast.Where, orderBy ast.OrderBy, limit *as
 			c.selectList = append(c.selectList, scalar.Field{Expression: scalar.NewColumn(joined.source, index, field.Type)})
 		}
 	}
-	if len(c.from.tables) > 1 && (len(orderBy) > 0 || limit != nil) {
+	if len(c.from.tables) > 1 && hasOrderOrLimit {
 		c.Fail(sqlerror.New(sqlerror.WrongUsage, "Incorrect usage of a multiple-table write and ORDER BY or LIMIT"))
 	}
-	c.matches = c.compileOutput(orderBy, limit)
+	c.matches = c.compileOutput(&node.Clauses)
 	c.from.group.plan(false)
 	c.matches.runInput = c.from.group.run
 	c.matches.pushHints(&c.from.group, true)
-	c.buildTemplate = func(b *templateBuilder) { b.buildChange(c, len(orderBy) > 0 || limit != nil) }
+	c.buildTemplate = func(b *templateBuilder) { b.buildChange(c, hasOrderOrLimit) }
 	return c.run
 }
 
@@ -105,7 +100,7 @@ func (c *change) checkPrivileges(privilege accounts.Privilege, hasConditions boo
 		if isRead {
 			required |= accounts.PrivilegeSelect
 		}
-		name := ast.TableName{DbQualifier: ast.NewTableIdent(joined.schema.Table.Database), Name: ast.NewTableIdent(joined.schema.Table.Name)}
+		name := ast.TableName{Database: joined.schema.Table.Database, Name: joined.schema.Table.Name}
 		if _, err := c.Tables.ResolveTable(name, required); err != nil {
 			c.Fail(err)
 		}

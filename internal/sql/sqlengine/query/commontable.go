@@ -4,10 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -20,8 +19,8 @@ const maxCommonTableUses = 1000
 type commonTable struct {
 	previous    *commonTable
 	name        string
-	columns     ast.Columns
-	definition  ast.SelectStatement
+	columns     []string
+	definition  ast.Query
 	isRecursive bool
 	// isVolatile is set by the first use if the definition calls a function such as RAND.
 	isVolatile bool
@@ -29,25 +28,17 @@ type commonTable struct {
 	workingTable *scalar.Relation
 }
 
-func (s *scope) declareCommonTables(with *ast.With) {
-	if with == nil {
-		return
-	}
+func (s *scope) declareCommonTables(with []ast.CommonTable) {
 	isDeclared := map[string]bool{}
-	for _, node := range with.Ctes {
-		name := strings.ToLower(node.As.String())
+	for _, node := range with {
+		name := strings.ToLower(node.Name)
 		if isDeclared[name] {
 			s.Fail(sqlerror.New(sqlerror.DuplicateAlias, "Not unique table/alias: '%s'", name))
 		}
 		isDeclared[name] = true
-		subquery, ok := node.Expr.(*ast.Subquery)
-		if !ok {
-			s.Fail(syntax.NewUnsupportedError("the common table %q", node.As.String()))
-			return
-		}
 		s.commonTables = &commonTable{
-			previous: s.commonTables, name: node.As.String(), columns: node.Columns,
-			definition: subquery.Select, isRecursive: with.Recursive,
+			previous: s.commonTables, name: node.Name, columns: node.Columns,
+			definition: node.Query, isRecursive: node.IsRecursive,
 		}
 	}
 }
@@ -73,26 +64,15 @@ func (s *scope) compileCommonTable(name string) *scalar.Relation {
 		s.Fail(syntax.NewUnsupportedError("a second use of the common table %q, which is not deterministic", name))
 	}
 	defer func(previousCount int) { found.isVolatile = s.VolatileNodeCount > previousCount }(s.VolatileNodeCount)
-	if union, ok := found.definition.(*ast.SetOp); ok && found.isRecursive && refersToTable(union.Right, name) {
+	if union, ok := found.definition.(*ast.SetOperation); ok && found.isRecursive &&
+		slices.ContainsFunc(union.RightTables, func(other string) bool { return strings.EqualFold(other, name) }) {
 		return s.compileRecursion(found, union)
 	}
 	return s.renameFields(s.compileSibling(found.definition, found.previous), found.columns)
 }
 
-func refersToTable(node ast.SQLNode, name string) (found bool) {
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		if reference, ok := node.(*ast.AliasedTableExpr); ok {
-			tableName, _ := reference.Expr.(ast.TableName)
-			found = found || tableName.DbQualifier.IsEmpty() && strings.EqualFold(tableName.Name.String(), name)
-		}
-		return !found, nil
-	}, node)
-	return found
-}
-
-func (s *scope) compileRecursion(recursive *commonTable, union *ast.SetOp) *scalar.Relation {
-	operator, quantifier, _ := strings.Cut(union.Type, " ")
-	if operator != ast.UnionStr || len(union.OrderBy) > 0 || union.Limit != nil || union.With != nil {
+func (s *scope) compileRecursion(recursive *commonTable, union *ast.SetOperation) *scalar.Relation {
+	if union.Operator != "union" || len(union.OrderBy) > 0 || union.Limit != nil || union.With != nil {
 		s.Fail(syntax.NewUnsupportedError("a recursive common table other than a plain UNION"))
 	}
 	seed := s.renameFields(s.compileSibling(union.Left, recursive.previous), recursive.columns)
@@ -123,7 +103,7 @@ func (s *scope) compileRecursion(recursive *commonTable, union *ast.SetOp) *scal
 			}
 			return emit(row)
 		}
-		if quantifier != "all" {
+		if !union.IsAll {
 			collect = skipDuplicates(seen, collect)
 		}
 		err := seed.Run(castRows(types, collect))

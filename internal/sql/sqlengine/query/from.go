@@ -4,14 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // maxTableCount is MySQL's limit on the tables of one join.
@@ -27,8 +25,8 @@ type fromClause struct {
 
 func (f *fromClause) findTable(name ast.TableName) *table {
 	for _, candidate := range f.tables {
-		if strings.EqualFold(candidate.source.Alias, name.Name.String()) && (name.DbQualifier.IsEmpty() ||
-			candidate.schema == nil || strings.EqualFold(candidate.schema.Table.Database, name.DbQualifier.String())) {
+		if strings.EqualFold(candidate.source.Alias, name.Name) && (name.Database == "" ||
+			candidate.schema == nil || strings.EqualFold(candidate.schema.Table.Database, name.Database)) {
 			return candidate
 		}
 	}
@@ -56,7 +54,7 @@ func newSingleTableClause(only *table) fromClause {
 
 // compileFrom compiles a comma-separated list of tables. privilege is required
 // on each stored table.
-func (s *scope) compileFrom(nodes ast.TableExprs, privilege accounts.Privilege) fromClause {
+func (s *scope) compileFrom(nodes ast.TableList, privilege accounts.Privilege) fromClause {
 	var result fromClause
 	for _, node := range nodes {
 		if s.Err() == nil {
@@ -68,35 +66,25 @@ func (s *scope) compileFrom(nodes ast.TableExprs, privilege accounts.Privilege) 
 
 func (s *scope) compileTableExpression(node ast.TableExpr, privilege accounts.Privilege) fromClause {
 	switch node := node.(type) {
-	case *ast.ParenTableExpr:
-		return s.compileFrom(node.Exprs, privilege)
-	case *ast.JoinTableExpr:
+	case ast.TableList:
+		return s.compileFrom(node, privilege)
+	case *ast.Join:
 		return s.compileJoin(node, privilege)
-	case *ast.AliasedTableExpr:
-		if node.AsOf != nil || node.Lateral || len(node.Partitions) > 0 {
-			break
-		}
-		switch inner := node.Expr.(type) {
-		case ast.TableName:
-			return s.compileTableName(inner, node.As.String(), privilege)
-		case *ast.Subquery:
-			relation := s.renameFields(s.compileSibling(inner.Select, s.commonTables), inner.Columns)
-			return newSingleTableClause(s.newDerivedTable(node.As.String(), relation))
-		}
 	}
-	s.Fail(syntax.NewUnsupportedError("the table reference %.60q", ast.String(node)))
-	return fromClause{}
+	reference := node.(*ast.Table)
+	if reference.Query == nil {
+		return s.compileTableName(reference.Name, reference.Alias, privilege)
+	}
+	relation := s.renameFields(s.compileSibling(reference.Query, s.commonTables), reference.Columns)
+	return newSingleTableClause(s.newDerivedTable(reference.Alias, relation))
 }
 
 func (s *scope) compileTableName(name ast.TableName, alias string, privilege accounts.Privilege) fromClause {
-	if alias == "" {
-		alias = name.Name.String()
-	}
-	if name.DbQualifier.IsEmpty() {
-		if relation := s.compileCommonTable(name.Name.String()); relation != nil {
+	if name.Database == "" {
+		if relation := s.compileCommonTable(name.Name); relation != nil {
 			return newSingleTableClause(s.newDerivedTable(alias, relation))
 		}
-		if strings.EqualFold(name.Name.String(), "dual") {
+		if strings.EqualFold(name.Name, "dual") {
 			return fromClause{}
 		}
 	}
@@ -118,13 +106,13 @@ func (s *scope) compileTableName(name ast.TableName, alias string, privilege acc
 }
 
 // renameFields applies the column list of a derived table.
-func (s *scope) renameFields(relation *scalar.Relation, names ast.Columns) *scalar.Relation {
+func (s *scope) renameFields(relation *scalar.Relation, names []string) *scalar.Relation {
 	if len(names) > 0 && len(names) != len(relation.Fields) {
 		s.Fail(sqlerror.New(sqlerror.ColumnListMismatch, "the column list has %d names, but the query has %d columns", len(names), len(relation.Fields)))
 		return relation
 	}
 	for index, name := range names {
-		relation.Fields[index].Name = name.String()
+		relation.Fields[index].Name = name
 	}
 	for index, field := range relation.Fields {
 		if findField(relation.Fields, field.Name) != index {
@@ -137,9 +125,9 @@ func (s *scope) renameFields(relation *scalar.Relation, names ast.Columns) *scal
 // combineClauses joins two clauses, without a condition so far.
 func (s *scope) combineClauses(left, right fromClause, isRightOptional bool) fromClause {
 	for _, added := range right.tables {
-		name := ast.TableName{Name: ast.NewTableIdent(added.source.Alias)}
+		name := ast.TableName{Name: added.source.Alias}
 		if added.schema != nil && strings.EqualFold(added.source.Alias, added.schema.Table.Name) {
-			name.DbQualifier = ast.NewTableIdent(added.schema.Table.Database)
+			name.Database = added.schema.Table.Database
 		}
 		if left.findTable(name) != nil {
 			s.Fail(sqlerror.New(sqlerror.DuplicateAlias, "Not unique table/alias: '%s'", added.source.Alias))
@@ -158,30 +146,26 @@ func (s *scope) combineClauses(left, right fromClause, isRightOptional bool) fro
 	return result
 }
 
-func (s *scope) compileJoin(node *ast.JoinTableExpr, privilege accounts.Privilege) fromClause {
-	if strings.Contains(node.Join, "full") {
-		s.Fail(syntax.NewUnsupportedError("FULL JOIN"))
-	}
-	left := s.compileTableExpression(node.LeftExpr, privilege)
+func (s *scope) compileJoin(node *ast.Join, privilege accounts.Privilege) fromClause {
+	left := s.compileTableExpression(node.Left, privilege)
 	if s.Err() != nil {
 		return fromClause{}
 	}
-	right := s.compileTableExpression(node.RightExpr, privilege)
+	right := s.compileTableExpression(node.Right, privilege)
 	writtenFields := slices.Concat(left.fields, right.fields)
-	isRightJoin := strings.Contains(node.Join, "right")
-	if isRightJoin {
+	if node.Side == "right" {
 		left, right = right, left
 	}
-	isOuter := isRightJoin || strings.Contains(node.Join, "left")
+	isOuter := node.Side != ""
 	result := s.combineClauses(left, right, isOuter)
 	result.fields = writtenFields
 
 	var conditions []*scalar.Expression
-	if node.Condition.On != nil {
+	if node.On != nil {
 		s.from = result
-		conditions = s.compileCondition(node.Condition.On, "on clause")
-	} else if isNatural := strings.Contains(node.Join, "natural"); isNatural || len(node.Condition.Using) > 0 {
-		result.fields, conditions = s.mergeCommonColumns(left.fields, right.fields, node.Condition.Using)
+		conditions = s.compileCondition(node.On, "on clause")
+	} else if node.IsNatural || len(node.Using) > 0 {
+		result.fields, conditions = s.mergeCommonColumns(left.fields, right.fields, node.Using)
 	}
 	group := &result.group
 	if isOuter {
@@ -192,17 +176,17 @@ func (s *scope) compileJoin(node *ast.JoinTableExpr, privilege accounts.Privileg
 }
 
 // mergeCommonColumns compiles USING, or a natural join if names is empty.
-func (s *scope) mergeCommonColumns(left, right []scalar.Field, names ast.Columns) (fields []scalar.Field, conditions []*scalar.Expression) {
+func (s *scope) mergeCommonColumns(left, right []scalar.Field, names []string) (fields []scalar.Field, conditions []*scalar.Expression) {
 	s.clause = "from clause"
 	for _, name := range names {
-		if findField(left, name.String()) < 0 || findField(right, name.String()) < 0 {
-			s.failUnknownColumn(&ast.ColName{Name: name})
+		if findField(left, name) < 0 || findField(right, name) < 0 {
+			s.failUnknownColumn(&ast.Column{Name: name})
 		}
 	}
 	var leftOnly []scalar.Field
 	right = slices.Clone(right)
 	for _, field := range left {
-		isListed := slices.ContainsFunc(names, func(name ast.ColIdent) bool { return name.EqualString(field.Name) })
+		isListed := slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, field.Name) })
 		index := findField(right, field.Name)
 		if findField(fields, field.Name) >= 0 {
 			s.failAmbiguousColumn(field.Name)

@@ -7,12 +7,11 @@ import (
 	"testing"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -33,7 +32,7 @@ func (memorySession) ResolveSystemTable(ast.TableName) (*scalar.Relation, error)
 	}), nil
 }
 
-func (memorySession) GetVariable(string, ast.SetScope) (rowcodec.Value, error) {
+func (memorySession) GetVariable(string, ast.VariableScope) (rowcodec.Value, error) {
 	return rowcodec.Value{}, nil
 }
 func (memorySession) GetInformation(string) (rowcodec.Value, bool) { return rowcodec.Value{}, false }
@@ -63,11 +62,11 @@ func FuzzSelect(f *testing.F) {
 }
 
 func checkSelect(t *testing.T, text string) {
-	parsed, err := syntax.Parse(text, syntax.Mode{})
+	parsed, err := syntax.Parse(text, syntax.Options{})
 	if err != nil {
 		return
 	}
-	node, isSelect := parsed.Node.(ast.SelectStatement)
+	node, isSelect := parsed.Node.(ast.Query)
 	if !isSelect {
 		return
 	}

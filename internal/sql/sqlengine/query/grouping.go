@@ -3,10 +3,9 @@ package query
 import (
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -42,7 +41,7 @@ func (g *grouping) isNeeded() bool {
 }
 
 // CompileAggregate registers an aggregate and returns a reference to its result.
-func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
+func (s *scope) CompileAggregate(node *ast.Call) *scalar.Expression {
 	if owner := s.findAggregatingBlock(node); owner != s {
 		return s.importFrom(owner, owner.CompileAggregate(node))
 	}
@@ -55,7 +54,7 @@ func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
 	isOuter := len(aggregate.Sources) > 0 && !slices.ContainsFunc(s.from.tables, func(own *table) bool {
 		return slices.Contains(aggregate.Sources, own.source)
 	})
-	if isOuter && ContainsSubquery(node) {
+	if isOuter && ast.ContainsSubquery(node) {
 		return s.Fail(syntax.NewUnsupportedError("a subquery in an aggregate of only outer columns"))
 	}
 	g := s.grouping
@@ -67,22 +66,21 @@ func (s *scope) CompileAggregate(node ast.Expr) *scalar.Expression {
 // findAggregatingBlock returns the block whose rows an aggregate runs over: of the blocks up to
 // the innermost that has one of its columns, the outermost whose current clause allows aggregates.
 func (s *scope) findAggregatingBlock(aggregate ast.Expr) *scope {
-	if s.parent == nil || ContainsSubquery(aggregate) {
+	if s.parent == nil || ast.ContainsSubquery(aggregate) {
 		return s
 	}
-	var names []*ast.ColName
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		if name, ok := node.(*ast.ColName); ok {
+	var names []*ast.Column
+	ast.Walk(aggregate, func(node ast.Expr) {
+		if name, ok := node.(*ast.Column); ok {
 			names = append(names, name)
 		}
-		return true, nil
-	}, aggregate)
+	})
 	outermostAllowed := s
 	for owner := s; owner != nil; owner = owner.parent {
 		if owner.grouping != nil && !owner.insideAggregate && owner.clause != groupClause {
 			outermostAllowed = owner
 		}
-		if slices.ContainsFunc(names, func(name *ast.ColName) bool { return len(owner.findColumns(name)) > 0 }) {
+		if slices.ContainsFunc(names, func(name *ast.Column) bool { return len(owner.findColumns(name)) > 0 }) {
 			return outermostAllowed
 		}
 	}

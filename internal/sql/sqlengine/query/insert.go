@@ -4,52 +4,46 @@ import (
 	"cmp"
 	"fmt"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 func (s *scope) compileInsert(node *ast.Insert) Write {
 	kind, privilege := kvclient.Insert, accounts.PrivilegeInsert
 	switch {
-	case node.Action == ast.ReplaceStr:
+	case node.IsReplace:
 		kind, privilege = kvclient.Replace, privilege|accounts.PrivilegeDelete
-	case len(node.OnDup) > 0:
+	case len(node.OnDuplicate) > 0:
 		kind, privilege = kvclient.Upsert, privilege|accounts.PrivilegeUpdate
-	case node.Ignore != "":
+	case node.IsIgnore:
 		kind = kvclient.InsertIgnore
 	}
-	s.refuseExtensions(node.Returning, node.Partitions)
 	schema, err := s.Tables.ResolveTable(node.Table, privilege)
 	if err != nil {
 		s.Fail(err)
 		return nil
 	}
-	s.declareCommonTables(node.With)
 	builder := s.newRowBuilder(schema)
 	columnIndexes := s.resolveColumnList(schema, node.Columns)
 	var addRows func() error
-	values, hasValues := node.Rows.(*ast.AliasedValues)
+	hasValues := node.Query == nil
 	if hasValues {
-		addRows = s.compileValues(builder, columnIndexes, values.Values, len(node.Columns) == 0)
-	} else if query, ok := node.Rows.(ast.SelectStatement); ok {
-		addRows = s.compileInsertSelect(builder, columnIndexes, query)
+		addRows = s.compileValues(builder, columnIndexes, node.Rows, len(node.Columns) == 0)
 	} else {
-		s.Fail(syntax.NewUnsupportedError("the row source %.60q", ast.String(node.Rows)))
+		addRows = s.compileInsertSelect(builder, columnIndexes, node.Query)
 	}
 	var onDuplicate *upsert
 	if kind == kvclient.Upsert {
-		onDuplicate = s.compileUpsert(node, schema, values)
+		onDuplicate = s.compileUpsert(node, schema)
 	}
 	if hasValues {
 		s.buildTemplate = func(b *templateBuilder) {
-			b.buildInsert(kind, builder, columnIndexes, values.Values, onDuplicate)
+			b.buildInsert(kind, builder, columnIndexes, node.Rows, onDuplicate)
 		}
 	}
 
@@ -69,13 +63,7 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	}
 }
 
-func (s *scope) refuseExtensions(returning ast.SelectExprs, partitions ast.Partitions) {
-	if len(returning) > 0 || len(partitions) > 0 {
-		s.Fail(syntax.NewUnsupportedError("RETURNING or PARTITION clauses in a write"))
-	}
-}
-
-func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples ast.Values, allowsEmptyRows bool) func() error {
+func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples []ast.Tuple, allowsEmptyRows bool) func() error {
 	s.insertTarget = builder.schema
 	defer func() { s.insertTarget = nil }()
 	// Literals, of which a dump has many, are not compiled ahead.
@@ -117,15 +105,15 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples a
 }
 
 func isDefaultKeyword(node ast.Expr) bool {
-	keyword, ok := node.(*ast.Default)
-	return ok && keyword.ColName == ""
+	_, isDefault := node.(*ast.Default)
+	return isDefault
 }
 
 func newValueCountError(rowNumber int) error {
 	return sqlerror.New(sqlerror.ValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
 }
 
-func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, query ast.SelectStatement) func() error {
+func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, query ast.Query) func() error {
 	block := s.newScope()
 	block.commonTables = s.commonTables
 	relation := block.compileQuery(query)

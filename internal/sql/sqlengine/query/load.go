@@ -8,15 +8,15 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/loaddata"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // Load is a compiled LOAD DATA statement.
@@ -41,68 +41,50 @@ type Load struct {
 }
 
 // CompileLoad compiles LOAD DATA.
-func (s *Statement) CompileLoad(node *ast.Load) (*Load, error) {
+func (s *Statement) CompileLoad(node *syntax.Load) (*Load, error) {
 	s.IsWrite = true
 	// As in MySQL, LOCAL implies IGNORE.
-	load, privilege := &Load{kind: kvclient.InsertIgnore, format: getLoadFormat(node)}, accounts.PrivilegeInsert
-	if node.IgnoreOrReplace == ast.ReplaceStr {
+	load, privilege := &Load{kind: kvclient.InsertIgnore, format: node.Format}, accounts.PrivilegeInsert
+	if node.IsReplace {
 		load.kind, privilege = kvclient.Replace, privilege|accounts.PrivilegeDelete
 	}
 	schema, err := s.Tables.ResolveTable(node.Table, privilege)
 	if err != nil {
 		return nil, err
 	}
-	block := s.newScope()
-	block.refuseExtensions(nil, node.Partition)
 	load.rowBuilder, load.isSet = s.newRowBuilder(schema), make([]bool, len(schema.Columns))
-	load.refusesQuotes = (node.Fields == nil || node.EnclosedBy == nil) && load.format.FieldTerminator != "\t"
-	if node.IgnoreNum != nil {
-		load.ignoredLineCount = block.compileRowCount(node.IgnoreNum, 0)
-	}
-	load.compileColumns(block, node)
+	load.refusesQuotes = !node.HasEnclosedBy && load.format.FieldTerminator != "\t"
+	load.ignoredLineCount = node.IgnoredLineCount
+	load.compileColumns(s.newScope(), node)
 	return load, s.Err()
 }
 
-func getLoadFormat(node *ast.Load) loaddata.Format {
-	format := loaddata.Format{FieldTerminator: "\t", LineTerminator: "\n", Escape: `\`, CharacterSet: node.Charset}
-	setText := func(text *string, literal *ast.SQLVal) {
-		if literal != nil {
-			*text = string(literal.Val)
+func (l *Load) compileColumns(block *scope, node *syntax.Load) {
+	var columnNames []string
+	for _, field := range node.Targets {
+		if column, isColumn := field.(*ast.Column); isColumn {
+			columnNames = append(columnNames, column.Name)
 		}
 	}
-	if fields := node.Fields; fields != nil {
-		setText(&format.FieldTerminator, fields.TerminatedBy)
-		setText(&format.Escape, fields.EscapedBy)
-		if fields.EnclosedBy != nil {
-			setText(&format.Enclosure, fields.EnclosedBy.Delim)
-		}
-	}
-	if lines := node.Lines; lines != nil {
-		setText(&format.LineTerminator, lines.TerminatedBy)
-		setText(&format.LinePrefix, lines.StartingBy)
-	}
-	return format
-}
-
-func (l *Load) compileColumns(block *scope, node *ast.Load) {
-	isVariable := func(name ast.ColIdent) bool { return strings.HasPrefix(name.String(), "@") }
-	columnIndexes := block.resolveColumnList(l.schema, slices.DeleteFunc(slices.Clone(node.Columns), isVariable))
+	columnIndexes := block.resolveColumnList(l.schema, columnNames)
 	if l.Err() != nil {
 		return
 	}
-	for _, name := range node.Columns {
-		index := -1
-		if !isVariable(name) {
-			index, columnIndexes = columnIndexes[0], columnIndexes[1:]
+	for _, field := range node.Targets {
+		switch field := field.(type) {
+		case *ast.Variable:
+			l.columnIndexes, l.names = append(l.columnIndexes, -1), append(l.names, "@"+field.Name)
+		case *ast.Column:
+			l.columnIndexes, l.names = append(l.columnIndexes, columnIndexes[0]), append(l.names, field.Name)
+			columnIndexes = columnIndexes[1:]
 		}
-		l.columnIndexes, l.names = append(l.columnIndexes, index), append(l.names, name.String())
 	}
-	if l.hasColumnList = len(node.Columns) > 0; !l.hasColumnList {
+	if l.hasColumnList = len(node.Targets) > 0; !l.hasColumnList {
 		for _, index := range columnIndexes {
 			l.columnIndexes, l.names = append(l.columnIndexes, index), append(l.names, l.schema.Columns[index].Name)
 		}
 	}
-	l.current = &target{table: l.newStoredTable(node.Table.Name.String(), l.schema)}
+	l.current = &target{table: l.newStoredTable(node.Table.Name, l.schema)}
 	l.variables = l.newDerivedTable("", scalar.NewTable(l.names, nil))
 	l.FieldVariables = l.variables.fields
 	// The row holds unconverted fields, but the SET clause expects typed values.
@@ -115,7 +97,7 @@ func (l *Load) compileColumns(block *scope, node *ast.Load) {
 			return rowcodec.Value{}, nil
 		}
 	}
-	if targets := block.compileAssignments(node.SetExprs, block.from.tables); len(targets) > 0 {
+	if targets := block.compileAssignments(node.Assignments, block.from.tables); len(targets) > 0 {
 		l.current = targets[0]
 	}
 }

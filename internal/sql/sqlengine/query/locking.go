@@ -1,69 +1,42 @@
 package query
 
 import (
+	"slices"
 	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
-// recordLock applies a locking clause, which may be nil, to tables or to those that it names.
+// recordLock applies a locking clause to the tables that it names, or else to all of this block.
 // As in MySQL, it does not reach the tables of subqueries.
-func (s *scope) recordLock(lock *ast.Lock, tables []*table) {
-	if lock == nil || lock.Type == "" {
-		return
-	}
-	s.IsLocking = true
-	options, names := kvclient.ReadOptions{Lock: kvclient.ForUpdate}, lock.Tables
-	if len(names) > 0 && names[0].Name.String() == syntax.ForShareMarker {
-		options.Lock, names = kvclient.ForShare, names[1:]
-	}
-	switch {
-	case lock.Type == ast.ShareModeStr:
+func (s *scope) recordLock(lock ast.Lock) {
+	options := kvclient.ReadOptions{Lock: kvclient.ForUpdate}
+	if lock.IsShared {
 		options.Lock = kvclient.ForShare
-	case strings.HasSuffix(lock.Type, " skip locked"):
+	}
+	if lock.SkipsLocked {
 		options.Policy = kvclient.SkipLocked
-	case strings.HasSuffix(lock.Type, " nowait"):
+	} else if lock.IsNoWait {
 		options.Policy = kvclient.NoWait
 	}
-	s.IsForUpdate = s.IsForUpdate || options.Lock == kvclient.ForUpdate
-	if len(names) > 0 {
-		tables = nil
+	s.IsLocking, s.IsForUpdate = true, s.IsForUpdate || !lock.IsShared
+	var tables []*table
+	if len(lock.Tables) == 0 {
+		tables = s.from.tables
 	}
-	for _, name := range names {
+	for _, name := range lock.Tables {
 		if found := s.from.findTable(name); found != nil {
 			tables = append(tables, found)
 		} else {
-			s.Fail(sqlerror.New(sqlerror.UnresolvedTableLock, "Unresolved table name `%s` in locking clause.", name.Name.String()))
+			s.Fail(sqlerror.New(sqlerror.UnresolvedTableLock, "Unresolved table name `%s` in locking clause.", name.Name))
 		}
 	}
 	for _, locked := range tables {
-		locked.readOptions = options
+		locked.readOptions.Lock, locked.readOptions.Policy = options.Lock, options.Policy
 	}
-}
-
-// getRightOperand returns the last query of a set operation, to which a trailing locking clause belongs.
-func getRightOperand(node *ast.SetOp) ast.SelectStatement {
-	if node.Lock == nil || node.Lock.Type == "" {
-		return node.Right
-	}
-	switch right := node.Right.(type) {
-	case *ast.Select:
-		locking := *right
-		locking.Lock = node.Lock
-		return &locking
-	case *ast.SetOp:
-		locking := *right
-		locking.Lock = node.Lock
-		return &locking
-	case *ast.ParenSelect:
-		return getRightOperand(&ast.SetOp{Right: right.Select, Lock: node.Lock})
-	}
-	return node.Right
 }
 
 // getExecutor returns what reads the table's rows.
@@ -71,29 +44,21 @@ func (t *table) getExecutor() kvclient.Executor {
 	if t.Transaction == nil || t.isUnvalidated {
 		return t.Client
 	}
-	if t.QueryText != "" && !t.hasUnusedColumns {
-		t.readOptions.UnusedColumns, t.hasUnusedColumns = findUnusedColumns(t.schema, t.QueryText), true
-	}
 	return t.Transaction.NewReader(t.readOptions)
 }
 
 // findUnusedColumns returns columns on which the result of a query cannot depend. Omitting a used
-// one from validation would break serializability, so this relies on the text alone, not on each
+// one from validation would break serializability, so this relies on the parser alone, not on each
 // clause's compiler: a query reads a column only through its name, a star or a natural join.
-func findUnusedColumns(schema *rowcodec.Schema, text string) rowcodec.ColumnSet {
-	const maxSearchedBytes = 1 << 20
-	isNonASCII := func(character rune) bool { return character >= 0x80 }
-	if len(text)*len(schema.Columns) > maxSearchedBytes || strings.ContainsFunc(text, isNonASCII) {
-		return 0
-	}
-	if text = strings.ToLower(text); strings.Contains(text, "*") || strings.Contains(text, "natural") {
+func (s *Statement) findUnusedColumns(schema *rowcodec.Schema) rowcodec.ColumnSet {
+	const maxComparisonCount = 1 << 18
+	if s.Parsed == nil || s.IsWrite || s.Parsed.ReadsAllColumns ||
+		len(s.Parsed.ColumnNames)*len(schema.Columns) > maxComparisonCount {
 		return 0
 	}
 	var used rowcodec.ColumnSet
 	for index, column := range schema.Columns {
-		name := strings.ToLower(column.Name)
-		if strings.Contains(text, name) || strings.ContainsAny(name, "`\"\\") ||
-			strings.ContainsFunc(column.Name, isNonASCII) {
+		if slices.ContainsFunc(s.Parsed.ColumnNames, func(name string) bool { return strings.EqualFold(name, column.Name) }) {
 			used = used.With(index)
 		}
 	}

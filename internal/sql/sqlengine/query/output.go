@@ -5,9 +5,8 @@ import (
 	"math"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -53,27 +52,25 @@ type output struct {
 }
 
 // compileOutput compiles ORDER BY and LIMIT over the scope's select list.
-func (s *scope) compileOutput(orderBy ast.OrderBy, limit *ast.Limit) *output {
-	result := &output{Statement: s.Statement, fieldCount: len(s.selectList), limit: noLimit}
+func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
+	result := &output{Statement: s.Statement, fieldCount: len(s.selectList)}
 	result.isOutermost = s.isOutermost
-	result.countsAllRows = s.isOutermost && s.firstSelect != nil && s.firstSelect.QueryOpts.SQLCalcFoundRows
+	result.countsAllRows = s.isOutermost && s.firstSelect != nil && s.firstSelect.CountsAllRows
 	for _, field := range s.selectList {
 		result.projections = append(result.projections, field.Expression)
 	}
 	s.clause, s.aliasRule = "order clause", aliasesLast
-	for _, item := range orderBy {
+	for _, item := range clauses.OrderBy {
 		position := s.findSortItem(item.Expr)
 		if position < 0 {
 			position = len(result.projections)
 			result.projections = append(result.projections, s.compile(item.Expr))
 		}
 		if key := result.projections[position]; !key.IsConstant() {
-			result.order = append(result.order, sortKey{key, position, item.Direction == ast.DescScr})
+			result.order = append(result.order, sortKey{key, position, item.IsDescending})
 		}
 	}
-	if limit != nil {
-		result.offset, result.limit = s.compileRowCount(limit.Offset, 0), s.compileRowCount(limit.Rowcount, noLimit)
-	}
+	result.offset, result.limit = s.compileRowCount(clauses.Offset, 0), s.compileRowCount(clauses.Limit, noLimit)
 	return result
 }
 

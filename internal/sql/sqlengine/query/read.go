@@ -100,8 +100,8 @@ func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, 
 // newUnfilteredScan sets the order and the limit. hasResidual says that the router drops rows.
 func (t *table) newUnfilteredScan(path *accessPath, hasResidual bool) kvclient.Scan {
 	scan := kvclient.Scan{Schema: t.schema, Order: kvclient.Unordered}
-	if path.index.Global != nil && t.QueryText != "" && t.readOptions.Lock == kvclient.NoLock {
-		scan.UnusedColumns = findUnusedColumns(t.schema, t.QueryText)
+	if path.index.Global != nil && t.readOptions.Lock == kvclient.NoLock {
+		scan.UnusedColumns = t.readOptions.UnusedColumns
 	}
 	if !hasResidual {
 		scan.Limit = path.limit

@@ -3,12 +3,11 @@ package query
 import (
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -47,17 +46,17 @@ func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
 }
 
 // resolveColumnList returns the indexes of names, or of all columns if there are none.
-func (s *scope) resolveColumnList(schema *rowcodec.Schema, names ast.Columns) []int {
+func (s *scope) resolveColumnList(schema *rowcodec.Schema, names []string) []int {
 	var columnIndexes []int
 	isListed := make([]bool, len(schema.Columns))
 	for _, name := range names {
-		index := schema.FindColumn(name.String())
+		index := schema.FindColumn(name)
 		if index < 0 {
-			s.failUnknownColumn(&ast.ColName{Name: name})
+			s.failUnknownColumn(&ast.Column{Name: name})
 			return nil
 		}
 		if isListed[index] {
-			s.Fail(sqlerror.New(sqlerror.ColumnSpecifiedTwice, "Column '%s' specified twice", name.String()))
+			s.Fail(sqlerror.New(sqlerror.ColumnSpecifiedTwice, "Column '%s' specified twice", name))
 		}
 		columnIndexes, isListed[index] = append(columnIndexes, index), true
 	}

@@ -4,10 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -75,21 +74,21 @@ func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Express
 	return scalar.SplitConjunction(s.getCompiler().CompileCondition(node))
 }
 
-func (s *scope) compileWhere(where *ast.Where) {
+func (s *scope) compileWhere(where ast.Expr) {
 	if where != nil {
-		s.from.group.conditions = append(s.from.group.conditions, s.compileCondition(where.Expr, "where clause")...)
+		s.from.group.conditions = append(s.from.group.conditions, s.compileCondition(where, "where clause")...)
 	}
 }
 
 // ResolveColumn searches this block, then the enclosing ones.
-func (s *scope) ResolveColumn(name *ast.ColName) *scalar.Expression {
+func (s *scope) ResolveColumn(name *ast.Column) *scalar.Expression {
 	for owner := s; owner != nil; owner = owner.parent {
 		if found := owner.findName(name, owner != s); found != nil {
 			return s.importFrom(owner, found)
 		}
 	}
-	if s.insertTarget != nil && s.insertTarget.FindColumn(name.Name.String()) >= 0 {
-		return s.Fail(syntax.NewUnsupportedError("a reference to column '%s' in VALUES", name.Name.String()))
+	if s.insertTarget != nil && s.insertTarget.FindColumn(name.Name) >= 0 {
+		return s.Fail(syntax.NewUnsupportedError("a reference to column '%s' in VALUES", name.Name))
 	}
 	return s.failUnknownColumn(name)
 }
@@ -102,16 +101,16 @@ func (s *scope) importFrom(owner *scope, imported *scalar.Expression) *scalar.Ex
 	return imported
 }
 
-func (s *scope) failUnknownColumn(name *ast.ColName) *scalar.Expression {
-	text := name.Name.String()
-	if !name.Qualifier.IsEmpty() {
-		text = name.Qualifier.Name.String() + "." + text
+func (s *scope) failUnknownColumn(name *ast.Column) *scalar.Expression {
+	text := name.Name
+	if !name.Table.IsEmpty() {
+		text = name.Table.Name + "." + text
 	}
 	return s.Fail(sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", text, s.clause))
 }
 
 // findName returns nil if this block has no such column or select item.
-func (s *scope) findName(name *ast.ColName, isFromSubquery bool) *scalar.Expression {
+func (s *scope) findName(name *ast.Column, isFromSubquery bool) *scalar.Expression {
 	rule, columns := s.aliasRule, s.findColumns(name)
 	if s.insideAggregate && rule != aliasesFirst || rule == aliasesInSubqueries && !isFromSubquery {
 		rule = aliasesHidden
@@ -123,7 +122,7 @@ func (s *scope) findName(name *ast.ColName, isFromSubquery bool) *scalar.Express
 	case rule == aliasesFirst && !s.insideAggregate && !isFromSubquery:
 		return s.findHavingName(name, columns)
 	case len(columns) > 1:
-		return s.failAmbiguousColumn(name.Name.String())
+		return s.failAmbiguousColumn(name.Name)
 	case len(columns) == 1:
 		s.retainColumn(columns[0])
 		return columns[0]
@@ -137,7 +136,7 @@ func (s *scope) findName(name *ast.ColName, isFromSubquery bool) *scalar.Express
 	item := s.selectList[index].Expression
 	if (isFromSubquery && rule != aliasesFirst || s.insideAggregate) && s.isComputedFromGroups(item) {
 		return s.Fail(sqlerror.New(sqlerror.IllegalReference,
-			"Reference '%s' not supported (reference to group function)", name.Name.String()))
+			"Reference '%s' not supported (reference to group function)", name.Name))
 	}
 	return item
 }
@@ -146,14 +145,14 @@ func (s *scope) failAmbiguousColumn(name string) *scalar.Expression {
 	return s.Fail(sqlerror.New(sqlerror.AmbiguousColumn, "Column '%s' in %s is ambiguous", name, s.clause))
 }
 
-func (s *scope) findColumns(name *ast.ColName) []*scalar.Expression {
+func (s *scope) findColumns(name *ast.Column) []*scalar.Expression {
 	fields := s.from.fields
-	if !name.Qualifier.IsEmpty() {
-		fields = s.from.listQualifiedFields(name.Qualifier)
+	if !name.Table.IsEmpty() {
+		fields = s.from.listQualifiedFields(name.Table)
 	}
 	var columns []*scalar.Expression
 	for _, field := range fields {
-		if strings.EqualFold(field.Name, name.Name.String()) {
+		if strings.EqualFold(field.Name, name.Name) {
 			columns = append(columns, field.Expression)
 		}
 	}
@@ -168,24 +167,24 @@ func (s *scope) retainColumn(column *scalar.Expression) {
 }
 
 // ResolveInserted resolves VALUES(name).
-func (s *scope) ResolveInserted(name *ast.ColName) *scalar.Expression {
+func (s *scope) ResolveInserted(name *ast.Column) *scalar.Expression {
 	if s.inserted == nil {
 		return scalar.NewNull()
 	}
-	if index := findField(s.inserted.fields, name.Name.String()); index >= 0 {
+	if index := findField(s.inserted.fields, name.Name); index >= 0 {
 		return s.inserted.fields[index].Expression
 	}
 	return s.failUnknownColumn(name)
 }
 
 // CompileSubquery compiles a query that may read the current rows of this block.
-func (s *scope) CompileSubquery(node ast.SelectStatement) *scalar.Relation {
+func (s *scope) CompileSubquery(node ast.Query) *scalar.Relation {
 	return s.newChild().compileQuery(node)
 }
 
 // compileSibling compiles a derived table or an operand of a set operation. It
 // sees the enclosing blocks but not the tables of this one.
-func (s *scope) compileSibling(node ast.SelectStatement, commonTables *commonTable) *scalar.Relation {
+func (s *scope) compileSibling(node ast.Query, commonTables *commonTable) *scalar.Relation {
 	sibling := s.newScope()
 	sibling.parent, sibling.commonTables = s.parent, commonTables
 	relation := sibling.compileQuery(node)
@@ -195,14 +194,4 @@ func (s *scope) compileSibling(node ast.SelectStatement, commonTables *commonTab
 
 func findField(fields []scalar.Field, name string) int {
 	return slices.IndexFunc(fields, func(field scalar.Field) bool { return strings.EqualFold(field.Name, name) })
-}
-
-// ContainsSubquery reports whether node has a subquery at any depth.
-func ContainsSubquery(node ast.SQLNode) (isFound bool) {
-	_ = ast.Walk(func(child ast.SQLNode) (bool, error) {
-		_, isSubquery := child.(*ast.Subquery)
-		isFound = isFound || isSubquery
-		return !isFound, nil
-	}, node)
-	return isFound
 }

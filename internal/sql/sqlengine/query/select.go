@@ -3,11 +3,10 @@ package query
 import (
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -17,17 +16,14 @@ const maxResultColumnCount = 4096
 
 const groupClause = "group statement"
 
-func (s *scope) compileQuery(node ast.SelectStatement) *scalar.Relation {
+func (s *scope) compileQuery(node ast.Query) *scalar.Relation {
 	if s.Err() == nil {
 		switch node := node.(type) {
 		case *ast.Select:
 			return s.compileSelect(node)
-		case *ast.SetOp:
+		case *ast.SetOperation:
 			return s.compileSetOperation(node)
-		case *ast.ParenSelect:
-			return s.compileQuery(node.Select)
 		}
-		s.Fail(syntax.NewUnsupportedError("the query %.60q", ast.String(node)))
 	}
 	return &scalar.Relation{Fields: []scalar.Field{{Expression: scalar.NewNull()}}}
 }
@@ -35,21 +31,23 @@ func (s *scope) compileQuery(node ast.SelectStatement) *scalar.Relation {
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)
-	s.recordLock(node.Lock, s.from.tables)
+	for _, lock := range node.Locks {
+		s.recordLock(lock)
+	}
 	s.compileWhere(node.Where)
 
 	s.grouping = newGrouping(s)
-	s.windows = newWindowStage(s, node.Window)
-	s.compileSelectList(node.SelectExprs)
+	s.windows = newWindowStage(s, node.Windows)
+	s.compileSelectList(node.Items)
 	s.compileGroupBy(node.GroupBy)
 	var having []*scalar.Expression
 	if node.Having != nil {
 		s.aliasRule = aliasesFirst
-		having = s.compileCondition(node.Having.Expr, "having clause")
+		having = s.compileCondition(node.Having, "having clause")
 	}
-	result := s.compileOutput(node.OrderBy, node.Limit)
-	s.output, result.isDistinct = result, node.QueryOpts.Distinct
-	if node.QueryOpts.SQLCalcFoundRows && node != s.firstSelect {
+	result := s.compileOutput(&node.QueryClauses)
+	s.output, result.isDistinct = result, node.IsDistinct
+	if node.CountsAllRows && node != s.firstSelect {
 		s.Fail(sqlerror.New(sqlerror.WrongOptionPlacement, "Incorrect usage/placement of 'SQL_CALC_FOUND_ROWS'"))
 	}
 
@@ -79,16 +77,13 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	}
 }
 
-func (s *scope) compileSelectList(items ast.SelectExprs) {
+func (s *scope) compileSelectList(items []ast.SelectItem) {
 	s.clause, s.aliasRule = "field list", aliasesInSubqueries
 	for _, item := range items {
-		switch item := item.(type) {
-		case *ast.StarExpr:
-			s.expandStar(item)
-		case *ast.AliasedExpr:
-			s.selectList = append(s.selectList, scalar.Field{Name: getItemName(item), Expression: s.compile(item.Expr)})
-		default:
-			s.Fail(syntax.NewUnsupportedError("the select item %.60q", ast.String(item)))
+		if item.Expr == nil {
+			s.expandStar(item.Table)
+		} else {
+			s.selectList = append(s.selectList, scalar.Field{Name: item.Name, Expression: s.compile(item.Expr)})
 		}
 		if len(s.selectList) > maxResultColumnCount {
 			s.Fail(sqlerror.New(sqlerror.TooManyColumns, "Too many columns; a query can return at most %d", maxResultColumnCount))
@@ -100,11 +95,11 @@ func (s *scope) compileSelectList(items ast.SelectExprs) {
 	}
 }
 
-func (s *scope) expandStar(star *ast.StarExpr) {
+func (s *scope) expandStar(qualifier ast.TableName) {
 	fields := s.from.fields
-	if !star.TableName.IsEmpty() {
-		if fields = s.from.listQualifiedFields(star.TableName); fields == nil {
-			s.Fail(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%s'", star.TableName.Name.String()))
+	if !qualifier.IsEmpty() {
+		if fields = s.from.listQualifiedFields(qualifier); fields == nil {
+			s.Fail(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%s'", qualifier.Name))
 		}
 	}
 	for _, field := range fields {
@@ -113,40 +108,23 @@ func (s *scope) expandStar(star *ast.StarExpr) {
 	s.selectList = append(s.selectList, fields...)
 }
 
-func getItemName(item *ast.AliasedExpr) string {
-	const maxNameLength = 255
-	column, isColumn := scalar.StripParentheses(item.Expr).(*ast.ColName)
-	name := item.InputExpression
-	switch {
-	case !item.As.IsEmpty():
-		name = item.As.String()
-	case isColumn && scalar.IsVariable(column):
-		name = scalar.GetVariableText(column)
-	case isColumn:
-		name = column.Name.String()
-	case name == "":
-		name = ast.String(item.Expr)
-	}
-	return name[:min(len(name), maxNameLength)]
-}
-
-func (s *scope) compileGroupBy(nodes ast.GroupBy) {
+func (s *scope) compileGroupBy(nodes []ast.Expr) {
 	s.clause, s.aliasRule = groupClause, aliasesLast
 	for _, node := range nodes {
 		var key *scalar.Expression
 		// Here a table's column takes precedence over a select item.
-		name, isName := scalar.StripParentheses(node).(*ast.ColName)
+		name, isName := ast.StripParentheses(node).(*ast.Column)
 		if index := s.findSortItem(node); index >= 0 && (!isName || len(s.findColumns(name)) != 1) {
 			key = s.selectList[index].Expression
 		} else {
 			key = s.compile(node)
 		}
 		if s.isComputedFromGroups(key) {
-			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", ast.String(node)))
+			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", node.String()))
 		}
 		if key.IsVolatile {
 			// The select list would evaluate it again.
-			s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", ast.String(node)))
+			s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", node.String()))
 		}
 		s.grouping.keys = append(s.grouping.keys, key)
 	}
@@ -172,14 +150,10 @@ func (s *scope) compileRowCount(node ast.Expr, defaultCount int) int {
 	return int(min(value.Uint(), noLimit))
 }
 
-// getFirstSelect returns the leftmost query block of node, or nil.
-func getFirstSelect(node ast.SelectStatement) *ast.Select {
-	switch node := node.(type) {
-	case *ast.SetOp:
-		return getFirstSelect(node.Left)
-	case *ast.ParenSelect:
-		return getFirstSelect(node.Select)
+// getFirstSelect returns the leftmost query block of node.
+func getFirstSelect(node ast.Query) *ast.Select {
+	if operation, isOperation := node.(*ast.SetOperation); isOperation {
+		return getFirstSelect(operation.Left)
 	}
-	first, _ := node.(*ast.Select)
-	return first
+	return node.(*ast.Select)
 }

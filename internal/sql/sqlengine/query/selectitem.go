@@ -3,19 +3,19 @@ package query
 import (
 	"cmp"
 	"slices"
+	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
 // findSelectItem returns the index of the select item that an unqualified name refers to, or -1.
 // As in MySQL, the first computed item of that name wins, and two different columns are ambiguous.
-func (s *scope) findSelectItem(name *ast.ColName) int {
+func (s *scope) findSelectItem(name *ast.Column) int {
 	found := -1
 	for index, item := range s.selectList {
 		switch {
-		case !name.Qualifier.IsEmpty() || !name.Name.EqualString(item.Name):
+		case !name.Table.IsEmpty() || !strings.EqualFold(name.Name, item.Name):
 		case item.Source == nil || s.isComputedFromGroups(item.Expression):
 			return index
 		case found >= 0 && s.selectList[found].Expression != item.Expression:
@@ -29,7 +29,7 @@ func (s *scope) findSelectItem(name *ast.ColName) int {
 
 // findHavingName searches the columns of GROUP BY, the names of the select items, and then the
 // selected columns. HAVING sees no other column.
-func (s *scope) findHavingName(name *ast.ColName, columns []*scalar.Expression) *scalar.Expression {
+func (s *scope) findHavingName(name *ast.Column, columns []*scalar.Expression) *scalar.Expression {
 	index := s.findSelectItem(name)
 	matches := slices.DeleteFunc(slices.Clone(columns), func(column *scalar.Expression) bool {
 		return !slices.Contains(s.grouping.keys, column)
@@ -42,7 +42,7 @@ func (s *scope) findHavingName(name *ast.ColName, columns []*scalar.Expression) 
 		})
 	}
 	if len(matches) > 1 {
-		return s.failAmbiguousColumn(name.Name.String())
+		return s.failAmbiguousColumn(name.Name)
 	}
 	return cmp.Or(matches...)
 }
@@ -50,7 +50,7 @@ func (s *scope) findHavingName(name *ast.ColName, columns []*scalar.Expression) 
 // findSortItem returns the index of the select item that an item of ORDER BY or GROUP BY
 // is the position or the name of, or -1.
 func (s *scope) findSortItem(node ast.Expr) int {
-	if name, ok := scalar.StripParentheses(node).(*ast.ColName); ok {
+	if name, ok := ast.StripParentheses(node).(*ast.Column); ok {
 		return s.findSelectItem(name)
 	}
 	return s.FindPosition(node, len(s.selectList), s.clause)

@@ -1,21 +1,22 @@
 package query
 
 import (
-	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
 type rowCallback = func([]rowcodec.Value) error
 
 // compileSetOperation compiles UNION, INTERSECT or EXCEPT.
-func (s *scope) compileSetOperation(node *ast.SetOp) *scalar.Relation {
+func (s *scope) compileSetOperation(node *ast.SetOperation) *scalar.Relation {
 	s.declareCommonTables(node.With)
-	left, right := s.compileSibling(node.Left, s.commonTables), s.compileSibling(getRightOperand(node), s.commonTables)
+	left := s.compileSibling(node.Left, s.commonTables)
+	if node.Right == nil {
+		return s.applyOrderAndLimit(left, &node.QueryClauses)
+	}
+	right := s.compileSibling(node.Right, s.commonTables)
 	if !s.checkColumnCounts(left, right) {
 		return left
 	}
@@ -25,27 +26,30 @@ func (s *scope) compileSetOperation(node *ast.SetOp) *scalar.Relation {
 		types[index] = s.MergeColumnTypes(field.Type, right.Fields[index].Type)
 		combined.Fields = append(combined.Fields, scalar.NewField(field.Name, types[index]))
 	}
-	operator, quantifier, _ := strings.Cut(node.Type, " ")
 	combined.Run = func(emit rowCallback) error {
-		if quantifier != "all" {
+		if !node.IsAll {
 			seen := s.newRowCounter(types)
 			defer seen.reservation.Release()
 			emit = skipDuplicates(seen, emit)
 		}
-		if operator == ast.UnionStr {
+		if node.Operator == "union" {
 			if err := left.Run(castRows(types, emit)); err != nil {
 				return err
 			}
 			return right.Run(castRows(types, emit))
 		}
-		return s.compareRelations(left, right, types, operator == ast.IntersectStr, quantifier == "all", emit)
+		return s.compareRelations(left, right, types, node.Operator == "intersect", node.IsAll, emit)
 	}
-	if len(node.OrderBy) == 0 && node.Limit == nil {
-		return combined
+	return s.applyOrderAndLimit(combined, &node.QueryClauses)
+}
+
+func (s *scope) applyOrderAndLimit(relation *scalar.Relation, clauses *ast.QueryClauses) *scalar.Relation {
+	if len(clauses.OrderBy) == 0 && clauses.Limit == nil {
+		return relation
 	}
-	s.from = newSingleTableClause(s.newDerivedTable("", combined))
+	s.from = newSingleTableClause(s.newDerivedTable("", relation))
 	s.selectList = s.from.fields
-	result := s.compileOutput(node.OrderBy, node.Limit)
+	result := s.compileOutput(clauses)
 	result.runInput = func(emit func() error) error { return s.from.tables[0].readRows(nil, false, emit) }
 	return &scalar.Relation{Fields: s.selectList, OuterSources: s.outerSources, Run: result.run}
 }

@@ -16,14 +16,14 @@ package query
 import (
 	"context"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // Tables resolves table names for one session and checks its privileges.
@@ -65,8 +65,8 @@ type Statement struct {
 	Client        *kvclient.Client
 	// Transaction is nil only for a query whose reads are not validated.
 	Transaction *kvclient.Transaction
-	// QueryText, if set for a SELECT, limits validation to the columns that it can read.
-	QueryText string
+	// Parsed, if set, limits the validation of a query to the columns that it can read.
+	Parsed *syntax.Statement
 	// IsAutocommit lets a write that reads nothing bypass Transaction.
 	IsAutocommit bool
 	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.
@@ -107,7 +107,7 @@ type WriteResult struct {
 type Write func() (WriteResult, error)
 
 // CompileSelect compiles a query.
-func (s *Statement) CompileSelect(node ast.SelectStatement) (*scalar.Relation, error) {
+func (s *Statement) CompileSelect(node ast.Query) (*scalar.Relation, error) {
 	block := s.newScope()
 	block.isOutermost, s.firstSelect = true, getFirstSelect(node)
 	relation := block.compileQuery(node)
@@ -115,7 +115,7 @@ func (s *Statement) CompileSelect(node ast.SelectStatement) (*scalar.Relation, e
 }
 
 // CompileWrite compiles an *ast.Insert, *ast.Update or *ast.Delete.
-func (s *Statement) CompileWrite(node ast.Statement) (Write, error) {
+func (s *Statement) CompileWrite(node ast.Write) (Write, error) {
 	s.IsWrite = true
 	var write Write
 	switch node := node.(type) {

@@ -43,9 +43,8 @@ type table struct {
 	// isOrdered says that the current run produces rows in order.
 	isOrdered bool
 
-	readOptions      kvclient.ReadOptions
-	hasUnusedColumns bool // readOptions.UnusedColumns is computed.
-	isUnvalidated    bool // The table is read outside the statement's transaction.
+	readOptions   kvclient.ReadOptions
+	isUnvalidated bool // The table is read outside the statement's transaction.
 
 	runCount int
 	cache    *rowCache
@@ -70,6 +69,7 @@ type hashKey struct {
 
 func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table {
 	stored := &table{Statement: s, schema: schema, source: scalar.NewSource(alias, len(schema.Columns))}
+	stored.readOptions.UnusedColumns = s.findUnusedColumns(schema)
 	stored.fields = make([]scalar.Field, len(schema.Columns))
 	for index, column := range schema.Columns {
 		stored.fields[index] = scalar.Field{Name: column.Name, Expression: s.NewStoredColumn(stored.source, schema, index)}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -15,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -35,7 +34,6 @@ type templateBuilder struct {
 
 	isParameterUsed []bool
 	valueIndexes    map[*scalar.Expression]int
-	usedColumns     rowcodec.ColumnSet
 }
 
 // CompileTemplate compiles parsed for any session whose current database is database.
@@ -48,7 +46,7 @@ func CompileTemplate(
 		snapshot: snapshot, database: database,
 		isParameterUsed: make([]bool, parsed.ParameterCount), valueIndexes: map[*scalar.Expression]int{},
 	}
-	statement := &Statement{Tables: b, QueryText: parsed.Text, IsPreparing: true, Environment: &scalar.Environment{
+	statement := &Statement{Tables: b, Parsed: parsed, IsPreparing: true, Environment: &scalar.Environment{
 		Context: context.Background(), Parameters: make([]rowcodec.Value, parsed.ParameterCount),
 		Location: time.UTC, Collation: collation, Memory: memory, Inputs: scalar.Inputs{},
 		Session: templateSession{builder: b},
@@ -64,14 +62,17 @@ func CompileTemplate(
 		if relation := b.compileQuery(node); b.require(parsed.Timeout == 0 && b.readsOneTable()) {
 			b.buildSelect(node, relation.Fields)
 		}
-	case *ast.Insert, *ast.Update, *ast.Delete:
-		if _, err := b.CompileWrite(node.(ast.Statement)); b.require(err == nil && b.buildTemplate != nil) {
+	case ast.Write:
+		if _, err := b.CompileWrite(node); b.require(err == nil && b.buildTemplate != nil) {
 			b.buildTemplate(b)
 		}
 	default:
 		b.require(false)
 	}
-	// An unused parameter may stand for a literal with another meaning, as in ORDER BY 1.
+	for _, fixed := range parsed.FixedValues {
+		b.isParameterUsed[fixed.Index] = true
+	}
+	// The value of an unused parameter could make the statement fail.
 	if !b.require(!slices.Contains(b.isParameterUsed, false)) {
 		return nil, b.Err()
 	}
@@ -80,7 +81,7 @@ func CompileTemplate(
 
 // ResolveTable records privilege, which each user of the template must check.
 func (b *templateBuilder) ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error) {
-	schema := b.snapshot.GetTable(cmp.Or(name.DbQualifier.String(), b.database), name.Name.String())
+	schema := b.snapshot.GetTable(cmp.Or(name.Database, b.database), name.Name)
 	if schema == nil || b.Schema != nil && b.Schema != schema {
 		return nil, scalar.ErrNoTemplate
 	}
@@ -108,28 +109,19 @@ func (s *scope) readsOneTable() bool {
 
 func (b *templateBuilder) buildSelect(node *ast.Select, fields []scalar.Field) {
 	only := b.storedTables[0]
-	b.require(node.Into == nil && node.Having == nil && !b.output.isDistinct && !b.grouping.isNeeded())
-	b.require(node.Lock == nil || node.Lock.Type == "" ||
-		only.readOptions == kvclient.ReadOptions{Lock: kvclient.ForUpdate})
-	for _, item := range node.SelectExprs {
-		// The name of any other item is its text, whose spacing a statement's shape does not keep.
-		if aliased, ok := item.(*ast.AliasedExpr); ok {
-			_, isColumn := aliased.Expr.(*ast.ColName)
-			b.require(isColumn)
-		}
-	}
+	b.require(b.Parsed.Into == nil && node.Having == nil && !b.output.isDistinct && !b.grouping.isNeeded())
+	b.require(node.Locks == nil || only.readOptions.Lock == kvclient.ForUpdate && only.readOptions.Policy == 0)
 	for _, projection := range b.output.projections {
 		b.require(projection.IsStoredColumnOf(only.source))
-		b.usedColumns = b.usedColumns.With(projection.ColumnIndex)
 	}
 	s := &SelectTemplate{
 		Fields: fields, LimitIndex: NoValue, OffsetIndex: NoValue, ReadOptions: only.readOptions,
 		table: *only, valueIndexes: b.valueIndexes, conditions: map[*rowcodec.Index]*KeyCondition{},
 	}
-	s.table.Statement = &Statement{QueryText: b.QueryText}
+	s.table.Statement = nil
 	if node.Limit != nil {
-		if s.LimitIndex = b.addInput(node.Limit.Rowcount); node.Limit.Offset != nil {
-			s.OffsetIndex = b.addInput(node.Limit.Offset)
+		if s.LimitIndex = b.addInput(node.Limit); node.Offset != nil {
+			s.OffsetIndex = b.addInput(node.Offset)
 		}
 	}
 	filters := b.translateConditions(only)
@@ -138,7 +130,6 @@ func (b *templateBuilder) buildSelect(node *ast.Select, fields []scalar.Field) {
 			s.conditions[index] = b.divideConditions(only, index, filters)
 		}
 	}
-	s.ReadOptions.UnusedColumns = ^b.usedColumns
 	b.EstimatedBytes += (len(fields) + len(only.fields)) * templateNodeBytes
 	b.Select = s
 }
@@ -154,7 +145,7 @@ func (b *templateBuilder) buildChange(c *change, hasOrderOrLimit bool) {
 }
 
 func (b *templateBuilder) buildInsert(
-	kind protocol.MutationKind, rows *rowBuilder, columnIndexes []int, tuples ast.Values, onDuplicate *upsert,
+	kind protocol.MutationKind, rows *rowBuilder, columnIndexes []int, tuples []ast.Tuple, onDuplicate *upsert,
 ) {
 	const maxValueCount = 1 << 19
 	columnCount := len(b.Schema.Columns)
@@ -196,9 +187,9 @@ func (b *templateBuilder) addDefault(column *rowcodec.Column) (valueIndex int) {
 }
 
 func (b *templateBuilder) addInput(node ast.Expr) (valueIndex int) {
-	if index := scalar.GetParameterIndex(node); index >= 0 && index < len(b.isParameterUsed) {
-		b.isParameterUsed[index] = true
-		return index
+	if parameter, ok := node.(*ast.Parameter); ok {
+		b.isParameterUsed[parameter.Index] = true
+		return parameter.Index
 	}
 	if scale, isClock := scalar.GetClockScale(node); isClock {
 		return b.addDerivedValue(DerivedValue{IsClock: true, ClockScale: scale})
@@ -226,9 +217,6 @@ func (b *templateBuilder) translateExpression(
 ) *expression.Node {
 	node, _ := root.Translate(source, inserted, func(current *scalar.Expression) (*expression.Node, error) {
 		b.EstimatedBytes += templateNodeBytes
-		if current.Source != nil {
-			b.usedColumns = b.usedColumns.With(current.ColumnIndex)
-		}
 		input, isInput := b.Inputs[current]
 		if !isInput {
 			return nil, nil

@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // upsert is a compiled ON DUPLICATE KEY UPDATE clause.
@@ -23,19 +21,15 @@ type upsert struct {
 	selected *insertSource
 }
 
-func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema, values *ast.AliasedValues) *upsert {
-	existing := s.newStoredTable(node.Table.Name.String(), schema)
+func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert {
+	existing := s.newStoredTable(node.Table.Name, schema)
 	s.from = newSingleTableClause(existing)
 	s.inserted = s.newStoredTable("", schema)
-	if values != nil && !values.As.IsEmpty() {
-		if len(values.Columns) > 0 {
-			s.Fail(syntax.NewUnsupportedError(
-				"column aliases for the inserted row; write %s.column", values.As.String()))
-		}
-		s.inserted.source.Alias = values.As.String()
+	if node.RowAlias != "" {
+		s.inserted.source.Alias = node.RowAlias
 		s.from.tables = append(s.from.tables, s.inserted)
 	}
-	targets := s.compileAssignments(ast.AssignmentExprs(node.OnDup), []*table{existing})
+	targets := s.compileAssignments(node.OnDuplicate, []*table{existing})
 	if s.Err() != nil {
 		return nil
 	}
@@ -195,7 +189,7 @@ type insertSource struct {
 	rows    [][]rowcodec.Value
 }
 
-func (i *insertSource) carryColumns(name *ast.ColName) (references []*scalar.Expression) {
+func (i *insertSource) carryColumns(name *ast.Column) (references []*scalar.Expression) {
 	for _, column := range i.block.findColumns(name) {
 		i.block.retainColumn(column)
 		output := i.block.output

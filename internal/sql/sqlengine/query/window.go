@@ -2,20 +2,19 @@ package query
 
 import (
 	"slices"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // windowStage computes the window functions of one query block. It supports
 // ranks, LAG, LEAD and aggregates whose frame starts at the first row.
 type windowStage struct {
 	scope       *scope
-	definitions ast.Window
+	definitions []*ast.Window
 	functions   []*windowFunction
 	results     *scalar.Source
 	// A buffered row holds these keys, the retained columns, the aggregates'
@@ -35,19 +34,19 @@ type windowFunction struct {
 	resultType      scalar.Type
 }
 
-func newWindowStage(s *scope, definitions ast.Window) *windowStage {
+func newWindowStage(s *scope, definitions []*ast.Window) *windowStage {
 	return &windowStage{scope: s, definitions: definitions, results: scalar.NewSource("", 0)}
 }
 
 // CompileWindowFunction registers a window function and returns a reference to its result.
-func (s *scope) CompileWindowFunction(node *ast.FuncExpr) *scalar.Expression {
+func (s *scope) CompileWindowFunction(node *ast.Call) *scalar.Expression {
 	w := s.windows
 	if w == nil || s.insideAggregate || s.clause == "having clause" {
-		return s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use the window function '%s' in this context", node.Name.String()))
+		return s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use the window function '%s' in this context", node.Name))
 	}
-	function := &windowFunction{name: node.Name.Lowered(), countsPeers: true, resultType: scalar.Type{Kind: rowcodec.KindInt}}
+	function := &windowFunction{name: node.Name, countsPeers: true, resultType: scalar.Type{Kind: rowcodec.KindInt}}
 	s.windows = nil
-	w.compileDefinition(function, (*ast.WindowDef)(node.Over), 0)
+	w.compileDefinition(function, node.Over, 0)
 	w.compileArguments(function, node)
 	s.windows = w
 	w.functions = append(w.functions, function)
@@ -55,12 +54,14 @@ func (s *scope) CompileWindowFunction(node *ast.FuncExpr) *scalar.Expression {
 	return scalar.NewColumn(w.results, len(w.functions)-1, function.resultType)
 }
 
-func (w *windowStage) compileDefinition(function *windowFunction, definition *ast.WindowDef, depth int) {
+func (w *windowStage) compileDefinition(function *windowFunction, definition *ast.Window, depth int) {
 	s := w.scope
-	if !definition.NameRef.IsEmpty() {
-		index := slices.IndexFunc(w.definitions, func(named *ast.WindowDef) bool { return named.Name.Equal(definition.NameRef) })
+	if definition.BaseName != "" {
+		index := slices.IndexFunc(w.definitions, func(named *ast.Window) bool {
+			return strings.EqualFold(named.Name, definition.BaseName)
+		})
 		if index < 0 || depth > len(w.definitions) {
-			s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "Window name '%s' is not defined", definition.NameRef.String()))
+			s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "Window name '%s' is not defined", definition.BaseName))
 			return
 		}
 		w.compileDefinition(function, w.definitions[index], depth+1)
@@ -73,17 +74,14 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 		function.partition = append(function.partition, addKey(node, false))
 	}
 	for _, item := range definition.OrderBy {
-		function.order = append(function.order, addKey(item.Expr, item.Direction == ast.DescScr))
+		function.order = append(function.order, addKey(item.Expr, item.IsDescending))
 	}
-	if frame := definition.Frame; frame != nil {
-		if extent := frame.Extent; extent.Start.Type != ast.UnboundedPreceding || extent.End != nil && extent.End.Type != ast.CurrentRow {
-			s.Fail(syntax.NewUnsupportedError("window frames other than UNBOUNDED PRECEDING to CURRENT ROW"))
-		}
-		function.countsPeers = frame.Unit == ast.RangeUnit
+	if definition.FrameUnit != "" {
+		function.countsPeers = definition.FrameUnit == "range"
 	}
 }
 
-func (w *windowStage) compileArguments(function *windowFunction, node *ast.FuncExpr) {
+func (w *windowStage) compileArguments(function *windowFunction, node *ast.Call) {
 	s := w.scope
 	switch function.name {
 	case "row_number", "rank", "dense_rank":
@@ -91,7 +89,7 @@ func (w *windowStage) compileArguments(function *windowFunction, node *ast.FuncE
 		arguments := s.getCompiler().CompileArguments(node, 1, 3)
 		function.value, function.fallback, function.offset = arguments[0], scalar.NewNull(), 1
 		if len(arguments) > 1 {
-			function.offset = s.compileRowCount(node.Exprs[1].(*ast.AliasedExpr).Expr, 1)
+			function.offset = s.compileRowCount(node.Arguments[1], 1)
 		}
 		if len(arguments) > 2 {
 			function.fallback = arguments[2]

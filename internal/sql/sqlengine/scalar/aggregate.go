@@ -7,11 +7,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -66,12 +65,11 @@ var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xo
 func isAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
 
 // NewAggregate compiles a call of an aggregate function.
-func (c Compiler) NewAggregate(node ast.Expr) *Aggregate {
+func (c Compiler) NewAggregate(node *ast.Call) *Aggregate {
 	a := &Aggregate{}
-	switch node := node.(type) {
-	case *ast.GroupConcatExpr:
+	if node.Name == "group_concat" && node.Over == nil {
 		c.compileGroupConcat(a, node)
-	case *ast.FuncExpr:
+	} else {
 		c.compileAggregateCall(a, node)
 	}
 	for _, operand := range a.operands {
@@ -81,16 +79,16 @@ func (c Compiler) NewAggregate(node ast.Expr) *Aggregate {
 	return a
 }
 
-func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.FuncExpr) {
-	name, maxArgumentCount := node.Name.Lowered(), 1
+func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.Call) {
+	name, maxArgumentCount := node.Name, 1
 	if !isAggregate(name) {
 		c.Fail(syntax.NewUnsupportedError("the window function %.64s", name))
 		return
 	}
-	if a.isDistinct = node.Distinct; name == "count" && a.isDistinct {
+	if a.isDistinct = node.IsDistinct; name == "count" && a.isDistinct {
 		maxArgumentCount = anyCount
 	}
-	if text := ast.String(node.Exprs); name == "count" && !a.isDistinct && (text == "*" || text == "1") {
+	if name == "count" && !a.isDistinct && countsEveryRow(node.Arguments) {
 		a.CountsRows = true
 	} else {
 		a.operands = c.CompileArguments(node, 1, maxArgumentCount)
@@ -117,6 +115,15 @@ func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.FuncExpr) {
 		a.operands[0] = c.toDouble(a.operands[0])
 		a.defineVariance(strings.HasSuffix(name, "_samp"), strings.HasPrefix(name, "std"))
 	}
+}
+
+// countsEveryRow reports whether the arguments of COUNT are a star or a literal other than NULL.
+func countsEveryRow(arguments []ast.Expr) bool {
+	if len(arguments) != 1 {
+		return len(arguments) == 0
+	}
+	literal, isLiteral := arguments[0].(*ast.Literal)
+	return isLiteral && !literal.Value.IsNull()
 }
 
 // defineSum adds exact numbers as decimals, so that no digit is lost.
@@ -172,7 +179,7 @@ func (a *Aggregate) defineBitAggregate(name string) {
 	if name == "bit_and" {
 		initial = math.MaxUint64
 	}
-	operation := bitOperations[map[string]string{"bit_and": ast.BitAndStr, "bit_or": ast.BitOrStr, "bit_xor": ast.BitXorStr}[name]]
+	operation := bitOperations[map[string]string{"bit_and": "&", "bit_or": "|", "bit_xor": "^"}[name]]
 	a.Type = unsignedType
 	a.finish = func(state *accumulator) (Value, error) {
 		if state.value.IsNull() {
@@ -214,10 +221,10 @@ func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
 	}
 }
 
-func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
-	a.operands = c.CompileArguments(&ast.FuncExpr{Name: ast.NewColIdent("group_concat"), Exprs: node.Exprs}, 1, anyCount)
+func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
+	a.operands = c.CompileArguments(node, 1, anyCount)
 	arguments := slices.Clone(a.operands)
-	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.Distinct != "", c.unifyStrings(a.operands)
+	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.IsDistinct, c.unifyStrings(a.operands)
 	for _, item := range node.OrderBy {
 		key := c.Compile(item.Expr)
 		if index := c.FindPosition(item.Expr, a.argumentCount, "order clause"); index >= 0 {
@@ -233,10 +240,6 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 			a.operands[index] = operand.Materialize()
 		}
 	}
-	separator := node.Separator.SeparatorString
-	if node.Separator.DefaultSeparator {
-		separator = ","
-	}
 	a.add = func(state *accumulator, values []Value) error {
 		row, err := state.reservation.RetainRow(values, 0)
 		state.rows = append(state.rows, row)
@@ -249,7 +252,7 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 		slices.SortStableFunc(state.rows, func(left, right []Value) int {
 			for position, item := range node.OrderBy {
 				index := a.argumentCount + position
-				if order := a.operands[index].Compare(left[index], right[index]); order != 0 && item.Direction == ast.DescScr {
+				if order := a.operands[index].Compare(left[index], right[index]); order != 0 && item.IsDescending {
 					return -order
 				} else if order != 0 {
 					return order
@@ -263,7 +266,7 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.GroupConcatExpr) {
 				return Value{}, err
 			}
 		}
-		joined, err := a.joinTexts(texts, separator)
+		joined, err := a.joinTexts(texts, node.Separator)
 		if err != nil {
 			return Value{}, err
 		}

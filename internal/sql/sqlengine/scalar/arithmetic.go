@@ -4,11 +4,10 @@ import (
 	"math/big"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -18,24 +17,26 @@ const (
 	maxDigitGroupCount = 9
 )
 
-func (c Compiler) compileBinary(node *ast.BinaryExpr) *Expression {
-	if interval, ok := node.Right.(*ast.IntervalExpr); ok &&
-		(node.Operator == ast.PlusStr || node.Operator == ast.MinusStr) {
+func (c Compiler) compileBinary(node *ast.Binary) *Expression {
+	if interval, ok := node.Right.(*ast.Interval); ok &&
+		(node.Operator == "+" || node.Operator == "-") {
 		return c.newDateAdd(
 			c.Compile(node.Left),
-			c.Compile(interval.Expr),
+			c.Compile(interval.Count),
 			interval.Unit,
-			node.Operator == ast.MinusStr,
+			node.Operator == "-",
 		)
 	}
-	if interval, ok := node.Left.(*ast.IntervalExpr); ok && node.Operator == ast.PlusStr {
-		return c.newDateAdd(c.Compile(node.Right), c.Compile(interval.Expr), interval.Unit, false)
+	if interval, ok := node.Left.(*ast.Interval); ok && node.Operator == "+" {
+		return c.newDateAdd(c.Compile(node.Right), c.Compile(interval.Count), interval.Unit, false)
 	}
 	operands := c.compileAll(node.Left, node.Right)
 	switch node.Operator {
-	case ast.JSONExtractOp:
+	case "xor":
+		return newExclusiveOr(c.toCondition(operands[0]), c.toCondition(operands[1]))
+	case "->":
 		return c.newCall(builtins["json_extract"], operands...)
-	case ast.JSONUnquoteExtractOp:
+	case "->>":
 		return newJSONUnquote(c, []*Expression{c.newCall(builtins["json_extract"], operands...)})
 	}
 	if bitOperations[node.Operator] != nil {
@@ -49,9 +50,9 @@ var arithmeticOperations = map[string]struct {
 	operator expression.Operator
 	compute  func(left, right Value) (Value, error)
 }{
-	ast.PlusStr: {expression.Add, rowcodec.Add}, ast.MinusStr: {expression.Subtract, rowcodec.Subtract},
-	ast.MultStr: {expression.Multiply, rowcodec.Multiply}, ast.DivStr: {0, divideUnrounded},
-	ast.IntDivStr: {0, rowcodec.IntegerDivide}, ast.ModStr: {0, computeRemainder},
+	"+": {expression.Add, rowcodec.Add}, "-": {expression.Subtract, rowcodec.Subtract},
+	"*": {expression.Multiply, rowcodec.Multiply}, "/": {0, divideUnrounded},
+	"div": {0, rowcodec.IntegerDivide}, "%": {0, computeRemainder},
 }
 
 func getArithmeticType(operatorText string, left, right Type) Type {
@@ -59,19 +60,19 @@ func getArithmeticType(operatorText string, left, right Type) Type {
 	left, right = left.getNumericType(), right.getNumericType()
 	result := Type{Kind: rowcodec.GetArithmeticKind(left.Kind, right.Kind), Scale: max(left.Scale, right.Scale)}
 	switch {
-	case operatorText == ast.IntDivStr && (left.Kind == rowcodec.KindUint || right.Kind == rowcodec.KindUint):
+	case operatorText == "div" && (left.Kind == rowcodec.KindUint || right.Kind == rowcodec.KindUint):
 		return unsignedType
-	case operatorText == ast.IntDivStr:
+	case operatorText == "div":
 		return integerType
 	case isFloating:
 		return doubleType
-	case operatorText == ast.DivStr && result.Kind == rowcodec.KindDouble:
+	case operatorText == "/" && result.Kind == rowcodec.KindDouble:
 		result.Scale += rowcodec.DivisionScaleIncrement
-	case operatorText == ast.DivStr:
+	case operatorText == "/":
 		result = Type{Kind: rowcodec.KindDecimal, Scale: left.Scale + rowcodec.DivisionScaleIncrement}
-	case operatorText == ast.MultStr && result.Kind == rowcodec.KindDecimal:
+	case operatorText == "*" && result.Kind == rowcodec.KindDecimal:
 		result.Scale = left.Scale + right.Scale
-	case operatorText == ast.ModStr && result.Kind.IsInteger():
+	case operatorText == "%" && result.Kind.IsInteger():
 		result.Kind = left.Kind
 	}
 	if result.Scale > rowcodec.MaxDecimalScale && result.Kind == rowcodec.KindDouble {
@@ -88,9 +89,9 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 	}
 	operands, hasExtraDigits := []*Expression{left, right}, false
 	for index, operand := range operands {
-		if operatorText == ast.IntDivStr && operand.getNumericType().isFloating() {
+		if operatorText == "div" && operand.getNumericType().isFloating() {
 			operand = c.toDecimal(operand)
-		} else if operatorText == ast.DivStr && operand.Kind == rowcodec.KindDecimal {
+		} else if operatorText == "/" && operand.Kind == rowcodec.KindDecimal {
 			operand = operand.getBranchValue() // Its own scale decides the digits of the quotient.
 		}
 		operand = c.toNumeric(operand)
@@ -125,7 +126,7 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 		result.Type = NewNull().Type // The input decides the type when the template runs.
 	case resultType.Kind == rowcodec.KindDouble && resultType.Scale > 0:
 		return result
-	case operatorText == ast.DivStr || operatorText == ast.ModStr || hasExtraDigits ||
+	case operatorText == "/" || operatorText == "%" || hasExtraDigits ||
 		resultType.Scale == rowcodec.MaxDecimalScale:
 		return newRoundedIf(resultType.Kind == rowcodec.KindDecimal, result)
 	case resultType.Kind == rowcodec.KindDecimal:
@@ -201,16 +202,16 @@ func getPowerOfTen(exponent int) *big.Int {
 	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
 }
 
-func (c Compiler) compileUnary(node *ast.UnaryExpr) *Expression {
-	operand := c.Compile(node.Expr)
-	switch operator := strings.TrimSpace(strings.ToLower(node.Operator)); operator {
-	case ast.UPlusStr:
+func (c Compiler) compileUnary(node *ast.Unary) *Expression {
+	operand := c.Compile(node.Operand)
+	switch operator := node.Operator; operator {
+	case "+":
 		return operand
-	case ast.UMinusStr:
+	case "-":
 		return c.newNegation(c.toUnaryOperand(operand))
-	case ast.BangStr:
+	case "!", "not":
 		return newNot(c.toCondition(operand))
-	case ast.TildaStr:
+	case "~":
 		return c.newComplement(operand)
 	case "binary":
 		return c.newCharacterSetCast(operand, operator, coercibilityColumn)
@@ -218,12 +219,6 @@ func (c Compiler) compileUnary(node *ast.UnaryExpr) *Expression {
 		characterSet, isIntroducer := strings.CutPrefix(operator, "_")
 		if !isIntroducer || characterSet == "latin1" {
 			return c.failUnsupported(node)
-		}
-		if operand.coercibility == coercibilityExplicit {
-			if characterSet == "binary" {
-				return c.failUnsupported(node)
-			}
-			return operand
 		}
 		return c.newCharacterSetCast(operand, characterSet, coercibilityLiteral)
 	}

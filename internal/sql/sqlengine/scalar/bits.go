@@ -4,18 +4,16 @@ import (
 	"math/bits"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 var bitOperations = map[string]func(left, right uint64) uint64{
-	ast.BitAndStr:     func(left, right uint64) uint64 { return left & right },
-	ast.BitOrStr:      func(left, right uint64) uint64 { return left | right },
-	ast.BitXorStr:     func(left, right uint64) uint64 { return left ^ right },
-	ast.ShiftLeftStr:  func(left, right uint64) uint64 { return left << right },
-	ast.ShiftRightStr: func(left, right uint64) uint64 { return left >> right },
+	"&":  func(left, right uint64) uint64 { return left & right },
+	"|":  func(left, right uint64) uint64 { return left | right },
+	"^":  func(left, right uint64) uint64 { return left ^ right },
+	"<<": func(left, right uint64) uint64 { return left << right },
+	">>": func(left, right uint64) uint64 { return left >> right },
 }
 
 // refuseBitString fails if MySQL would apply a bit operation to each byte of operands, not to their numbers.
@@ -28,7 +26,7 @@ func (c Compiler) refuseBitString(operands ...*Expression) {
 }
 
 func (c Compiler) newBitOperation(operator string, left, right *Expression) *Expression {
-	if operator == ast.ShiftLeftStr || operator == ast.ShiftRightStr {
+	if operator == "<<" || operator == ">>" {
 		c.refuseBitString(left)
 	}
 	c.refuseBitString(left, right)

@@ -2,22 +2,22 @@ package scalar
 
 import (
 	"math"
-	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
-func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
-	operand := c.Compile(node.Expr)
-	length, scale := parseLength(node.Type.Length, -1), parseLength(node.Type.Scale, 0)
-	switch strings.ToLower(node.Type.Type) {
+func (c Compiler) compileCast(node *ast.Cast) *Expression {
+	operand := c.Compile(node.Operand)
+	length, scale := node.Type.Length, max(node.Type.Scale, 0)
+	switch node.Type.Name {
+	case "":
+		return c.newCharacterSetCast(operand, node.Type.CharacterSet, coercibilityColumn)
 	case "signed":
 		return newUnaryFunction(integerType, c.toBits(dropBranchValue(operand)), func(value Value) (Value, error) {
 			return rowcodec.NewInt(value.Int()), nil
@@ -35,7 +35,7 @@ func (c Compiler) compileCast(node *ast.ConvertExpr) *Expression {
 	case "decimal":
 		return c.newDecimalCast(operand, length, scale)
 	case "char", "nchar":
-		characterSet := node.Type.Charset
+		characterSet := node.Type.CharacterSet
 		if characterSet == "" {
 			characterSet = c.Collation.CharacterSet
 		}
@@ -96,15 +96,6 @@ func (c Compiler) newFloatingCast(operand *Expression, resultType Type) *Express
 	}))
 }
 
-func parseLength(literal *ast.SQLVal, defaultLength int) int {
-	if literal == nil {
-		return defaultLength
-	}
-	// ParseInt saturates, and every caller refuses a length that large.
-	length, _ := strconv.ParseInt(string(literal.Val), 10, 32)
-	return int(length)
-}
-
 func (c Compiler) newTemporalType(kind rowcodec.Kind, scale int) Type {
 	if scale < 0 || scale > temporal.MaxScale {
 		c.Fail(sqlerror.New(sqlerror.PrecisionTooBig, "Too big precision %d. Maximum is %d", scale, temporal.MaxScale))
@@ -148,12 +139,12 @@ func (c Compiler) newCharacterSetCast(operand *Expression, characterSet string, 
 	return c.newCollationCast(operand, collation, coercibility)
 }
 
-func (c Compiler) compileCollate(node *ast.CollateExpr) *Expression {
+func (c Compiler) compileCollate(node *ast.Collate) *Expression {
 	collation, err := rowcodec.LookupCollation(node.Collation)
 	if err != nil {
 		return c.Fail(err)
 	}
-	operand := c.Compile(node.Expr)
+	operand := c.Compile(node.Operand)
 	if operand.Collation != nil && operand.Collation.CharacterSet != collation.CharacterSet && !operand.IsConstant() ||
 		operand.Collation == rowcodec.BinaryCollation && collation != operand.Collation {
 		return c.Fail(sqlerror.New(sqlerror.CollationMismatch,

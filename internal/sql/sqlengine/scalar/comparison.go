@@ -3,54 +3,48 @@ package scalar
 import (
 	"math"
 	"slices"
-	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // minHashedCandidateCount is the length from which an IN list is hashed.
 const minHashedCandidateCount = 8
 
 var comparisonOperators = map[string]expression.Operator{
-	ast.EqualStr:         expression.Equal,
-	ast.NotEqualStr:      expression.NotEqual,
-	ast.NullSafeEqualStr: expression.NullSafeEqual,
-	ast.LessThanStr:      expression.Less,
-	ast.LessEqualStr:     expression.LessOrEqual,
-	ast.GreaterThanStr:   expression.Greater,
-	ast.GreaterEqualStr:  expression.GreaterOrEqual,
+	"=":   expression.Equal,
+	"!=":  expression.NotEqual,
+	"<=>": expression.NullSafeEqual,
+	"<":   expression.Less,
+	"<=":  expression.LessOrEqual,
+	">":   expression.Greater,
+	">=":  expression.GreaterOrEqual,
 }
 
-func (c Compiler) compileComparison(node *ast.ComparisonExpr) *Expression {
-	operator, isNegated := strings.CutPrefix(node.Operator, "not ")
-	switch operator {
-	case ast.InStr:
-		return negateIf(isNegated, c.compileIn(node))
-	case ast.LikeStr:
-		return negateIf(isNegated, c.compileLike(node))
-	case ast.RegexpStr:
-		return negateIf(isNegated, newRegexpLike(c, c.compileAll(node.Left, node.Right)))
+// compileComparison ignores node.IsNegated.
+func (c Compiler) compileComparison(node *ast.Comparison) *Expression {
+	switch node.Operator {
+	case "in":
+		return c.compileIn(node)
+	case "like":
+		return c.compileLike(node)
+	case "regexp":
+		return newRegexpLike(c, c.compileAll(node.Left, node.Right))
 	}
-	if comparisonOperators[operator] == 0 {
-		return c.failUnsupported(node)
+	operator := comparisonOperators[node.Operator]
+	if node.Quantifier != "" {
+		return c.compileQuantifiedComparison(operator, node.Left, unwrapSubquery(node.Right), node.Quantifier == "all")
 	}
-	if subquery, isAll := getQuantifiedSubquery(node.Right); subquery != nil {
-		return c.compileQuantifiedComparison(comparisonOperators[operator], node.Left, subquery, isAll)
-	}
-	return c.newRowComparison(comparisonOperators[operator], c.compileRow(node.Left), c.compileRow(node.Right))
+	return c.newRowComparison(operator, c.compileRow(node.Left), c.compileRow(node.Right))
 }
 
 // compileRow compiles a row constructor, or a single value as a row of one.
 func (c Compiler) compileRow(node ast.Expr) []*Expression {
 	switch node := node.(type) {
-	case *ast.ParenExpr:
-		return c.compileRow(node.Expr)
 	case *ast.Subquery:
 		return c.compileRowSubquery(node)
-	case ast.ValTuple:
+	case ast.Tuple:
 		if len(node) == 1 {
 			return c.compileRow(node[0])
 		}
@@ -173,11 +167,11 @@ func (c Compiler) newBetween(arguments []*Expression) *Expression {
 	})
 }
 
-func (c Compiler) compileIn(node *ast.ComparisonExpr) *Expression {
+func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	left := c.compileRow(node.Left)
-	list, isList := node.Right.(ast.ValTuple)
+	list, isList := node.Right.(ast.Tuple)
 	if subquery := unwrapSubquery(node.Right); subquery != nil {
-		return c.newInSubquery(left, c.Scope.CompileSubquery(subquery.Select))
+		return c.newInSubquery(left, c.Scope.CompileSubquery(subquery.Query))
 	} else if !isList {
 		return c.failUnsupported(node)
 	}

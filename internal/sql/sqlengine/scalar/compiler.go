@@ -1,14 +1,9 @@
 package scalar
 
 import (
-	"math/big"
-	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -21,12 +16,12 @@ const (
 // Scope resolves what an expression takes from its query block. Its methods
 // report errors through Environment.Fail.
 type Scope interface {
-	ResolveColumn(name *ast.ColName) *Expression
+	ResolveColumn(name *ast.Column) *Expression
 	// ResolveInserted resolves VALUES(name).
-	ResolveInserted(name *ast.ColName) *Expression
-	CompileAggregate(node ast.Expr) *Expression
-	CompileWindowFunction(node *ast.FuncExpr) *Expression
-	CompileSubquery(node ast.SelectStatement) *Relation
+	ResolveInserted(name *ast.Column) *Expression
+	CompileAggregate(node *ast.Call) *Expression
+	CompileWindowFunction(node *ast.Call) *Expression
+	CompileSubquery(node ast.Query) *Relation
 }
 
 // Compiler compiles the expressions of one query block.
@@ -66,11 +61,11 @@ func (c Compiler) EvaluateLiteral(node ast.Expr) (Value, error) {
 
 // IsLiteral reports whether node is a literal or parameter, with at most one prefix operator.
 func IsLiteral(node ast.Expr) bool {
-	if prefixed, ok := node.(*ast.UnaryExpr); ok {
-		node = prefixed.Expr
+	if prefixed, ok := node.(*ast.Unary); ok {
+		node = prefixed.Operand
 	}
 	switch node.(type) {
-	case *ast.SQLVal, *ast.NullVal:
+	case *ast.Literal, *ast.Parameter:
 		return true
 	}
 	return false
@@ -81,67 +76,51 @@ func (c Compiler) compileNode(node ast.Expr) *Expression {
 		return NewFailure(c.err)
 	}
 	switch node := node.(type) {
-	case *ast.SQLVal:
-		return c.compileLiteral(node)
-	case *ast.NullVal:
-		return NewNull()
-	case ast.BoolVal:
-		literal := NewConstant(rowcodec.NewBoolean(bool(node)))
-		literal.Type = booleanType
-		return literal
-	case *ast.ColName:
-		if IsVariable(node) {
-			return c.compileVariable(node)
+	case *ast.Literal:
+		literal := c.newLiteral(node.Value)
+		if node.IsBoolean {
+			literal.Type = booleanType
 		}
+		return literal
+	case *ast.Parameter:
+		return c.compileParameter(node)
+	case *ast.Variable:
+		return c.compileVariable(node)
+	case *ast.Column:
 		return c.Scope.ResolveColumn(node)
-	case *ast.ValuesFuncExpr:
-		return c.Scope.ResolveInserted(node.Name)
-	case *ast.ParenExpr:
-		return c.Compile(node.Expr)
-	case ast.ValTuple:
+	case *ast.Inserted:
+		return c.Scope.ResolveInserted(node.Column)
+	case ast.Tuple:
 		if len(node) != 1 {
 			return c.failColumnCount(1)
 		}
 		return c.Compile(node[0])
-	case *ast.AndExpr:
-		return newLogical(expression.And, c.compileChain(nil, node, expression.And)...)
-	case *ast.OrExpr:
-		return newLogical(expression.Or, c.compileChain(nil, node, expression.Or)...)
-	case *ast.XorExpr:
-		operands := []*Expression{c.CompileCondition(node.Left), c.CompileCondition(node.Right)}
-		return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
-			return rowcodec.NewBoolean(values[0].IsTrue() != values[1].IsTrue()), nil
-		})
-	case *ast.NotExpr:
-		return newNot(c.CompileCondition(node.Expr))
-	case *ast.IsExpr:
-		return c.newIs(c.Compile(node.Expr), node.Operator)
-	case *ast.ComparisonExpr:
-		return c.compileComparison(node)
-	case *ast.RangeCond:
-		return negateIf(node.Operator == ast.NotBetweenStr, c.newBetween(c.compileAll(node.Left, node.From, node.To)))
-	case *ast.CaseExpr:
+	case *ast.Logical:
+		return c.compileLogical(node)
+	case *ast.Is:
+		return negateIf(node.IsNegated, c.newIs(c.Compile(node.Operand), node.Value))
+	case *ast.Comparison:
+		return negateIf(node.IsNegated, c.compileComparison(node))
+	case *ast.Between:
+		return negateIf(node.IsNegated, c.newBetween(c.compileAll(node.Operand, node.Lower, node.Upper)))
+	case *ast.Case:
 		return c.compileCase(node)
-	case *ast.BinaryExpr:
+	case *ast.Binary:
 		return c.compileBinary(node)
-	case *ast.UnaryExpr:
+	case *ast.Unary:
 		return c.compileUnary(node)
 	case *ast.Subquery:
 		return c.compileScalarSubquery(node)
-	case *ast.ExistsExpr:
+	case *ast.Exists:
 		return c.compileExists(node.Subquery)
-	case *ast.FuncExpr:
+	case *ast.Call:
 		return c.compileFunction(node)
-	case *ast.GroupConcatExpr:
-		return c.Scope.CompileAggregate(node)
-	case *ast.ConvertExpr:
+	case *ast.Cast:
 		return c.compileCast(node)
-	case *ast.ConvertUsingExpr:
-		return c.newCharacterSetCast(c.Compile(node.Expr), node.Type, coercibilityColumn)
-	case *ast.CollateExpr:
+	case *ast.Collate:
 		return c.compileCollate(node)
 	}
-	return c.compileSpecialFunction(node)
+	return c.failUnsupported(node)
 }
 
 func (c Compiler) compileAll(nodes ...ast.Expr) []*Expression {
@@ -152,19 +131,8 @@ func (c Compiler) compileAll(nodes ...ast.Expr) []*Expression {
 	return compiled
 }
 
-// compileChain appends the operands of nested ANDs, or of nested ORs.
-func (c Compiler) compileChain(operands []*Expression, node ast.Expr, operator expression.Operator) []*Expression {
-	if and, ok := node.(*ast.AndExpr); ok && operator == expression.And {
-		return c.compileChain(c.compileChain(operands, and.Left, operator), and.Right, operator)
-	}
-	if or, ok := node.(*ast.OrExpr); ok && operator == expression.Or {
-		return c.compileChain(c.compileChain(operands, or.Left, operator), or.Right, operator)
-	}
-	return append(operands, c.CompileCondition(node))
-}
-
 func (c Compiler) failUnsupported(node ast.Expr) *Expression {
-	return c.Fail(syntax.NewUnsupportedError("the expression %.60q", ast.String(node)))
+	return c.Fail(syntax.NewUnsupportedError("the expression %.60q", node.String()))
 }
 
 func (c Compiler) failColumnCount(expectedCount int) *Expression {
@@ -180,59 +148,22 @@ func (c Compiler) newLiteral(value Value) *Expression {
 	return literal
 }
 
-func (c Compiler) compileLiteral(node *ast.SQLVal) *Expression {
-	value, ok := Value{}, false
-	switch text := node.Val; node.Type {
-	case ast.StrVal:
-		value, ok = rowcodec.NewText(text), true
-	case ast.IntVal, ast.FloatVal:
-		value, ok = rowcodec.ParseNumber(string(text))
-	case ast.HexNum, ast.HexVal:
-		data, err := decodeHex(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
-		value, ok = rowcodec.NewHex(data), err == nil
-	case ast.BitVal:
-		var number big.Int
-		_, ok = number.SetString("0"+string(text), 2)
-		value = rowcodec.NewHex(number.FillBytes(make([]byte, (len(text)+7)/8)))
-	case ast.ValArg:
-		index := GetParameterIndex(node)
-		if index < 0 || index >= len(c.Parameters) {
-			return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %.20s has no value", text))
-		}
-		value, ok = c.Parameters[index], true
+func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
+	if node.Index >= len(c.Parameters) {
+		return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %d has no value", node.Index+1))
 	}
-	if !ok {
-		return c.Fail(sqlerror.New(sqlerror.IllegalValue, "Illegal value '%.60s' found during parsing", node.Val))
-	}
-	literal := c.newLiteral(value)
-	literal.isParameter = node.Type == ast.ValArg
+	literal := c.newLiteral(c.Parameters[node.Index])
+	literal.isParameter = !node.IsLiteral
 	return literal
 }
 
-// IsVariable reports whether name is a user or system variable.
-func IsVariable(name *ast.ColName) bool {
-	return strings.HasPrefix(GetVariableText(name), "@")
-}
-
-// GetVariableText returns a variable as it was written.
-func GetVariableText(name *ast.ColName) string {
-	if name.Qualifier.IsEmpty() {
-		return name.Name.String()
-	}
-	return name.Qualifier.Name.String() + "." + name.Name.String()
-}
-
-func (c Compiler) compileVariable(node *ast.ColName) *Expression {
+func (c Compiler) compileVariable(node *ast.Variable) *Expression {
 	for _, field := range c.FieldVariables {
-		if node.Name.EqualString(field.Name) {
+		if node.Scope == ast.ScopeUser && "@"+node.Name == field.Name {
 			return field.Expression
 		}
 	}
-	name, scope, _, err := ast.VarScope(GetVariableText(node))
-	if err != nil {
-		return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: %v", err))
-	}
-	value, err := c.Session.GetVariable(name, scope)
+	value, err := c.Session.GetVariable(node.Name, node.Scope)
 	if err != nil {
 		return c.Fail(err)
 	}

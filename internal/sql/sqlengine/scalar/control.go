@@ -5,11 +5,10 @@ import (
 	"slices"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -20,7 +19,7 @@ var controlFunctions = map[string]builtin{
 	"any_value": {"a", newCoalesce},
 	"nullif":    {"aa", newNullIf},
 	"isnull": {"a", func(c Compiler, arguments []*Expression) *Expression {
-		return c.newIs(arguments[0], ast.IsNullStr)
+		return c.newIs(arguments[0], "null")
 	}},
 	"greatest":       {"aa*", newExtreme(1)},
 	"least":          {"aa*", newExtreme(-1)},
@@ -124,22 +123,22 @@ func newIf(c Compiler, arguments []*Expression) *Expression {
 	}).withOperator(expression.If)
 }
 
-func (c Compiler) compileCase(node *ast.CaseExpr) *Expression {
+func (c Compiler) compileCase(node *ast.Case) *Expression {
 	var operands, conditions, branches []*Expression
 	var subject sharedOperands
-	if node.Expr != nil {
-		operands = c.compileAll(node.Expr)
+	if node.Subject != nil {
+		operands = c.compileAll(node.Subject)
 		subject = shareOperands(operands)
 	}
-	for _, when := range node.Whens {
-		operands, branches = append(operands, c.Compile(when.Cond)), append(branches, c.Compile(when.Val))
+	for index, condition := range node.Conditions {
+		operands, branches = append(operands, c.Compile(condition)), append(branches, c.Compile(node.Results[index]))
 	}
-	if node.Expr != nil {
+	if node.Subject != nil {
 		c.checkListTypes(operands)
 		unifyCandidateCollations(operands)
 	}
 	for _, operand := range operands[len(subject.references):] {
-		if node.Expr != nil {
+		if node.Subject != nil {
 			operand = c.newCaseEquality(subject.references[0], operand)
 		}
 		conditions = append(conditions, c.toNumeric(operand).GetUnrounded())

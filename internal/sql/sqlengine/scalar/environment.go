@@ -4,17 +4,16 @@ import (
 	"context"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
 )
 
 // Session is the connection state that expressions read and change.
 type Session interface {
-	GetVariable(name string, scope ast.SetScope) (Value, error)
+	GetVariable(name string, scope ast.VariableScope) (Value, error)
 	// GetInformation returns the result of a function without arguments, such
 	// as DATABASE or ROW_COUNT. name is in lower case.
 	GetInformation(name string) (value Value, found bool)

@@ -5,9 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 const anyCount = math.MaxInt
@@ -83,18 +82,20 @@ func (c Compiler) convertArgument(argument *Expression, letter byte) *Expression
 	return argument
 }
 
-func (c Compiler) compileFunction(node *ast.FuncExpr) *Expression {
-	name := node.Name.Lowered()
+func (c Compiler) compileFunction(node *ast.Call) *Expression {
+	name := node.Name
 	switch {
 	case node.Over != nil:
 		return c.Scope.CompileWindowFunction(node)
-	case isAggregate(name):
+	case isAggregate(name) || name == "group_concat":
 		return c.Scope.CompileAggregate(node)
-	case node.Distinct || !node.Qualifier.IsEmpty():
+	case node.IsDistinct:
 		return c.failUnsupported(node)
-	case len(node.Exprs) == 0 && name == "last_insert_id" && c.Session.AssignsLastInsertID():
+	case node.Keyword != "":
+		return c.compileKeywordCall(node.Name, node.Keyword, c.compileAll(node.Arguments...))
+	case len(node.Arguments) == 0 && name == "last_insert_id" && c.Session.AssignsLastInsertID():
 		return c.newCurrentInsertID()
-	case len(node.Exprs) == 0:
+	case len(node.Arguments) == 0:
 		if value, found := c.Session.GetInformation(name); found {
 			return NewConstant(value)
 		}
@@ -110,15 +111,10 @@ func (c Compiler) compileFunction(node *ast.FuncExpr) *Expression {
 }
 
 // CompileArguments returns at least minCount expressions, even after an error.
-func (c Compiler) CompileArguments(node *ast.FuncExpr, minCount, maxCount int) []*Expression {
-	var arguments []*Expression
-	for _, item := range node.Exprs {
-		if aliased, ok := item.(*ast.AliasedExpr); ok {
-			arguments = append(arguments, c.Compile(aliased.Expr))
-		}
-	}
-	if len(arguments) != len(node.Exprs) || len(arguments) < minCount || len(arguments) > maxCount {
-		return slices.Repeat([]*Expression{c.failArgumentCount(node.Name.String())}, minCount)
+func (c Compiler) CompileArguments(node *ast.Call, minCount, maxCount int) []*Expression {
+	arguments := c.compileAll(node.Arguments...)
+	if len(arguments) < minCount || len(arguments) > maxCount {
+		return slices.Repeat([]*Expression{c.failArgumentCount(node.Name)}, minCount)
 	}
 	return arguments
 }
@@ -127,34 +123,17 @@ func (c Compiler) failArgumentCount(name string) *Expression {
 	return c.Fail(sqlerror.New(sqlerror.WrongArgumentCount, "Incorrect parameter count in the call to native function '%s'", name))
 }
 
-// compileSpecialFunction compiles the functions that have their own syntax.
-func (c Compiler) compileSpecialFunction(node ast.Expr) *Expression {
-	switch node := node.(type) {
-	case *ast.SubstrExpr:
-		nodes := []ast.Expr{node.Name, node.From}
-		if node.Name == nil {
-			nodes[0] = node.StrVal
-		}
-		if node.To != nil {
-			nodes = append(nodes, node.To)
-		}
-		return c.newCall(builtins["substring"], c.compileAll(nodes...)...)
-	case *ast.TrimExpr:
-		return c.newTrim(c.Compile(node.Str), c.Compile(node.Pattern), node.Dir)
-	case *ast.ExtractFuncExpr:
-		return c.newExtract(node.Unit, c.Compile(node.Expr))
-	case *ast.TimestampFuncExpr:
-		operands := c.compileAll(node.Expr1, node.Expr2)
-		if node.Name == "timestampadd" {
-			return c.newDateAdd(operands[1], operands[0], node.Unit, false)
-		}
-		return c.newTimestampDifference(node.Unit, operands[0], operands[1])
-	case *ast.CharExpr:
-		characters := c.compileFunction(&ast.FuncExpr{Name: ast.NewColIdent("char"), Exprs: node.Exprs})
-		if node.Type == "" {
-			return characters
-		}
-		return c.newCharacterSetCast(characters, node.Type, coercibilityLiteral)
+// compileKeywordCall compiles the functions that have an ast.Call.Keyword.
+func (c Compiler) compileKeywordCall(name, keyword string, arguments []*Expression) *Expression {
+	switch name {
+	case "trim":
+		return c.newTrim(arguments[0], arguments[1], keyword)
+	case "extract":
+		return c.newExtract(keyword, arguments[0])
+	case "timestampadd":
+		return c.newDateAdd(arguments[1], arguments[0], keyword, false)
+	case "timestampdiff":
+		return c.newTimestampDifference(keyword, arguments[0], arguments[1])
 	}
-	return c.failUnsupported(node)
+	return c.newCharacterSetCast(c.newCall(builtins["char"], arguments...), keyword, coercibilityLiteral)
 }

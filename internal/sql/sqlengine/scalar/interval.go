@@ -5,11 +5,10 @@ import (
 	"strings"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -33,18 +32,15 @@ func (c Compiler) lookupUnit(name string) intervalUnit {
 	return unit
 }
 
-func (c Compiler) compileDateAdd(node *ast.FuncExpr, isSubtraction bool) *Expression {
-	if len(node.Exprs) != 2 {
-		return c.failArgumentCount(node.Name.String())
+func (c Compiler) compileDateAdd(node *ast.Call, isSubtraction bool) *Expression {
+	if len(node.Arguments) != 2 {
+		return c.failArgumentCount(node.Name)
 	}
-	plain, unit := *node, "day"
-	if second, ok := node.Exprs[1].(*ast.AliasedExpr); ok {
-		if interval, ok := second.Expr.(*ast.IntervalExpr); ok {
-			plain.Exprs, unit = ast.SelectExprs{node.Exprs[0], &ast.AliasedExpr{Expr: interval.Expr}}, interval.Unit
-		}
+	count, unit := node.Arguments[1], "day"
+	if interval, ok := count.(*ast.Interval); ok {
+		count, unit = interval.Count, interval.Unit
 	}
-	arguments := c.CompileArguments(&plain, 2, 2)
-	return c.newDateAdd(arguments[0], arguments[1], unit, isSubtraction)
+	return c.newDateAdd(c.Compile(node.Arguments[0]), c.Compile(count), unit, isSubtraction)
 }
 
 // convertIntervalCount returns count as an integer number of steps, and the fractional digits of a step.

@@ -1,11 +1,27 @@
 package scalar
 
 import (
-	"strings"
-
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
+
+func (c Compiler) compileLogical(node *ast.Logical) *Expression {
+	operands := make([]*Expression, len(node.Operands))
+	for index, operand := range node.Operands {
+		operands[index] = c.CompileCondition(operand)
+	}
+	if node.Operator == "and" {
+		return newLogical(expression.And, operands...)
+	}
+	return newLogical(expression.Or, operands...)
+}
+
+func newExclusiveOr(operands ...*Expression) *Expression {
+	return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
+		return rowcodec.NewBoolean(values[0].IsTrue() != values[1].IsTrue()), nil
+	})
+}
 
 // newLogical returns AND or OR in three-valued logic.
 func newLogical(operator expression.Operator, operands ...*Expression) *Expression {
@@ -40,8 +56,9 @@ func negateIf(isNegated bool, operand *Expression) *Expression {
 	return operand
 }
 
-func (c Compiler) newIs(operand *Expression, operator string) *Expression {
-	testsNull, testsTrue := strings.HasSuffix(operator, "null"), strings.HasSuffix(operator, "true")
+// newIs tests operand for the value "null", "true" or "false".
+func (c Compiler) newIs(operand *Expression, value string) *Expression {
+	testsNull, testsTrue := value == "null", value == "true"
 	if !testsNull {
 		operand = c.toCondition(operand)
 	}
@@ -54,5 +71,5 @@ func (c Compiler) newIs(operand *Expression, operator string) *Expression {
 	if testsNull {
 		test.Operator = expression.IsNull
 	}
-	return negateIf(strings.Contains(operator, "not"), test)
+	return test
 }

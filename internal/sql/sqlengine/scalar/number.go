@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/precisemath"
@@ -23,7 +21,7 @@ var numberFunctions = map[string]builtin{
 	"floor":        {"a", roundDown.newCall},
 	"ceil ceiling": {"a", roundUp.newCall},
 	"mod": {"nn", func(c Compiler, arguments []*Expression) *Expression {
-		return c.newArithmetic(ast.ModStr, arguments[0], arguments[1])
+		return c.newArithmetic("%", arguments[0], arguments[1])
 	}},
 	"pi": {
 		"",

@@ -5,10 +5,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -59,7 +58,7 @@ func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) 
 	return true, nil
 }
 
-func (c Compiler) compileLike(node *ast.ComparisonExpr) *Expression {
+func (c Compiler) compileLike(node *ast.Comparison) *Expression {
 	operands := append(c.compileAll(node.Left, node.Right), NewConstant(rowcodec.NewString(`\`)))
 	if node.Escape != nil {
 		operands[2] = c.Compile(node.Escape)

@@ -1,39 +1,23 @@
 package scalar
 
 import (
-	"strconv"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // FindPosition returns the index that an ORDER BY or GROUP BY item names among itemCount
 // items, or -1 if node is not a position. Only an unsigned integer literal is one.
 func (e *Environment) FindPosition(node ast.Expr, itemCount int, clause string) int {
-	literal, ok := StripParentheses(node).(*ast.SQLVal)
-	if !ok || literal.Type != ast.IntVal || literal.Val[0] == '-' {
+	literal, ok := ast.StripParentheses(node).(*ast.Literal)
+	if !ok || literal.IsBoolean || !literal.Value.Kind().IsInteger() || literal.Value.ToDouble() < 0 {
 		return -1
 	}
-	position, err := strconv.Atoi(string(literal.Val))
-	if err != nil || position < 1 || position > itemCount {
-		e.Fail(sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%.64s' in '%s'", literal.Val, clause))
+	position := literal.Value.Uint()
+	if position < 1 || position > uint64(itemCount) {
+		e.Fail(sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%d' in '%s'", position, clause))
 		return -1
 	}
-	return position - 1
-}
-
-// StripParentheses returns the expression that any number of parentheses enclose.
-func StripParentheses(node ast.Expr) ast.Expr {
-	switch enclosing := node.(type) {
-	case *ast.ParenExpr:
-		return StripParentheses(enclosing.Expr)
-	case ast.ValTuple:
-		if len(enclosing) == 1 {
-			return StripParentheses(enclosing[0])
-		}
-	}
-	return node
+	return int(position) - 1
 }
 
 // newCurrentInsertID returns LAST_INSERT_ID() for a statement that also assigns it.

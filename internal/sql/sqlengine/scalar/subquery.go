@@ -4,11 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // newOuterOperand stands for the rows of enclosing queries that relation reads.
@@ -17,7 +16,7 @@ func newOuterOperand(relation *Relation) []*Expression {
 }
 
 func unwrapSubquery(node ast.Expr) *ast.Subquery {
-	subquery, _ := StripParentheses(node).(*ast.Subquery)
+	subquery, _ := ast.StripParentheses(node).(*ast.Subquery)
 	return subquery
 }
 
@@ -31,7 +30,7 @@ func (c Compiler) compileScalarSubquery(node *ast.Subquery) *Expression {
 
 // compileRowSubquery returns the columns of a subquery that has at most one row.
 func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
-	relation := c.Scope.CompileSubquery(node.Select)
+	relation := c.Scope.CompileSubquery(node.Query)
 	values := make([]Value, len(relation.Fields))
 	readRow := func() ([]Value, error) {
 		clear(values)
@@ -63,19 +62,6 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 	return columns
 }
 
-// getQuantifiedSubquery returns the subquery of "ANY (subquery)" or "ALL (subquery)", which
-// package syntax presents as function calls, or nil.
-func getQuantifiedSubquery(node ast.Expr) (subquery *ast.Subquery, isAll bool) {
-	call, isCall := node.(*ast.FuncExpr)
-	if !isCall || len(call.Exprs) != 1 || !slices.Contains([]string{"any", "some", "all"}, call.Name.Lowered()) {
-		return nil, false
-	}
-	if argument, ok := call.Exprs[0].(*ast.AliasedExpr); ok {
-		subquery = unwrapSubquery(argument.Expr)
-	}
-	return subquery, call.Name.EqualString("all")
-}
-
 var negatedComparisons = map[expression.Operator]expression.Operator{
 	expression.Equal: expression.NotEqual, expression.NotEqual: expression.Equal,
 	expression.Less: expression.GreaterOrEqual, expression.GreaterOrEqual: expression.Less,
@@ -86,13 +72,10 @@ var negatedComparisons = map[expression.Operator]expression.Operator{
 func (c Compiler) compileQuantifiedComparison(
 	operator expression.Operator, leftNode ast.Expr, subquery *ast.Subquery, isAll bool,
 ) *Expression {
-	if operator == expression.NullSafeEqual {
-		return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: <=> takes neither ANY nor ALL"))
-	}
 	if isAll {
 		return newNot(c.compileQuantifiedComparison(negatedComparisons[operator], leftNode, subquery, false))
 	}
-	left, relation := c.compileRow(leftNode), c.Scope.CompileSubquery(subquery.Select)
+	left, relation := c.compileRow(leftNode), c.Scope.CompileSubquery(subquery.Query)
 	switch {
 	case operator == expression.Equal:
 		return c.newInSubquery(left, relation)
@@ -167,7 +150,7 @@ func listExtremes(relation *Relation) (extremes []Value, err error) {
 }
 
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {
-	relation := c.Scope.CompileSubquery(node.Select)
+	relation := c.Scope.CompileSubquery(node.Query)
 	errFound := errors.New("row found")
 	return newOperation(booleanType, newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })

@@ -2,12 +2,9 @@ package scalar
 
 import (
 	"errors"
-	"strconv"
-	"strings"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // ErrNoTemplate means that a statement must be compiled with its values.
@@ -28,7 +25,7 @@ func (c Compiler) compileForTemplate(node ast.Expr) *Expression {
 		return c.Fail(ErrNoTemplate)
 	}
 	compiled := c.compileNode(node)
-	if literal, ok := node.(*ast.SQLVal); ok && literal.Type == ast.StrVal {
+	if literal, ok := node.(*ast.Literal); ok && literal.Value.Kind() == rowcodec.KindString {
 		compiled = NewNull()
 	}
 	if IsInput(node) {
@@ -42,14 +39,11 @@ func (c Compiler) isUntyped(operand *Expression) bool {
 	return c.Inputs != nil && operand.Kind == rowcodec.KindNull
 }
 
-// IsInput reports whether node is a placeholder, a literal or a call of NOW.
+// IsInput reports whether node is a parameter, a literal or a call of NOW.
 func IsInput(node ast.Expr) bool {
-	switch node := node.(type) {
-	case *ast.SQLVal, *ast.NullVal, ast.BoolVal:
+	switch node.(type) {
+	case *ast.Literal, *ast.Parameter:
 		return true
-	case *ast.UnaryExpr:
-		number, ok := node.Expr.(*ast.SQLVal)
-		return ok && node.Operator == ast.UMinusStr && number.Type == ast.FloatVal
 	}
 	_, isClock := GetClockScale(node)
 	return isClock
@@ -57,53 +51,40 @@ func IsInput(node ast.Expr) bool {
 
 // GetClockScale returns the fractional digits of a valid call of NOW.
 func GetClockScale(node ast.Expr) (scale int, isClock bool) {
-	call, ok := node.(*ast.FuncExpr)
-	if !ok {
+	call, ok := node.(*ast.Call)
+	if !ok || call.Name != "now" && call.Name != "current_timestamp" || call.Over != nil || call.IsDistinct {
+		return 0, false
+	} else if len(call.Arguments) != 1 {
+		return 0, len(call.Arguments) == 0
+	}
+	literal, ok := call.Arguments[0].(*ast.Literal)
+	if !ok || literal.Value.Kind() != rowcodec.KindInt {
 		return 0, false
 	}
-	name, argument, _ := strings.Cut(strings.ToLower(ast.String(call)), "(")
-	if name != "now" && name != "current_timestamp" {
-		return 0, false
-	} else if len(call.Exprs) == 0 {
-		return 0, true
-	}
-	digitCount, err := strconv.ParseUint(strings.TrimSuffix(argument, ")"), 10, 8)
-	return int(digitCount), err == nil && int(digitCount) <= fullDateTimeType.Scale
+	return int(literal.Value.Int()), literal.Value.Uint() <= uint64(fullDateTimeType.Scale)
 }
 
 // hasFixedStructure reports whether node compiles to the same operators for all values of its
 // inputs, apart from the conversions that package expression applies or refuses.
 func hasFixedStructure(node ast.Expr) bool {
 	switch node := node.(type) {
-	case *ast.ValuesFuncExpr, *ast.ParenExpr, ast.ValTuple, *ast.AndExpr, *ast.OrExpr, *ast.NotExpr, *ast.IsExpr:
+	case *ast.Column, *ast.Inserted, ast.Tuple, *ast.Logical, *ast.Is:
 		return true
-	case *ast.ColName:
-		return !IsVariable(node)
-	case *ast.ComparisonExpr:
-		return comparisonOperators[node.Operator] != 0 || node.Operator == ast.InStr || node.Operator == ast.NotInStr
-	case *ast.RangeCond:
+	case *ast.Comparison:
+		return comparisonOperators[node.Operator] != 0 || node.Operator == "in"
+	case *ast.Between:
 		// In other forms the type of one operand decides how the other two are compared.
-		_, isColumn := node.Left.(*ast.ColName)
-		return isColumn && IsInput(node.From) && IsInput(node.To)
-	case *ast.BinaryExpr:
+		_, isColumn := node.Operand.(*ast.Column)
+		return isColumn && IsInput(node.Lower) && IsInput(node.Upper)
+	case *ast.Binary:
 		return arithmeticOperations[node.Operator].operator != 0
-	case *ast.UnaryExpr:
-		return node.Operator == ast.UMinusStr
-	case *ast.FuncExpr:
-		switch node.Name.Lowered() {
+	case *ast.Unary:
+		return node.Operator == "-" || node.Operator == "not"
+	case *ast.Call:
+		switch node.Name {
 		case "coalesce", "ifnull", "if", "concat":
 			return true
 		}
 	}
 	return IsInput(node)
-}
-
-// GetParameterIndex returns the index of a placeholder, or a negative number for any other node.
-func GetParameterIndex(node ast.Expr) int {
-	placeholder, ok := node.(*ast.SQLVal)
-	if !ok || placeholder.Type != ast.ValArg {
-		return -1
-	}
-	position, _ := strconv.Atoi(strings.TrimPrefix(string(placeholder.Val), ":v"))
-	return position - 1
 }

@@ -6,8 +6,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -37,8 +35,8 @@ var stringFunctions = map[string]builtin{
 		return newRepeat(c, []*Expression{c.newLiteral(rowcodec.NewString(" ")), arguments[0]})
 	}},
 	"replace":         {"sss", newReplace},
-	"ltrim":           {"s", newSpaceTrim(ast.Leading)},
-	"rtrim":           {"s", newSpaceTrim(ast.Trailing)},
+	"ltrim":           {"s", newSpaceTrim("leading")},
+	"rtrim":           {"s", newSpaceTrim("trailing")},
 	"reverse":         {"s", newReverse},
 	"upper ucase":     {"s", newCaseConversion(unicode.ToUpper)},
 	"lower lcase":     {"s", newCaseConversion(unicode.ToLower)},
@@ -252,10 +250,10 @@ func (c Compiler) newTrim(operand, pattern *Expression, direction string) *Expre
 	resultType := c.adoptFirstCollation(operands)
 	return newStrictFunction(resultType, operands, func(values []Value) (Value, error) {
 		text, removed := getText(values[0]), getText(values[1])
-		for found := removed != "" && direction != ast.Trailing; found; {
+		for found := removed != "" && direction != "trailing"; found; {
 			text, found = strings.CutPrefix(text, removed)
 		}
-		for found := removed != "" && direction != ast.Leading; found; {
+		for found := removed != "" && direction != "leading"; found; {
 			text, found = strings.CutSuffix(text, removed)
 		}
 		return resultType.newText(text)

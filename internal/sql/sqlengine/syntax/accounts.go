@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 )
 
 // AccountStatement is a statement that changes users, roles or grants.
@@ -102,15 +103,12 @@ func (p *parser) readAccountName() AccountName {
 	if p.acceptAny("CURRENT_USER ( )", "CURRENT_USER", "USER ( )") {
 		return AccountName{}
 	}
-	name := AccountName{User: p.readNameOrString()}
+	name := AccountName{User: p.readName()}
 	if name.User == "" {
 		p.fail(NewUnsupportedError("anonymous users"))
 	}
-	if p.accept("@") {
-		isQuoted := p.peek().kind != tokenWord
-		for name.Host = p.readNameOrString(); !isQuoted && p.accept("."); {
-			name.Host += "." + p.readName()
-		}
+	if p.Kind == lexer.Variable {
+		name.Host = lexer.DecodeName(p.readText()[len("@"):])
 	}
 	name.Host = cmp.Or(strings.ToLower(name.Host), "%")
 	return name
@@ -127,20 +125,7 @@ func (p *parser) readNewAccountName() AccountName {
 	return name
 }
 
-func (p *parser) readAccountNames() []AccountName {
-	names := []AccountName{p.readAccountName()}
-	for p.accept(",") {
-		names = append(names, p.readAccountName())
-	}
-	return names
-}
-
-func (p *parser) readNameOrString() string {
-	if p.peek().kind == tokenString {
-		return p.readString()
-	}
-	return p.readName()
-}
+func (p *parser) readAccountNames() []AccountName { return readList(p, p.readAccountName) }
 
 func (p *parser) readAccountDefinitions(readName func() AccountName) (definitions []AccountDefinition) {
 	for more := true; more; more = p.accept(",") {

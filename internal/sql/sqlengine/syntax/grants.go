@@ -1,10 +1,10 @@
 package syntax
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 )
 
 // parseGrant parses the rest of GRANT or REVOKE.
@@ -12,10 +12,11 @@ func parseGrant(p *parser, targets GrantTargets) any {
 	if targets.IsRevoke && p.acceptAny("ALL , GRANT OPTION", "ALL PRIVILEGES , GRANT OPTION") {
 		return &RevokeAll{p.readGrantTargets(targets)}
 	}
-	hasObject := slices.ContainsFunc(p.tokens, func(candidate token) bool {
-		return strings.EqualFold(p.text[candidate.start:candidate.end], "ON")
-	})
-	if !hasObject {
+	next := p.ShapeLexer
+	for next.Kind != lexer.End && !next.Is("ON") {
+		next.ScanToken()
+	}
+	if next.Kind == lexer.End {
 		statement := &ChangeRoles{Roles: p.readAccountNames()}
 		statement.GrantTargets = p.readGrantTargets(targets)
 		statement.HasAdminOption = !targets.IsRevoke && p.accept("WITH ADMIN OPTION")
@@ -40,7 +41,7 @@ func (p *parser) readPrivilegeNames() (names []string) {
 			names, words = append(names, strings.Join(words, " ")), nil
 		case p.accept("("):
 			p.fail(NewUnsupportedError("column privileges"))
-		case p.peek().kind == tokenWord:
+		case p.Kind == lexer.Word:
 			words = append(words, strings.ToUpper(p.readText()))
 		default:
 			p.failAtToken("a privilege")

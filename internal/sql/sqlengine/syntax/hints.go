@@ -2,8 +2,6 @@ package syntax
 
 import (
 	"regexp"
-	"strconv"
-	"strings"
 	"time"
 )
 
@@ -16,21 +14,14 @@ var (
 		`time_zone|timestamp)\b`)
 )
 
-// readHints reads the text of a hint comment.
-func (l *lexer) readHints(text string) error {
+// readHints returns the timeout that a hint comment sets, or zero.
+func readHints(text string) (time.Duration, error) {
 	if match := resultHintPattern.FindStringSubmatch(text); match != nil {
-		return NewUnsupportedError("the hint SET_VAR(%s); set the session's variable", match[1])
+		return 0, NewUnsupportedError("the hint SET_VAR(%s); set the session's variable", match[1])
 	}
 	match := timeoutHintPattern.FindStringSubmatch(text)
-	if match != nil && l.timeout == 0 && l.followsOutermostSelect() {
-		milliseconds, _ := strconv.ParseInt(match[1], 10, 64)
-		l.timeout = time.Duration(milliseconds) * time.Millisecond
+	if match == nil {
+		return 0, nil
 	}
-	return nil
-}
-
-func (l *lexer) followsOutermostSelect() bool {
-	depth := len(l.enclosingTokens)
-	return strings.EqualFold(string(l.output[l.lastToken.start:l.lastToken.end]), "SELECT") &&
-		(depth == 0 || depth == l.tokenCount-1)
+	return time.ParseDuration(match[1] + "ms")
 }

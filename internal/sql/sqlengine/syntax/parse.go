@@ -1,18 +1,18 @@
-// Package syntax parses one SQL statement.
+// Package syntax parses one SQL statement by recursive descent, and enforces the limits on
+// statement size and depth. Queries, writes and expressions become nodes of package ast; the
+// other statements are types of this package. All errors are sqlerror values.
 //
-// The Vitess parser of go-mysql-server reads standard MySQL. This package adds
-// the table group statements and partition clauses, parses the statements of
-// which that parser silently drops a part, and enforces the limits on statement
-// size and depth. All errors are sqlerror values.
+// Every token must be consumed, and a clause that would change a result is either in the tree or
+// refused. See journal/parser.md.
 package syntax
 
 import (
-	"strings"
 	"time"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // Mode holds the parts of sql_mode that change the grammar.
@@ -20,88 +20,78 @@ type Mode struct {
 	ANSIQuotes, PipesAsConcat bool
 }
 
-// Statement is a parsed statement.
+// Options configures Parse.
+type Options struct {
+	Mode
+	// ExtractsLiterals turns the values of the statement's lexer.Shape into parameters.
+	ExtractsLiterals bool
+	// Admit, unless nil, can refuse the statement before its syntax tree is built.
+	Admit func(tokenCount int) error
+}
+
+// Statement is a parsed statement. It is immutable, and its strings alias Text.
 type Statement struct {
-	// Node is an ast.Statement or a pointer to a statement type of this
+	// Node is an ast.Query, an ast.Write or a pointer to a statement type of this
 	// package. It is nil if the text has only comments.
-	Node any
-	// Text is the normalized statement.
+	Node           any
 	Text           string
+	TokenCount     int
 	ParameterCount int
+	// FixedValues holds the extracted literals that are part of the syntax, such as the length of
+	// a type. Node describes another statement of the same shape only if that has these values.
+	FixedValues []FixedValue
 	// Timeout is the argument of a MAX_EXECUTION_TIME hint, or zero.
 	Timeout time.Duration
+	// Into holds the user variables of SELECT ... INTO.
+	Into []string
+
+	// ColumnNames holds every name through which the statement can read a column, unless
+	// ReadsAllColumns is set by a star in a select list or by a natural join.
+	ColumnNames     []string
+	ReadsAllColumns bool
+	// AssignsLastInsertID says that the statement calls LAST_INSERT_ID with an argument.
+	AssignsLastInsertID bool
+}
+
+// FixedValue is the required value of the parameter at Index.
+type FixedValue struct {
+	Index int
+	Value rowcodec.Value
+}
+
+// AcceptsParameters reports whether values are as many as the parameters, and include FixedValues.
+func (s *Statement) AcceptsParameters(values []rowcodec.Value) bool {
+	if len(values) != s.ParameterCount {
+		return false
+	}
+	for _, fixed := range s.FixedValues {
+		if values[fixed.Index] != fixed.Value {
+			return false
+		}
+	}
+	return true
 }
 
 // Parse parses exactly one statement.
-func Parse(query string, mode Mode) (*Statement, error) {
-	return ParseIfAdmitted(query, mode, func(int) error { return nil })
-}
-
-// ParseIfAdmitted is Parse, but lets admit refuse the statement before its syntax tree is built.
-func ParseIfAdmitted(query string, mode Mode, admit func(tokenCount int) error) (*Statement, error) {
-	return parseText(query, mode, admit, true)
-}
-
-func parseText(query string, mode Mode, admit func(tokenCount int) error, isOriginal bool) (*Statement, error) {
-	scanner := lexer{input: query, mode: mode}
-	if err := scanner.normalize(); err != nil {
-		return nil, err
+func Parse(text string, options Options) (*Statement, error) {
+	p := newParser(text, options)
+	if p.Kind != lexer.End && !p.Is(";") {
+		p.statement.Node = p.readStatement()
 	}
-	if err := admit(scanner.tokenCount); err != nil {
-		return nil, err
+	for p.Is(";") {
+		p.skipToken()
 	}
-	statement := &Statement{
-		Text:           strings.TrimRight(string(scanner.output), "; \t\r\n"),
-		ParameterCount: scanner.parameterCount, Timeout: scanner.timeout,
-	}
-	if strings.TrimSpace(statement.Text) == "" {
-		return statement, nil
-	}
-	p := &parser{text: statement.Text, tokens: scanner.tokens, mode: mode}
-	for len(p.tokens) > 0 && p.tokens[len(p.tokens)-1].start >= len(p.text) {
-		p.tokens = p.tokens[:len(p.tokens)-1]
-	}
-	if scanner.keepsTokens {
-		if text, err := rewriteIndexScopes(*p); err != nil {
-			return nil, err
-		} else if text != "" && isOriginal {
-			return parseText(text, mode, admit, false)
-		}
-		if statement.Node = parseAccountStatement(p); statement.Node == nil {
-			statement.Node = statementParsers[strings.ToUpper(p.readText())](p)
-		}
-		if statement.Node != nil && p.peek().kind != tokenEnd {
-			p.failAtToken("the end of the statement")
-		}
-	}
-	if statement.Node == nil && p.err == nil {
-		statement.Node = p.parseStandard(p.text)
-	}
-	return statement, p.err
+	return p.statement, p.expectEnd()
 }
 
 // ParseExpression parses a stored expression, such as a column default.
 func ParseExpression(text string) (ast.Expr, error) {
-	statement, err := Parse("SELECT "+text, Mode{})
-	if err != nil {
-		return nil, err
-	}
-	if query, ok := statement.Node.(*ast.Select); ok && len(query.SelectExprs) == 1 {
-		if item, ok := query.SelectExprs[0].(*ast.AliasedExpr); ok {
-			return item.Expr, nil
-		}
-	}
-	return nil, sqlerror.New(sqlerror.Syntax, "syntax error: %q is not one expression", text)
+	p := newParser(text, Options{})
+	node := p.readExpression()
+	return node, p.expectEnd()
 }
 
-// QuoteName returns name as a quoted identifier.
-func QuoteName(name string) string {
-	return "`" + strings.ReplaceAll(name, "`", "``") + "`"
-}
-
-var stringEscaper = strings.NewReplacer(`\`, `\\`, `'`, `''`, "\x00", `\0`, "\n", `\n`, "\r", `\r`)
-
-// QuoteString returns text as a string literal.
-func QuoteString(text string) string {
-	return "'" + stringEscaper.Replace(text) + "'"
+// NewUnsupportedError refuses a feature with error 1235.
+func NewUnsupportedError(format string, arguments ...any) error {
+	return sqlerror.New(sqlerror.NotSupported, "hotsplit does not support "+format, arguments...)
 }

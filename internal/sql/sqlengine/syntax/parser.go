@@ -4,63 +4,190 @@ import (
 	"strconv"
 	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
-// parser reads tokens. After its first error it reports the end of the input.
+// parser holds the next unread token. After its first error that is the end of the input.
 type parser struct {
-	text   string
-	tokens []token
-	index  int
-	mode   Mode
-	err    error
+	lexer.ShapeLexer
+	options   Options
+	statement *Statement
+	err       error
+	// decoded holds the literals that differ from their text.
+	decoded []byte
+	// tableNames holds the unqualified names in FROM clauses.
+	tableNames []string
+	// allowsInto is cleared inside a subquery.
+	allowsInto bool
+}
+
+// reservedWords are the keywords that cannot be names without quotes. MySQL reserves all of them, and more.
+var reservedWords = newWordSet(`add all alter and as asc between binary by case check collate column constraint create cross
+	current_date current_time current_timestamp current_user default delete desc distinct distinctrow div drop else except exists
+	false for force foreign from fulltext group having ignore in index inner insert intersect interval into is join key left like
+	limit localtime localtimestamp lock mod natural not null on or order outer partition primary references regexp right rlike
+	select set spatial straight_join table then to true union unique update use using utc_date utc_time utc_timestamp values when
+	where with xor`)
+
+// wordSet holds words in lower case.
+type wordSet map[string]bool
+
+func newWordSet(words string) wordSet {
+	set := wordSet{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
+
+// isWordIn reports whether the next token is one of set.
+func (p *parser) isWordIn(set wordSet) bool {
+	var buffer [32]byte
+	if p.Kind != lexer.Word || p.End-p.Start > len(buffer) {
+		return false
+	}
+	word := append(buffer[:0], p.GetToken()...)
+	for index, character := range word {
+		if 'A' <= character && character <= 'Z' {
+			word[index] |= 0x20
+		}
+	}
+	return set[string(word)]
+}
+
+func newParser(text string, options Options) *parser {
+	p := &parser{options: options, statement: &Statement{Text: text}}
+	p.Text, p.ANSIQuotes = text, options.ANSIQuotes
+	if p.err = p.statement.checkTokens(p.Lexer); p.err == nil && options.Admit != nil {
+		p.err = options.Admit(p.statement.TokenCount)
+	}
+	if p.err == nil {
+		scanPastHints(&p.ShapeLexer)
+	}
+	return p
+}
+
+func scanPastHints(l *lexer.ShapeLexer) {
+	for l.ScanToken(); l.Kind == lexer.Hint; {
+		l.ScanToken()
+	}
 }
 
 func (p *parser) fail(err error) {
 	if p.err == nil {
-		p.err = err
+		p.err, p.Kind, p.Start, p.End, p.PreviousEnd = err, lexer.End, len(p.Text), len(p.Text), len(p.Text)
 	}
 }
 
 func (p *parser) failAtToken(expected string) {
-	p.fail(sqlerror.New(sqlerror.Syntax, "syntax error near '%.40s': expected %s", p.text[p.peek().start:], expected))
-}
-
-func (p *parser) peek() token {
-	if p.err != nil || p.index >= len(p.tokens) {
-		return token{tokenEnd, len(p.text), len(p.text)}
+	if p.err == nil {
+		p.fail(sqlerror.New(sqlerror.Syntax, "syntax error near '%.40s': expected %s", p.Text[p.Start:], expected))
 	}
-	return p.tokens[p.index]
 }
 
-func (p *parser) readText() string {
-	next := p.peek()
-	p.index++
-	return p.text[next.start:next.end]
+// refuse fails with error 1235 for feature if any of phrases follows.
+func (p *parser) refuse(feature string, phrases ...string) {
+	if p.acceptAny(phrases...) {
+		p.fail(NewUnsupportedError("%s", feature))
+	}
 }
 
-// accept consumes the space-separated keywords or symbols of phrase, or nothing.
-func (p *parser) accept(phrase string) bool {
-	startIndex := p.index
+func (p *parser) expectEnd() error {
+	if p.Kind != lexer.End {
+		p.failAtToken("the end of the statement")
+	}
+	return p.err
+}
+
+func (p *parser) isExtracted() bool { return p.options.ExtractsLiterals && p.IsParameter() }
+
+// skipToken consumes the next token. An extracted literal thereby becomes a FixedValue.
+func (p *parser) skipToken() {
+	if p.isExtracted() {
+		fixed := FixedValue{p.statement.ParameterCount, p.decodeLiteral()}
+		p.statement.FixedValues = append(p.statement.FixedValues, fixed)
+		p.statement.ParameterCount++
+	}
+	if p.err == nil {
+		scanPastHints(&p.ShapeLexer)
+	}
+}
+
+// readParameter consumes a placeholder, or an extracted literal whose value does not affect the tree.
+func (p *parser) readParameter() ast.Expr {
+	parameter := &ast.Parameter{Index: p.statement.ParameterCount, IsLiteral: p.Kind.IsLiteral()}
+	p.statement.ParameterCount++
+	scanPastHints(&p.ShapeLexer)
+	return parameter
+}
+
+func (p *parser) decodeLiteral() rowcodec.Value {
+	value, isValid := p.DecodeLiteral(&p.decoded)
+	if !isValid && p.Kind == lexer.Number {
+		p.fail(sqlerror.New(sqlerror.IllegalValue, "Illegal value '%.60s' found during parsing", p.GetToken()))
+	} else if !isValid {
+		p.failAtToken("a literal")
+	}
+	return value
+}
+
+// peekSecond returns the token after the next one.
+func (p *parser) peekSecond() *lexer.ShapeLexer {
+	second := p.ShapeLexer
+	scanPastHints(&second)
+	return &second
+}
+
+// findPhraseEnd returns the token after the space-separated keywords or symbols of phrase, if those follow.
+func (p *parser) findPhraseEnd(phrase string) (next lexer.ShapeLexer, isFound bool) {
+	if p.Kind == lexer.End || p.Text[p.Start]|0x20 != phrase[0]|0x20 {
+		return next, false
+	}
+	next = p.ShapeLexer
 	for word := range strings.SplitSeq(phrase, " ") {
-		if !strings.EqualFold(p.readText(), word) {
-			p.index = startIndex
-			return false
+		if !next.Is(word) || next.Kind.IsLiteral() {
+			return next, false
 		}
+		scanPastHints(&next)
 	}
-	return true
+	return next, true
 }
 
-// acceptAny consumes the first of phrases that matches.
-func (p *parser) acceptAny(phrases ...string) bool {
+// isAt reports whether phrase follows.
+func (p *parser) isAt(phrase string) bool {
+	_, isFound := p.findPhraseEnd(phrase)
+	return isFound
+}
+
+// accept consumes phrase, or nothing.
+func (p *parser) accept(phrase string) bool {
+	next, isFound := p.findPhraseEnd(phrase)
+	if isFound {
+		p.ShapeLexer = next
+	}
+	return isFound
+}
+
+// readChoice consumes the first of phrases that follows, and returns it in lower case, or "".
+func (p *parser) readChoice(phrases ...string) string {
 	for _, phrase := range phrases {
 		if p.accept(phrase) {
-			return true
+			return strings.ToLower(phrase)
 		}
 	}
-	return false
+	return ""
+}
+
+func (p *parser) acceptAny(phrases ...string) bool { return p.readChoice(phrases...) != "" }
+
+// skipAll consumes any number of phrases.
+func (p *parser) skipAll(phrases ...string) {
+	for p.acceptAny(phrases...) {
+		continue
+	}
 }
 
 func (p *parser) expect(phrase string) {
@@ -69,112 +196,80 @@ func (p *parser) expect(phrase string) {
 	}
 }
 
-// readName reads an identifier or a string without backslash escapes.
-func (p *parser) readName() string {
-	switch p.peek().kind {
-	case tokenWord:
-		return p.readText()
-	case tokenQuotedName, tokenString:
-		text := p.readText()
-		quote := text[:1]
-		return strings.ReplaceAll(text[1:len(text)-1], quote+quote, quote)
-	default:
+func (p *parser) readText() string {
+	text := p.GetToken()
+	p.skipToken()
+	return text
+}
+
+// readKeyword returns any word in lower case.
+func (p *parser) readKeyword() string {
+	if p.Kind != lexer.Word {
+		p.failAtToken("a keyword")
+	}
+	return strings.ToLower(p.readText())
+}
+
+func (p *parser) isIdentifier() bool {
+	return p.Kind == lexer.QuotedName || p.Kind == lexer.Word && (p.IsQualifier() || !p.isWordIn(reservedWords))
+}
+
+// readIdentifier reads a name that is quoted or not reserved.
+func (p *parser) readIdentifier() string {
+	if !p.isIdentifier() {
 		p.failAtToken("a name")
-		return ""
 	}
+	return lexer.DecodeName(p.readText())
 }
 
-// readString reads a string literal and decodes its escapes.
+// readName reads any word, quoted name or string.
+func (p *parser) readName() string {
+	if p.Kind == lexer.String {
+		return p.readString()
+	} else if p.Kind != lexer.Word {
+		return p.readIdentifier()
+	}
+	return p.readText()
+}
+
 func (p *parser) readString() string {
-	if p.peek().kind == tokenString {
-		for _, node := range p.parseExpressionList(p.readText()) {
-			if literal, ok := node.(*ast.SQLVal); ok {
-				return string(literal.Val)
-			}
-		}
+	if p.Kind != lexer.String && p.Kind != lexer.Hexadecimal {
+		p.failAtToken("a string")
 	}
-	p.failAtToken("a string")
-	return ""
+	defer p.skipToken()
+	return p.decodeLiteral().Text()
 }
 
-func (p *parser) readNameList() []string {
-	names := []string{p.readName()}
+// readList reads one or more items that commas separate.
+func readList[Item any](p *parser, readItem func() Item) []Item {
+	items := []Item{readItem()}
 	for p.accept(",") {
-		names = append(names, p.readName())
+		items = append(items, readItem())
 	}
-	return names
+	return items
+}
+
+// readParenthesizedList is readList in parentheses.
+func readParenthesizedList[Item any](p *parser, readItem func() Item) []Item {
+	p.expect("(")
+	defer p.expect(")")
+	return readList(p, readItem)
 }
 
 func (p *parser) readTableName() ast.TableName {
-	name := ast.TableName{Name: ast.NewTableIdent(p.readName())}
-	if p.accept(".") {
-		name = ast.TableName{DbQualifier: name.Name, Name: ast.NewTableIdent(p.readName())}
+	name := ast.TableName{Name: p.readIdentifier()}
+	if p.Is(".") && !p.peekSecond().Is("*") {
+		p.skipToken()
+		name = ast.TableName{Database: name.Name, Name: p.readName()}
 	}
 	return name
 }
 
 func (p *parser) readInteger(minimum, maximum uint64) uint64 {
-	number, err := strconv.ParseUint(p.readText(), 10, 64)
+	number, err := strconv.ParseUint(p.GetToken(), 10, 64)
 	if err != nil || number < minimum || number > maximum {
-		p.index--
 		p.failAtToken("an integer from " + strconv.FormatUint(minimum, 10) + " to " + strconv.FormatUint(maximum, 10))
 	}
+	p.skipToken()
 	return number
-}
-
-// readPartitionIDs reads a list of partitions, each written as p7 or 7.
-func (p *parser) readPartitionIDs() []uint64 {
-	var ids []uint64
-	for _, name := range p.readNameList() {
-		id, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(name), "p"), 10, 64)
-		if err != nil {
-			p.fail(sqlerror.New(sqlerror.UnknownPartition, "unknown partition %q: expected a name from SHOW TOPOLOGY, such as p7", name))
-		}
-		ids = append(ids, id)
-	}
-	return ids
-}
-
-// readParenthesized reads "(" text ")" with balanced parentheses and returns text.
-func (p *parser) readParenthesized() string {
-	p.expect("(")
-	start := p.peek().start
-	for depth := 1; p.peek().kind != tokenEnd; {
-		end := p.peek().start
-		switch p.readText() {
-		case "(":
-			depth++
-		case ")":
-			if depth--; depth == 0 {
-				return p.text[start:end]
-			}
-		}
-	}
-	p.failAtToken(")")
-	return ""
-}
-
-// parseExpressionList parses text as a comma-separated list of expressions.
-func (p *parser) parseExpressionList(text string) []ast.Expr {
-	query, ok := p.parseStandard("SELECT " + text).(*ast.Select)
-	if !ok {
-		p.failAtToken("a list of values")
-		return nil
-	}
-	var expressions []ast.Expr
-	for _, item := range query.SelectExprs {
-		if aliased, ok := item.(*ast.AliasedExpr); ok {
-			expressions = append(expressions, aliased.Expr)
-		} else {
-			p.failAtToken("a list of values")
-		}
-	}
-	return expressions
-}
-
-// readRest returns the text of all remaining tokens.
-func (p *parser) readRest() string {
-	rest := p.text[p.peek().start:]
-	p.index = len(p.tokens)
-	return rest
 }

@@ -1,17 +1,20 @@
 package syntax
 
 import (
-	"slices"
+	"math"
+	"strconv"
+	"strings"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
 // MaxPartitionCount limits the PARTITIONS clauses.
 const MaxPartitionCount = 65536
 
-// CreateTable is CREATE TABLE with its partitioning.
-type CreateTable struct {
-	Definition *ast.DDL
+// Partitioning holds the partition clauses of CREATE TABLE.
+type Partitioning struct {
 	// PartitionColumns is empty if the table is partitioned by its primary key.
 	PartitionColumns []string
 	// PartitionCount and LastHashBits are zero if the statement omits them.
@@ -32,11 +35,6 @@ type CreateTableGroup struct {
 type DropTableGroup struct {
 	Name     string
 	IfExists bool
-}
-
-// ChangeIndex is CREATE INDEX IF NOT EXISTS or DROP INDEX IF EXISTS.
-type ChangeIndex struct {
-	Change *ast.AlterTable
 }
 
 // PartitionAction selects the operation of AlterPartitions.
@@ -63,41 +61,12 @@ type AlterPartitions struct {
 	Store        string
 }
 
-func parseCreate(p *parser) any {
-	switch {
-	case p.accept("TABLEGROUP"):
-		statement := &CreateTableGroup{IfNotExists: p.accept("IF NOT EXISTS"), Name: p.readName()}
-		if p.accept("LAST_HASH_BITS") {
-			statement.LastHashBits = p.readLastHashBits()
-		}
-		return statement
-	case p.accept("TABLE"):
-		return parseCreateTable(p)
-	case p.acceptAny("INDEX IF NOT EXISTS", "UNIQUE INDEX IF NOT EXISTS"):
-		return parseConditionalIndex(p, 3)
+func parseCreateTableGroup(p *parser) any {
+	statement := &CreateTableGroup{IfNotExists: p.accept("IF NOT EXISTS"), Name: p.readName()}
+	if p.accept("LAST_HASH_BITS") {
+		statement.LastHashBits = p.readLastHashBits()
 	}
-	return nil
-}
-
-func parseDrop(p *parser) any {
-	switch {
-	case p.accept("TABLEGROUP"):
-		return &DropTableGroup{IfExists: p.accept("IF EXISTS"), Name: p.readName()}
-	case p.accept("INDEX IF EXISTS"):
-		return parseConditionalIndex(p, 2)
-	}
-	return nil
-}
-
-// parseConditionalIndex parses the statement without the conditionTokenCount
-// tokens before the current one.
-func parseConditionalIndex(p *parser, conditionTokenCount int) any {
-	head := p.text[:p.tokens[p.index-conditionTokenCount].start]
-	change, _ := p.parseStandard(head + p.readRest()).(*ast.AlterTable)
-	if change == nil {
-		p.failAtToken("an index definition")
-	}
-	return &ChangeIndex{Change: change}
+	return statement
 }
 
 func (p *parser) readLastHashBits() uint32 {
@@ -105,47 +74,31 @@ func (p *parser) readLastHashBits() uint32 {
 	return uint32(p.readInteger(1, 64))
 }
 
-// parseCreateTable reads the partition clauses and passes the rest of the
-// statement to the library, whose grammar accepts but drops PARTITION BY.
-func parseCreateTable(p *parser) any {
-	statement := &CreateTable{}
-	standardText := []byte(p.text)
-	p.accept("IF NOT EXISTS")
-	p.readTableName()
-	for next := p.peek(); next.kind != tokenEnd; next = p.peek() {
-		switch {
-		case p.text[next.start] == '(':
-			p.readParenthesized()
-			continue
-		case p.accept("PARTITION BY"):
-			parsePartitionBy(p, statement)
-		case p.accept("TABLEGROUP"):
-			p.accept("=")
-			statement.GroupName, statement.CreatesGroup = p.readName(), p.accept("AUTO_CREATE")
-		case p.accept("LAST_HASH_BITS"):
-			statement.LastHashBits = p.readLastHashBits()
-		default:
-			p.index++
-			continue
-		}
-		copy(standardText[next.start:], slices.Repeat([]byte{' '}, p.peek().start-next.start))
+func (p *parser) readPartitioning(statement *Partitioning) (isFound bool) {
+	switch {
+	case p.accept("PARTITION BY"):
+		parsePartitionBy(p, statement)
+	case p.accept("TABLEGROUP"):
+		statement.GroupName, statement.CreatesGroup = p.readOptionName(), p.accept("AUTO_CREATE")
+	case p.accept("LAST_HASH_BITS"):
+		statement.LastHashBits = p.readLastHashBits()
+	default:
+		return false
 	}
-	statement.Definition, _ = p.parseStandard(string(standardText)).(*ast.DDL)
-	if statement.Definition == nil {
-		p.failAtToken("a table definition")
-	}
-	return statement
+	return true
 }
 
-func parsePartitionBy(p *parser, statement *CreateTable) {
+func parsePartitionBy(p *parser, statement *Partitioning) {
 	p.accept("LINEAR")
 	if !p.acceptAny("KEY", "HASH") {
 		p.fail(NewUnsupportedError("PARTITION BY %s; use PARTITION BY KEY (columns)", p.readText()))
 	}
-	p.acceptAny("ALGORITHM = 1", "ALGORITHM = 2")
+	if p.accept("ALGORITHM =") {
+		p.readInteger(1, 2)
+	}
 	p.expect("(")
 	if !p.accept(")") {
-		statement.PartitionColumns = p.readNameList()
+		statement.PartitionColumns = readList(p, p.readName)
 		if !p.accept(")") {
 			p.fail(NewUnsupportedError("partitioning by an expression; use PARTITION BY KEY (columns)"))
 		}
@@ -158,16 +111,7 @@ func parsePartitionBy(p *parser, statement *CreateTable) {
 	}
 }
 
-func parseAlter(p *parser) any {
-	statement := &AlterPartitions{}
-	switch {
-	case p.accept("TABLEGROUP"):
-		statement.GroupName = p.readName()
-	case p.accept("TABLE"):
-		statement.Table = p.readTableName()
-	default:
-		return nil
-	}
+func (p *parser) readPartitionAction(statement *AlterPartitions) (isFound bool) {
 	switch {
 	case p.accept("SPLIT INTO PARTITIONS"):
 		statement.PieceCount = uint32(p.readInteger(1, MaxPartitionCount))
@@ -181,27 +125,42 @@ func parseAlter(p *parser) any {
 	case p.acceptAny("MOVE PARTITIONS", "MOVE PARTITION"):
 		statement.Action, statement.PartitionIDs = MovePartitions, p.readPartitionIDs()
 		p.expect("TO")
-		statement.Store = p.readName()
-	case statement.Table.IsEmpty():
-		p.failAtToken("SPLIT, EXTRACT, MERGE or MOVE")
-	case p.acceptAny("DISABLE KEYS", "ENABLE KEYS"):
-		return &ToggleKeys{Table: statement.Table}
+		if p.Kind == lexer.Number {
+			statement.Store = p.readText()
+		} else {
+			statement.Store = p.readName()
+		}
 	default:
-		return refuseRepartitioning(p)
+		return false
 	}
-	return statement
+	return true
+}
+
+// readPartitionIDs reads a list of partitions, each written as p7 or 7.
+func (p *parser) readPartitionIDs() []uint64 {
+	return readList(p, func() uint64 {
+		if p.Kind == lexer.Number {
+			return p.readInteger(0, math.MaxUint64)
+		}
+		name := p.readName()
+		id, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(name), "p"), 10, 64)
+		if err != nil {
+			p.fail(sqlerror.New(sqlerror.UnknownPartition,
+				"unknown partition %q: expected a name from SHOW TOPOLOGY, such as p7", name))
+		}
+		return id
+	})
 }
 
 func (p *parser) readHotValues() []ast.Expr {
 	p.expect("BY HOT VALUE")
-	return p.parseExpressionList(p.readParenthesized())
+	return readParenthesizedList(p, p.readExpression)
 }
 
-func refuseRepartitioning(p *parser) any {
-	for ; p.peek().kind != tokenEnd; p.index++ {
-		if p.acceptAny("PARTITION BY", "REMOVE PARTITIONING", "SET TABLEGROUP") {
-			p.fail(NewUnsupportedError("changing the partitioning of a table; copy its rows to a new table"))
-		}
+func (p *parser) refuseRepartitioning() {
+	p.refuse("changing the partitioning of a table; copy its rows to a new table",
+		"PARTITION BY", "REMOVE PARTITIONING", "SET TABLEGROUP")
+	if p.peekSecond().Is("PARTITION") {
+		p.fail(NewUnsupportedError("MySQL's partition maintenance; use SPLIT, MERGE or MOVE PARTITIONS"))
 	}
-	return nil
 }

@@ -1,0 +1,148 @@
+package ast
+
+// Query is a *Select or a *SetOperation.
+type Query interface {
+	GetClauses() *QueryClauses
+}
+
+// QueryClauses holds the clauses that every kind of query has, and UPDATE and DELETE too.
+type QueryClauses struct {
+	With    []CommonTable
+	OrderBy []SortItem
+	// Limit and Offset are each a literal, a parameter or nil.
+	Limit, Offset Expr
+}
+
+// GetClauses implements Query.
+func (c *QueryClauses) GetClauses() *QueryClauses { return c }
+
+// CommonTable is one table of a WITH clause.
+type CommonTable struct {
+	Name        string
+	Columns     []string
+	Query       Query
+	IsRecursive bool
+}
+
+// SortItem is one item of ORDER BY.
+type SortItem struct {
+	Expr         Expr
+	IsDescending bool
+}
+
+// Select is a query block.
+type Select struct {
+	QueryClauses
+	// CountsAllRows is SQL_CALC_FOUND_ROWS.
+	IsDistinct, CountsAllRows bool
+	Items                     []SelectItem
+	From                      TableList
+	Where, Having             Expr
+	GroupBy                   []Expr
+	Windows                   []*Window
+	Locks                     []Lock
+}
+
+// SelectItem is an expression with the Name of its column, or if Expr is nil, "*" or "Table.*".
+type SelectItem struct {
+	Expr  Expr
+	Name  string
+	Table TableName
+}
+
+// Lock is FOR UPDATE or FOR SHARE, of Tables or else of all tables of its block.
+type Lock struct {
+	IsShared, SkipsLocked, IsNoWait bool
+	Tables                          []TableName
+}
+
+// Window is a window whose frame starts at the first row and ends at the current one.
+type Window struct {
+	// Name is set in a WINDOW clause. BaseName, if set, is the window that this one extends.
+	Name, BaseName string
+	PartitionBy    []Expr
+	OrderBy        []SortItem
+	// FrameUnit is "rows", "range" or empty.
+	FrameUnit string
+}
+
+// SetOperation has the Operator "union", "intersect" or "except". Without an Operator and Right,
+// it applies further clauses to a query in parentheses.
+type SetOperation struct {
+	QueryClauses
+	Operator    string
+	IsAll       bool
+	Left, Right Query
+	// RightTables are the unqualified table names in Right, at any depth.
+	RightTables []string
+}
+
+// TableExpr is a TableList, a *Table or a *Join.
+type TableExpr interface{ isTableExpr() }
+
+// TableList is tables that commas separate.
+type TableList []TableExpr
+
+// Table is a named table, or a derived one if Query is set. Alias defaults to the table's name.
+type Table struct {
+	Name    TableName
+	Query   Query
+	Alias   string
+	Columns []string
+}
+
+// Join has the Side "left" or "right" if it is an outer join.
+type Join struct {
+	Left, Right TableExpr
+	Side        string
+	IsNatural   bool
+	On          Expr
+	Using       []string
+}
+
+func (TableList) isTableExpr() {}
+func (*Table) isTableExpr()    {}
+func (*Join) isTableExpr()     {}
+
+// Write is an *Insert, an *Update or a *Delete.
+type Write interface{ isWrite() }
+
+func (*Insert) isWrite() {}
+func (*Update) isWrite() {}
+func (*Delete) isWrite() {}
+
+// Assignment is "Column = Value".
+type Assignment struct {
+	Column *Column
+	Value  Expr
+}
+
+// Insert is INSERT or REPLACE, of Rows unless Query is set.
+type Insert struct {
+	IsReplace, IsIgnore bool
+	Table               TableName
+	Columns             []string
+	Rows                []Tuple
+	RowAlias            string
+	Query               Query
+	OnDuplicate         []Assignment
+}
+
+// Matches selects the rows of UPDATE or DELETE.
+type Matches struct {
+	Clauses QueryClauses
+	From    TableList
+	Where   Expr
+}
+
+// Update is UPDATE.
+type Update struct {
+	Matches
+	Assignments []Assignment
+}
+
+// Delete deletes from Targets, or else from its only table.
+type Delete struct {
+	Matches
+	Targets []TableName
+}

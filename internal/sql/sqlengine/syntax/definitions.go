@@ -1,0 +1,258 @@
+package syntax
+
+import (
+	"cmp"
+	"math"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+)
+
+// ColumnDefinition is a column of CREATE TABLE or ALTER TABLE.
+type ColumnDefinition struct {
+	Name       string
+	Type       ast.Type
+	EnumValues []string
+	Collation  string
+	// HasBinaryCollation is the attribute BINARY.
+	IsUnsigned, HasBinaryCollation                  bool
+	IsNotNull, IsAutoIncrement, IsPrimary, IsUnique bool
+	Default, OnUpdate                               ast.Expr
+	Comment                                         string
+	Checks                                          []ast.Expr
+}
+
+// IndexDefinition is a primary key or an index. Name may be empty.
+type IndexDefinition struct {
+	Name                                                string
+	IsPrimary, IsUnique, IsGlobal, IsLocal, IfNotExists bool
+	Parts                                               []KeyPart
+	CoveringColumns                                     []string
+}
+
+// KeyPart is a column of an index. PrefixLength is zero for the whole column.
+type KeyPart struct {
+	Column       string
+	PrefixLength uint64
+}
+
+// Check is a CHECK constraint.
+type Check struct{ Condition ast.Expr }
+
+// ObjectOptions holds the options of a table or database. The physical ones, such as ENGINE, are dropped.
+type ObjectOptions struct {
+	CharacterSet, Collation string
+	// Comment and AutoIncrement are nil if they are absent.
+	Comment       *string
+	AutoIncrement *uint64
+}
+
+// readTableElement returns a *ColumnDefinition, an *IndexDefinition or a *Check.
+func (p *parser) readTableElement() any {
+	var constraintName string
+	isConstraint := p.accept("CONSTRAINT")
+	if isConstraint && p.isIdentifier() {
+		constraintName = p.readIdentifier()
+	}
+	p.refuse("foreign keys, which it cannot enforce; remove the FOREIGN KEY clause", "FOREIGN")
+	if p.accept("CHECK") {
+		return &Check{p.readCheck()}
+	}
+	index := p.readIndexKind()
+	if index == nil {
+		if isConstraint {
+			p.failAtToken("PRIMARY KEY, UNIQUE or CHECK")
+		}
+		return p.readColumnDefinition()
+	}
+	p.readIndexName(index)
+	index.Name = cmp.Or(index.Name, constraintName)
+	p.readIndexParts(index)
+	return index
+}
+
+func (p *parser) readCheck() ast.Expr {
+	p.expect("(")
+	condition := p.readExpression()
+	p.expect(")")
+	p.accept("ENFORCED")
+	p.refuse("CHECK constraints that are NOT ENFORCED", "NOT ENFORCED")
+	return condition
+}
+
+// readIndexKind reads the words up to the name of an index. It returns nil if there are none.
+func (p *parser) readIndexKind() *IndexDefinition {
+	p.refuse("SPATIAL, FULLTEXT or VECTOR indexes", "SPATIAL", "FULLTEXT", "VECTOR INDEX", "VECTOR KEY")
+	if p.accept("PRIMARY KEY") {
+		return &IndexDefinition{IsPrimary: true}
+	}
+	index := &IndexDefinition{IsUnique: p.accept("UNIQUE")}
+	phrase := p.readChoice("INDEX", "KEY", "GLOBAL INDEX", "GLOBAL KEY", "LOCAL INDEX", "LOCAL KEY")
+	if phrase == "" && !index.IsUnique {
+		return nil
+	}
+	index.IsGlobal, index.IsLocal = strings.HasPrefix(phrase, "global"), strings.HasPrefix(phrase, "local")
+	return index
+}
+
+func (p *parser) readIndexName(index *IndexDefinition) {
+	if index.IfNotExists = p.accept("IF NOT EXISTS"); p.isIdentifier() {
+		index.Name = p.readIdentifier()
+	}
+	p.acceptAny("USING BTREE", "USING HASH")
+}
+
+// readIndexParts also reads the options after them.
+func (p *parser) readIndexParts(index *IndexDefinition) {
+	index.Parts = readParenthesizedList(p, func() KeyPart {
+		p.refuse("indexes on expressions", "(")
+		part := KeyPart{Column: p.readIdentifier()}
+		if p.accept("(") {
+			part.PrefixLength = p.readInteger(1, math.MaxUint32)
+			p.expect(")")
+		}
+		p.acceptAny("ASC", "DESC")
+		return part
+	})
+	for {
+		switch {
+		case p.accept("COVERING"):
+			index.CoveringColumns = append(index.CoveringColumns, readParenthesizedList(p, p.readIdentifier)...)
+		case p.acceptAny("COMMENT", "KEY_BLOCK_SIZE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE"):
+			p.skipOptionValue()
+		case !p.acceptAny("USING BTREE", "USING HASH", "VISIBLE", "INVISIBLE"):
+			p.refuse("partial indexes", "WHERE")
+			return
+		}
+	}
+}
+
+func (p *parser) readColumnDefinition() *ColumnDefinition {
+	column := &ColumnDefinition{Name: p.readIdentifier()}
+	name := p.readChoice("DOUBLE PRECISION", "CHAR VARYING", "CHARACTER VARYING", "NCHAR VARCHAR", "NCHAR VARYING",
+		"NATIONAL CHAR VARYING", "NATIONAL CHARACTER VARYING", "NATIONAL CHAR", "NATIONAL CHARACTER", "NATIONAL VARCHAR",
+		"LONG VARCHAR", "LONG VARBINARY")
+	if name == "" {
+		if !p.isWordIn(columnTypes) {
+			p.failAtToken("a column type")
+		}
+		name = p.readKeyword()
+	}
+	switch name {
+	case "enum", "set":
+		column.EnumValues = readParenthesizedList(p, p.readString)
+	case "serial":
+		name, column.IsUnsigned, column.IsAutoIncrement, column.IsUnique = "bigint", true, true, true
+	}
+	for column.Type = p.readTypeSize(name); p.readTypeAttribute(column) || p.readColumnAttribute(column); {
+		continue
+	}
+	p.refuse("generated columns (column '"+column.Name+"')", "GENERATED", "AS")
+	p.refuse("foreign keys (column '"+column.Name+"')", "REFERENCES")
+	p.refuse("ZEROFILL or INVISIBLE (column '"+column.Name+"')", "ZEROFILL", "INVISIBLE")
+	return column
+}
+
+var columnTypes = newWordSet(`bigint binary bit blob bool boolean char character date datetime dec decimal double enum
+	fixed float geometry geometrycollection int int1 int2 int3 int4 int8 integer json linestring long longblob longtext
+	mediumblob mediumint mediumtext multilinestring multipoint multipolygon nchar numeric nvarchar point polygon real
+	serial set smallint text time timestamp tinyblob tinyint tinytext varbinary varchar vector year`)
+
+func (p *parser) readTypeAttribute(column *ColumnDefinition) (isFound bool) {
+	switch {
+	case p.accept("UNSIGNED"):
+		column.IsUnsigned = true
+	case p.accept("BINARY"):
+		column.HasBinaryCollation = true
+	case p.acceptCharacterSet():
+		column.Type.CharacterSet = p.readName()
+	case p.accept("COLLATE"):
+		column.Collation = p.readName()
+	default:
+		return p.accept("SIGNED")
+	}
+	return true
+}
+
+func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
+	switch {
+	case p.accept("NOT NULL"):
+		column.IsNotNull = true
+	case p.accept("NULL"):
+		column.IsNotNull = false
+	case p.accept("DEFAULT"):
+		if sign := p.readChoice("-", "+"); sign != "" {
+			column.Default = &ast.Unary{Operator: sign, Operand: p.readLiteral()}
+		} else {
+			column.Default = p.readPrimary()
+		}
+	case p.accept("ON UPDATE"):
+		column.OnUpdate = p.readPrimary()
+	case p.accept("AUTO_INCREMENT"):
+		column.IsAutoIncrement = true
+	case p.acceptAny("PRIMARY KEY", "KEY"):
+		column.IsPrimary = true
+	case p.acceptAny("UNIQUE KEY", "UNIQUE"):
+		column.IsUnique = true
+	case p.accept("COMMENT"):
+		column.Comment = p.readString()
+	case p.Is("CONSTRAINT") || p.Is("CHECK"):
+		if check, isCheck := p.readTableElement().(*Check); isCheck {
+			column.Checks = append(column.Checks, check.Condition)
+		} else {
+			p.failAtToken("a comma before the key")
+		}
+	default:
+		return p.accept("VISIBLE")
+	}
+	return true
+}
+
+// skipPhysicalOption reports whether it consumed an option that has no effect on results.
+func (p *parser) skipPhysicalOption() (isFound bool) {
+	if isFound = p.acceptAny("ALGORITHM", "AUTOEXTEND_SIZE", "AVG_ROW_LENGTH", "CHECKSUM", "COMPRESSION", "CONNECTION",
+		"DATA DIRECTORY", "DELAY_KEY_WRITE", "ENGINE", "ENGINE_ATTRIBUTE", "INDEX DIRECTORY", "INSERT_METHOD",
+		"KEY_BLOCK_SIZE", "LOCK", "MAX_ROWS", "MIN_ROWS", "PACK_KEYS", "PAGE_CHECKSUM", "PAGE_COMPRESSED",
+		"PAGE_COMPRESSION_LEVEL", "PASSWORD", "ROW_FORMAT", "SECONDARY_ENGINE", "SECONDARY_ENGINE_ATTRIBUTE",
+		"STATS_AUTO_RECALC", "STATS_PERSISTENT", "STATS_SAMPLE_PAGES", "STORAGE", "TABLE_CHECKSUM", "TABLESPACE",
+		"TRANSACTIONAL"); isFound {
+		p.skipOptionValue()
+	}
+	return isFound
+}
+
+func (p *parser) skipOptionValue() {
+	if p.accept("="); p.Kind == lexer.Number || p.Kind == lexer.Null {
+		p.skipToken()
+	} else {
+		p.readName()
+	}
+}
+
+func (p *parser) readOptionName() string {
+	p.accept("=")
+	return p.readName()
+}
+
+func (p *parser) readObjectOption(options *ObjectOptions) (isFound bool) {
+	switch isDefault := p.accept("DEFAULT"); {
+	case p.acceptCharacterSet():
+		options.CharacterSet = p.readOptionName()
+	case p.accept("COLLATE"):
+		options.Collation = p.readOptionName()
+	case p.acceptAny("ENCRYPTION", "ENCRYPTED"):
+		if value := strings.ToLower(p.readOptionName()); value != "n" && value != "no" {
+			p.fail(NewUnsupportedError("ENCRYPTION; encrypt the stores' disks instead"))
+		}
+	case isDefault:
+		p.failAtToken("CHARACTER SET or COLLATE")
+	case p.acceptAny("COMMENT =", "COMMENT"):
+		options.Comment = new(p.readString())
+	case p.acceptAny("AUTO_INCREMENT =", "AUTO_INCREMENT"):
+		options.AutoIncrement = new(p.readInteger(0, math.MaxUint64))
+	default:
+		return p.skipPhysicalOption()
+	}
+	return true
+}

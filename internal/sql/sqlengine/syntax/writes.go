@@ -1,0 +1,185 @@
+package syntax
+
+import (
+	"math"
+
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/loaddata"
+)
+
+// Load is LOAD DATA LOCAL INFILE.
+type Load struct {
+	FileName         string
+	IsReplace        bool
+	Table            ast.TableName
+	Format           loaddata.Format
+	HasEnclosedBy    bool
+	IgnoredLineCount int
+	// Targets holds an *ast.Column or an *ast.Variable for each field, or nothing.
+	Targets     []ast.Expr
+	Assignments []ast.Assignment
+}
+
+// readQueryOrWrite returns an ast.Query or an ast.Write.
+func (p *parser) readQueryOrWrite() any {
+	defer p.refuse("RETURNING", "RETURNING")
+	switch with := p.readWith(); {
+	case with == nil && (p.Is("INSERT") || p.Is("REPLACE")):
+		return p.readInsert()
+	case p.accept("UPDATE"):
+		return p.readUpdate(with)
+	case p.accept("DELETE"):
+		return p.readDelete(with)
+	default:
+		p.allowsInto = true
+		return p.readQuery(with)
+	}
+}
+
+func (p *parser) readInsert() *ast.Insert {
+	insert := &ast.Insert{IsReplace: p.Is("REPLACE")}
+	p.skipToken()
+	p.acceptAny("LOW_PRIORITY", "HIGH_PRIORITY", "DELAYED")
+	insert.IsIgnore = !insert.IsReplace && p.accept("IGNORE")
+	p.accept("INTO")
+	insert.Table = p.readTableName()
+	if p.refusePartitionList(); !p.accept("( )") && p.Is("(") && !p.isAtSubquery() {
+		insert.Columns = readParenthesizedList(p, func() string {
+			if p.isIdentifier() {
+				return p.readColumn().Name
+			}
+			return p.readKeyword()
+		})
+	}
+	switch {
+	case p.acceptAny("VALUES", "VALUE"):
+		insert.Rows = readList(p, p.readRow)
+	case p.accept("SET"):
+		insert.Columns, insert.Rows = nil, make([]ast.Tuple, 1)
+		for _, assignment := range readList(p, p.readAssignment) {
+			insert.Columns = append(insert.Columns, assignment.Column.Name)
+			insert.Rows[0] = append(insert.Rows[0], assignment.Value)
+		}
+	default:
+		insert.Query = p.readQuery(p.readWith())
+	}
+	if insert.Query == nil && p.accept("AS") {
+		insert.RowAlias = p.readIdentifier()
+		p.refuse("column aliases for the inserted row; write "+insert.RowAlias+".column", "(")
+	}
+	if !insert.IsReplace && p.accept("ON DUPLICATE KEY UPDATE") {
+		insert.OnDuplicate = readList(p, p.readAssignment)
+	}
+	return insert
+}
+
+func (p *parser) readRow() ast.Tuple {
+	if p.accept("ROW"); p.accept("( )") {
+		return nil
+	}
+	return readParenthesizedList(p, p.readValue)
+}
+
+// readValue reads an expression or DEFAULT.
+func (p *parser) readValue() ast.Expr {
+	if !p.isAt("DEFAULT (") && p.accept("DEFAULT") {
+		return &ast.Default{}
+	}
+	return p.readExpression()
+}
+
+func (p *parser) readAssignment() ast.Assignment {
+	column := p.readColumn()
+	p.expectAssignmentOperator()
+	return ast.Assignment{Column: column, Value: p.readValue()}
+}
+
+func (p *parser) expectAssignmentOperator() {
+	if !p.accept(":=") {
+		p.expect("=")
+	}
+}
+
+func (p *parser) readUpdate(with []ast.CommonTable) *ast.Update {
+	p.accept("LOW_PRIORITY")
+	p.refuse("UPDATE IGNORE", "IGNORE")
+	tables := p.readTables()
+	p.expect("SET")
+	return &ast.Update{Assignments: readList(p, p.readAssignment), Matches: p.readMatches(with, tables)}
+}
+
+func (p *parser) readDelete(with []ast.CommonTable) *ast.Delete {
+	p.skipAll("LOW_PRIORITY", "QUICK")
+	p.refuse("DELETE IGNORE", "IGNORE")
+	readTarget := func() ast.TableName {
+		defer p.accept(". *")
+		return p.readTableName()
+	}
+	hasFrom := p.accept("FROM")
+	targets := readList(p, readTarget)
+	switch {
+	case !hasFrom:
+		p.expect("FROM")
+	case len(targets) > 1 || p.Is("USING"):
+		p.expect("USING")
+	default:
+		return &ast.Delete{Matches: p.readMatches(with, ast.TableList{p.readNamedTable(targets[0])})}
+	}
+	return &ast.Delete{Targets: targets, Matches: p.readMatches(with, p.readTables())}
+}
+
+func (p *parser) readMatches(with []ast.CommonTable, tables ast.TableList) ast.Matches {
+	return ast.Matches{From: tables, Where: p.readExpressionAfter("WHERE"), Clauses: p.readOrderAndLimit(with)}
+}
+
+func parseLoad(p *parser) any {
+	p.expect("DATA")
+	if p.acceptAny("LOW_PRIORITY", "CONCURRENT"); p.Is("INFILE") {
+		p.fail(errServerFile)
+	}
+	p.expect("LOCAL INFILE")
+	load := &Load{FileName: p.readString(), IsReplace: p.readChoice("REPLACE", "IGNORE") == "replace"}
+	p.expect("INTO TABLE")
+	load.Table = p.readTableName()
+	p.refusePartitionList()
+	if p.readLoadFormat(load); p.accept("IGNORE") {
+		if load.IgnoredLineCount = int(p.readInteger(0, math.MaxInt64)); !p.accept("ROWS") {
+			p.expect("LINES")
+		}
+	}
+	if !p.accept("( )") && p.Is("(") {
+		load.Targets = readParenthesizedList(p, func() ast.Expr {
+			if p.Kind == lexer.Variable {
+				return &ast.Variable{Name: p.readUserVariable(), Scope: ast.ScopeUser}
+			}
+			return p.readColumn()
+		})
+	}
+	if p.accept("SET") {
+		load.Assignments = readList(p, p.readAssignment)
+	}
+	return load
+}
+
+func (p *parser) readLoadFormat(load *Load) {
+	format := &load.Format
+	*format = loaddata.Format{FieldTerminator: "\t", LineTerminator: "\n", Escape: `\`}
+	if p.acceptCharacterSet() {
+		format.CharacterSet = p.readName()
+	}
+	readOption := func(text *string, phrases ...string) (isFound bool) {
+		if isFound = p.acceptAny(phrases...); isFound {
+			*text = p.readString()
+		}
+		return isFound
+	}
+	for more := p.acceptAny("FIELDS", "COLUMNS"); more; {
+		more = readOption(&format.Enclosure, "ENCLOSED BY", "OPTIONALLY ENCLOSED BY")
+		load.HasEnclosedBy = load.HasEnclosedBy || more
+		more = more || readOption(&format.FieldTerminator, "TERMINATED BY") || readOption(&format.Escape, "ESCAPED BY")
+	}
+	for more := p.accept("LINES"); more; {
+		more = readOption(&format.LinePrefix, "STARTING BY") || readOption(&format.LineTerminator, "TERMINATED BY")
+	}
+}
