@@ -44,7 +44,8 @@ func TestRandomStatementsMatchMariaDB(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newScenario(t, fmt.Sprint(seed), referenceAddress, hotsplit)
-			s.generator = &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			s.generator = &generator{Rand: random, valueSource: random}
 			defer s.saveScript(seed)
 			s.run()
 		})
@@ -62,6 +63,10 @@ func requireCachedStatements(t *testing.T, router *cluster.Node) {
 	counts := regexp.MustCompile(`statement_duration_seconds_count{kind="(select|insert|update|delete)",path="cached"} [1-9].*`).FindAll(metrics, -1)
 	if t.Logf("%s", counts); len(counts) != 4 {
 		t.Error("expected SELECT, INSERT, UPDATE and DELETE statements on the cached path")
+	}
+	reuses := regexp.MustCompile(`plan_reuses_total [1-9].*`).Find(metrics)
+	if t.Logf("%s", reuses); reuses == nil {
+		t.Error("expected the engine to reuse plans")
 	}
 }
 

@@ -18,7 +18,15 @@ func (g *generator) bind(literal string) string {
 	return "?"
 }
 
+// useValueSource draws from g.valueSource until restore, so that a value does not affect a statement's structure.
+func (g *generator) useValueSource() (restore func()) {
+	previous := g.Rand
+	g.Rand = g.valueSource
+	return func() { g.Rand = previous }
+}
+
 func (g *generator) generateValue(column column, invalidPercent int) string {
+	defer g.useValueSource()()
 	switch {
 	case g.hasChance(invalidPercent) && column.invalid != "" && !g.hasInvalidValue:
 		// Which of two invalid values is reported is not defined.
@@ -39,6 +47,7 @@ func (g *generator) generateValue(column column, invalidPercent int) string {
 }
 
 func (g *generator) generateOperand(column column) string {
+	defer g.useValueSource()()
 	if g.hasChance(15) {
 		return g.bind(g.pickFrom(column.operands + "|NULL"))
 	}

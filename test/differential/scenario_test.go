@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
@@ -29,9 +30,21 @@ func (s *scenario) run() {
 			s.check(s.generateSchemaChange())
 		case choice < 7 || s.isInTransaction && choice < 25:
 			s.changeTransaction()
+		case choice >= 80:
+			s.checkStatementsOfOneShape(3)
 		default:
 			s.check(s.generateStatement())
 		}
+	}
+}
+
+// checkStatementsOfOneShape checks count statements that differ mostly in their values, and so reuse a plan.
+func (s *scenario) checkStatementsOfOneShape(count int) {
+	defer s.useValueSource()()
+	seed := s.Uint64()
+	for range count {
+		s.Rand = rand.New(rand.NewPCG(seed, 0))
+		s.check(s.generateStatement())
 	}
 }
 

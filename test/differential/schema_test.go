@@ -41,8 +41,9 @@ func joinNames(qualifier string, columns []column, suffix string) string {
 // generator makes the schema and statements of one scenario.
 type generator struct {
 	*rand.Rand
-	tables    []*table
-	nameCount int
+	valueSource *rand.Rand
+	tables      []*table
+	nameCount   int
 	// Of the statement that is being generated.
 	isPrepared      bool
 	arguments       []any

@@ -1,18 +1,16 @@
-// Package fastpath caches the templates of package query by statement shape, and runs them
-// with pooled buffers: INSERT with a VALUES list, SELECT of one table's columns, UPDATE and DELETE
-// by key, and transaction control. It has no grammar, name resolution or access planner.
+// Package fastpath caches plans by statement shape. It has no grammar, name resolution or access planner.
 //
-// A statement gets the same result as from package sqlengine, whose Session holds
-// all session state. Whenever that is in doubt, which includes every error that
-// is detected before a request is sent, the fast path returns ErrUnsupported
-// without any effect and the caller runs the statement on the engine.
+// It runs the templates of package query itself, with pooled buffers and without a goroutine for
+// each request: INSERT with a VALUES list, SELECT of one table's columns, UPDATE and DELETE by key,
+// and transaction control. Any other plan runs in package sqlengine, whose Session holds all session
+// state. So does a template whose result is in doubt, which includes every error that is detected
+// before a request is sent.
 //
 // See journal/plan-cache.md for the measurements.
 package fastpath
 
 import (
 	"errors"
-	"strings"
 	"sync"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
@@ -24,7 +22,7 @@ import (
 )
 
 // ErrUnsupported means that the statement was not run and needs the engine.
-var ErrUnsupported = errors.New("statement has no cached plan")
+var ErrUnsupported = errors.New("statement has no template")
 
 const (
 	// maxCacheBytes bounds the estimated memory of all cached plans.
@@ -66,16 +64,19 @@ func (c *Cache) GetPlanCount() int {
 
 // appendKeyPrefix starts a cache key. The shape of a text statement or the text
 // of a prepared one follows. Database names hold no zero byte.
-func appendKeyPrefix(key []byte, database string, isPrepared bool) []byte {
-	if key = append(append(key, database...), 0); isPrepared {
-		return append(key, 'p')
+func appendKeyPrefix(key []byte, source *planSource) []byte {
+	flags := byte(0)
+	for bit, isSet := range [...]bool{source.isPrepared, source.Mode.ANSIQuotes, source.Mode.PipesAsConcat} {
+		if isSet {
+			flags |= 1 << bit
+		}
 	}
-	return append(key, 't')
+	return append(append(key, source.Database...), 0, flags)
 }
 
-// getPlan returns the plan for key. It builds one from text if the cached one is missing
+// getPlan returns the plan for key. It builds one from source if the cached one is missing
 // or belongs to another version of the catalog.
-func (c *Cache) getPlan(key []byte, text string, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
+func (c *Cache) getPlan(key []byte, source *planSource, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
 	c.mu.RLock()
 	cached := c.plans[string(key)]
 	c.mu.RUnlock()
@@ -83,9 +84,8 @@ func (c *Cache) getPlan(key []byte, text string, snapshot *catalog.Snapshot, mem
 		return cached
 	}
 	ownedKey := string(key)
-	database, rest, _ := strings.Cut(ownedKey, "\x00")
-	built := buildPlan(strings.Clone(text), rest[0] == 'p', database, snapshot, memory)
-	built.text = rest[1:]
+	built := buildPlan(source, snapshot, memory)
+	built.text = ownedKey[len(appendKeyPrefix(nil, source)):]
 	if built.EstimatedBytes += planBytes + len(key); built.EstimatedBytes <= maxPlanBytes {
 		c.addPlan(ownedKey, built)
 	}

@@ -1,5 +1,7 @@
 package fastpath
 
+import "strings"
+
 // Estimates of the memory of a statement, from the plan to the requests for the stores.
 const (
 	// A shorter statement is not charged.
@@ -14,10 +16,12 @@ func (e *execution) reserveMemory(byteCount int) error {
 	return e.memory.Set(&e.charge, int(e.charge)+byteCount)
 }
 
-// reserveValues precedes the planning of a statement with about valueCount values.
-func (e *execution) reserveValues(valueCount int) error {
-	if valueCount > maxValueCount || e.reserveMemory(valueCount*bytesPerValue) != nil {
-		return ErrUnsupported // The engine accounts for each step, and may need less.
+// reserveValues precedes the planning of text. If it reports false, the statement is left to the
+// engine, which accounts for each step and may need less.
+func (e *execution) reserveValues(text string) bool {
+	if len(text) <= minChargedBytes {
+		return true
 	}
-	return nil
+	valueCount := strings.Count(text, ",")
+	return valueCount <= maxValueCount && e.reserveMemory(valueCount*bytesPerValue) == nil
 }

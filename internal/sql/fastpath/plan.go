@@ -20,19 +20,25 @@ type plan struct {
 	catalogVersion uint64
 	// text is the statement with "?" for its parameters.
 	text string
-	// parsed is nil after a syntax error.
+	// parsed is nil if nothing can be cached. It has only the parameters if the tree is too large to keep.
 	parsed *syntax.Statement
-	// operation is nil if the statement must be compiled for each execution.
+	// operation is nil if the statement has no template.
 	operation operation
-	// columns describes the result of a SELECT.
+	// columns describes the result of an operation.
 	columns []mysqlserver.Column
+	// general is nil if the engine must parse the statement at each execution.
+	general *sqlengine.Plan
 }
 
-// buildPlan compiles text with the engine's parser and compiler, and charges memory meanwhile.
-func buildPlan(
-	text string, isPrepared bool, database string, snapshot *catalog.Snapshot, memory *memorybudget.Account,
-) *plan {
-	p := &plan{catalogVersion: snapshot.GetVersion()}
+// planSource is a statement to plan. Its text may alias a reused buffer.
+type planSource struct {
+	sqlengine.PreparedStatement
+	isPrepared bool
+}
+
+// buildPlan parses source and compiles its template, and charges memory meanwhile.
+func buildPlan(source *planSource, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
+	p, text := &plan{catalogVersion: snapshot.GetVersion()}, strings.Clone(source.Text)
 	admit := func(tokenCount int) error {
 		// The caller has reserved memory for each comma of a long statement.
 		const freeTokenCount, tokensPerValue = 4096, 4
@@ -41,19 +47,32 @@ func buildPlan(
 		}
 		return nil
 	}
-	parsed, err := syntax.Parse(text, syntax.Options{ExtractsLiterals: !isPrepared, Admit: admit})
+	parsed, err := syntax.Parse(text, syntax.Options{Mode: source.Mode, ExtractsLiterals: !source.isPrepared, Admit: admit})
 	if err != nil {
 		return p
 	}
-	p.parsed = &syntax.Statement{ParameterCount: parsed.ParameterCount, FixedValues: parsed.FixedValues}
-	if p.operation = findTransactionControl(parsed.Node); p.operation != nil {
+	general := sqlengine.NewPlan(parsed)
+	if p.operation = findTransactionControl(parsed.Node); p.operation == nil && general == nil {
 		return p
 	}
+	p.parsed = parsed
+	if general != nil {
+		p.compileTemplate(snapshot, source.Database, memory)
+	}
+	if treeBytes := len(text) + parsed.TokenCount*syntax.TreeBytesPerToken; p.EstimatedBytes+treeBytes <= maxPlanBytes/2 {
+		p.general, p.EstimatedBytes = general, p.EstimatedBytes+treeBytes
+	} else {
+		p.parsed = &syntax.Statement{ParameterCount: parsed.ParameterCount, FixedValues: parsed.FixedValues}
+	}
+	return p
+}
+
+func (p *plan) compileTemplate(snapshot *catalog.Snapshot, database string, memory *memorybudget.Account) {
 	budget := &scalar.MemoryBudget{StatementBytes: sqlengine.DefaultStatementMemoryBytes, Account: memory}
-	template, err := query.CompileTemplate(parsed, snapshot, database, budget)
+	template, err := query.CompileTemplate(p.parsed, snapshot, database, budget)
 	// A template that is too large to keep pays only for an INSERT. For the others, the refusal is cached.
-	if err != nil || template.Insert == nil && template.EstimatedBytes+len(text) > maxPlanBytes/2 {
-		return p
+	if err != nil || template.Insert == nil && template.EstimatedBytes+len(p.parsed.Text) > maxPlanBytes/2 {
+		return
 	}
 	switch p.Template = *template; {
 	case p.Insert != nil:
@@ -63,7 +82,6 @@ func buildPlan(
 	default:
 		p.operation, p.columns = newSelectOperation(p.Select)
 	}
-	return p
 }
 
 // operation runs one kind of statement and records a success in the session. If

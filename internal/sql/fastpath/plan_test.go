@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 )
 
 func newTestSnapshot(t testing.TB, version uint64) *catalog.Snapshot {
@@ -38,10 +39,14 @@ func newTestSnapshot(t testing.TB, version uint64) *catalog.Snapshot {
 
 func newTestAccount() *memorybudget.Account { return memorybudget.New(1 << 30).NewAccount() }
 
+func newTestSource(text string, isPrepared bool) *planSource {
+	return &planSource{sqlengine.PreparedStatement{Text: text, Database: "shop"}, isPrepared}
+}
+
 // describePlan says how a text statement runs.
 func describePlan(statement string, snapshot *catalog.Snapshot) string {
 	var shape lexer.Shape
-	plan := buildPlan(statement, false, "shop", snapshot, newTestAccount())
+	plan := buildPlan(newTestSource(statement, false), snapshot, newTestAccount())
 	if !shape.AppendStatement(statement, false) || plan.operation == nil {
 		return "engine"
 	} else if !plan.parsed.AcceptsParameters(shape.Values) {
@@ -137,7 +142,8 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 func TestCacheIsBoundedAndFollowsTheCatalog(t *testing.T) {
 	cache, snapshot := NewCache(nil, nil, nil), newTestSnapshot(t, 1)
 	getPlan := func(statement string, snapshot *catalog.Snapshot) *plan {
-		return cache.getPlan(append(appendKeyPrefix(nil, "shop", true), statement...), statement, snapshot, newTestAccount())
+		source := newTestSource(statement, true)
+		return cache.getPlan(append(appendKeyPrefix(nil, source), statement...), source, snapshot, newTestAccount())
 	}
 	first := getPlan("BEGIN", snapshot)
 	if getPlan("BEGIN", snapshot) != first || getPlan("BEGIN", newTestSnapshot(t, 2)) == first {
@@ -166,7 +172,7 @@ func FuzzBuildPlan(f *testing.F) {
 	}
 	snapshot := newTestSnapshot(f, 1)
 	f.Fuzz(func(t *testing.T, statement string) {
-		buildPlan(statement, true, "shop", snapshot, newTestAccount())
+		buildPlan(newTestSource(statement, true), snapshot, newTestAccount())
 		if describePlan(statement, snapshot) == "wrong parameter count" {
 			t.Fatalf("%q: the plan and the shape have different parameter counts", statement)
 		}

@@ -1,10 +1,8 @@
 package fastpath
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -44,39 +42,49 @@ func (s *Session) Initialize(cache *Cache, session *sqlengine.Session, client my
 	s.pending.call.Initialize(cache.kv, client.Wake)
 }
 
-// Query runs a text statement or returns ErrUnsupported.
-func (s *Session) Query(ctx context.Context, statement []byte, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	if !s.session.AllowsFastPath() {
-		return mysqlserver.Result{}, ErrUnsupported
-	}
+// Query runs a text statement. isTemplate is false if the engine ran it.
+func (s *Session) Query(
+	ctx context.Context, statement []byte, writer *mysqlserver.ResultWriter,
+) (result mysqlserver.Result, isTemplate bool, err error) {
+	source := planSource{PreparedStatement: s.session.BindStatement(rowcodec.NewText(statement).Text())}
 	e := s.acquireExecution()
 	defer e.release()
-	if len(statement) > minChargedBytes && e.reserveValues(bytes.Count(statement, []byte(","))) != nil {
-		return mysqlserver.Result{}, ErrUnsupported
+	var literals []rowcodec.Value
+	if s.session.AllowsPlanCache() && e.reserveValues(source.Text) && e.readShape(&source) {
+		plan := s.cache.getPlan(e.shape, &source, s.cache.watcher.Get(), s.memory)
+		if plan.parsed != nil && plan.parsed.AcceptsParameters(e.values) {
+			if result, err = s.runTemplate(ctx, plan, e, writer); !errors.Is(err, ErrUnsupported) {
+				return result, true, err
+			}
+			if source.Plan = plan.general; source.Plan != nil {
+				literals = e.values[:plan.parsed.ParameterCount]
+			}
+		}
 	}
-	text := rowcodec.NewText(statement).Text()
-	shape := lexer.Shape{Text: appendKeyPrefix(e.shape, s.session.GetDatabase(), false), Values: e.values, Decoded: e.decoded}
-	isValid := shape.AppendStatement(text, false)
-	if e.shape, e.values, e.decoded = shape.Text, shape.Values, shape.Decoded; !isValid {
-		return mysqlserver.Result{}, ErrUnsupported
-	}
-	return s.runPlan(ctx, s.cache.getPlan(e.shape, text, s.cache.watcher.Get(), s.memory), e, writer)
+	e.memory.Release(&e.charge)
+	source.Text = string(statement)
+	result, err = s.runOnEngine(ctx, source.PreparedStatement, literals, writer)
+	return result, false, err
+}
+
+// readShape sets e.shape and e.values, and reports whether source has a shape.
+func (e *execution) readShape(source *planSource) bool {
+	shape := lexer.Shape{Text: appendKeyPrefix(e.shape, source), Values: e.values, Decoded: e.decoded}
+	isValid := shape.AppendStatement(source.Text, source.Mode.ANSIQuotes)
+	e.shape, e.values, e.decoded = shape.Text, shape.Values, shape.Decoded
+	return isValid
 }
 
 // Statement is a prepared statement. It holds its plan, even after eviction.
 type Statement struct {
-	session  *Session
-	text     string
-	database string
-	plan     *plan
+	session *Session
+	source  planSource
+	plan    *plan
 }
 
 // Prepare binds text to the current database. It does not validate text.
 func (s *Session) Prepare(text string) Statement {
-	if !s.session.BindStatement(text).HasDefaultGrammar() {
-		text = "" // It has no plan, even after sql_mode is reset.
-	}
-	return Statement{session: s, text: text, database: s.session.GetDatabase()}
+	return Statement{session: s, source: planSource{s.session.BindStatement(text), true}}
 }
 
 func (s *Statement) getPlan() *plan {
@@ -85,38 +93,48 @@ func (s *Statement) getPlan() *plan {
 	if s.plan != nil && s.plan.catalogVersion == snapshot.GetVersion() {
 		return s.plan
 	}
-	key := append(appendKeyPrefix(nil, s.database, true), s.text...)
-	plan := cache.getPlan(key, s.text, snapshot, s.session.memory)
+	key := append(appendKeyPrefix(nil, &s.source), s.source.Text...)
+	plan := cache.getPlan(key, &s.source, snapshot, s.session.memory)
 	if plan.EstimatedBytes <= maxPlanBytes {
 		s.plan = plan
 	}
 	return plan
 }
 
-// Describe returns the statement's metadata or ErrUnsupported.
-func (s *Statement) Describe() (parameterCount int, columns []mysqlserver.Column, err error) {
-	if len(s.text) > maxPlanBytes {
-		return 0, nil, ErrUnsupported // The plan would not be kept, and its memory is not reserved.
+// Describe checks the statement and returns its metadata.
+func (s *Statement) Describe(ctx context.Context) (parameterCount int, columns []mysqlserver.Column, err error) {
+	session := s.session.session
+	// A longer statement's plan would not be kept, and its memory is not reserved.
+	if len(s.source.Text) <= maxPlanBytes && session.AllowsPlanCache() {
+		if plan := s.getPlan(); s.session.canRunTemplate(plan) {
+			return plan.parsed.ParameterCount, plan.columns, nil
+		}
 	}
-	plan := s.getPlan()
-	if !s.session.session.AllowsFastPath() || plan.operation == nil || !s.session.isAuthorized(plan) {
-		return 0, nil, ErrUnsupported
-	}
-	return plan.parsed.ParameterCount, plan.columns, nil
+	parameterCount, described, err := session.Prepare(ctx, s.source.Text)
+	return parameterCount, convertColumns(described), err
 }
 
-// Execute runs the statement or returns ErrUnsupported.
-func (s *Statement) Execute(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	if !s.session.session.AllowsFastPath() {
-		return mysqlserver.Result{}, ErrUnsupported
-	}
-	e := s.session.acquireExecution()
+// Execute runs the statement, and may overwrite parameters. isTemplate is false if the engine ran it.
+func (s *Statement) Execute(
+	ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter,
+) (result mysqlserver.Result, isTemplate bool, err error) {
+	e, bound := s.session.acquireExecution(), s.source.PreparedStatement
 	defer e.release()
-	if len(s.text) > minChargedBytes && e.reserveValues(strings.Count(s.text, ",")) != nil {
-		return mysqlserver.Result{}, ErrUnsupported
+	if s.session.session.AllowsPlanCache() && e.reserveValues(bound.Text) {
+		if plan := s.getPlan(); plan.parsed != nil && plan.parsed.AcceptsParameters(parameters) {
+			e.values, bound.Plan = append(e.values, parameters...), plan.general
+			if result, err = s.session.runTemplate(ctx, plan, e, writer); !errors.Is(err, ErrUnsupported) {
+				return result, true, err
+			}
+		}
 	}
-	e.values = append(e.values, parameters...)
-	return s.session.runPlan(ctx, s.getPlan(), e, writer)
+	e.memory.Release(&e.charge)
+	result, err = s.session.runOnEngine(ctx, bound, parameters, writer)
+	return result, false, err
+}
+
+func (s *Session) canRunTemplate(plan *plan) bool {
+	return plan.operation != nil && s.session.AllowsTemplates() && s.isAuthorized(plan)
 }
 
 func (s *Session) isAuthorized(plan *plan) bool {
@@ -141,8 +159,11 @@ func (s *Session) isAuthorized(plan *plan) bool {
 	return true
 }
 
-func (s *Session) runPlan(ctx context.Context, plan *plan, e *execution, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	if plan.operation == nil || !plan.parsed.AcceptsParameters(e.values) || !s.isAuthorized(plan) {
+// runTemplate runs plan with the parameters in e.values, or returns ErrUnsupported.
+func (s *Session) runTemplate(
+	ctx context.Context, plan *plan, e *execution, writer *mysqlserver.ResultWriter,
+) (mysqlserver.Result, error) {
+	if !s.canRunTemplate(plan) {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
 	e.appendDerivedValues(plan)

@@ -59,7 +59,7 @@ func newMetrics() *metrics {
 	m := &metrics{
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "hotsplit_router_statement_duration_seconds",
-			Help:    "Time to run a statement, by first keyword and by whether a cached plan or the SQL engine ran it.",
+			Help:    "Time to run a statement, by first keyword and by whether a cached template or the SQL engine ran it.",
 			Buckets: loadhistory.LatencyBounds,
 		}, []string{"kind", "path"}),
 		errors: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -76,7 +76,8 @@ func newMetrics() *metrics {
 }
 
 func (m *metrics) register(
-	registerer prometheus.Registerer, getConnectionCount, getPlanCount func() int, memory *memorybudget.Budget,
+	registerer prometheus.Registerer, getConnectionCount, getPlanCount func() int, getPlanReuseCount func() uint64,
+	memory *memorybudget.Budget,
 ) {
 	newGauge := func(name, help string, getCount func() int) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getCount()) })
@@ -85,6 +86,9 @@ func (m *metrics) register(
 		newGauge("hotsplit_router_connections", "Open SQL connections.", getConnectionCount),
 		newGauge("hotsplit_router_reserved_memory_bytes", "Memory of large statements, results and transactions.",
 			func() int { return int(memory.GetReservedBytes()) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "hotsplit_router_plan_reuses_total", Help: "Statements that the SQL engine ran without compiling them.",
+		}, func() float64 { return float64(getPlanReuseCount()) }),
 		newGauge("hotsplit_router_cached_plans", "Statement shapes in the plan cache.", getPlanCount))
 }
 

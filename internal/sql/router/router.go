@@ -127,7 +127,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	})
 	r.closers = append(r.closers, r.server.Close)
 	if config.Metrics != nil {
-		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount, memory)
+		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount, engine.GetPlanReuseCount, memory)
 	}
 	return r, nil
 }

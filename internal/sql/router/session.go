@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -44,8 +43,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 	return s, nil
 }
 
-// session implements mysqlserver.Session. Each statement tries the fast path
-// first and then the engine.
+// session implements mysqlserver.Session.
 type session struct {
 	engine  *sqlengine.Session
 	metrics *metrics
@@ -89,13 +87,8 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 		return mysqlserver.Result{}, err
 	}
 	ctx = s.startStatement(ctx, classifyStatement(text))
-	path := pathCached
-	result, err := s.fastPath.Query(ctx, text, writer)
-	if errors.Is(err, fastpath.ErrUnsupported) {
-		path = pathEngine
-		result, err = s.runOnEngine(ctx, s.engine.BindStatement(string(text)), nil, writer)
-	}
-	return result, s.finishStatement(path, err)
+	result, isTemplate, err := s.fastPath.Query(ctx, text, writer)
+	return result, s.finishStatement(isTemplate, err)
 }
 
 func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
@@ -103,57 +96,29 @@ func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (m
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		return result, mysqlserver.ErrRestart // The engine needs the text and the parameters.
 	}
-	return result, s.finishStatement(pathCached, err)
+	return result, s.finishStatement(true, err)
 }
 
 // finishStatement counts the running statement, unless it is pending, and returns its error.
-func (s *session) finishStatement(path executionPath, err error) error {
+func (s *session) finishStatement(isTemplate bool, err error) error {
 	if errors.Is(err, mysqlserver.ErrPending) {
 		return err
 	}
 	if refusal := s.engine.ChargeTransaction(); refusal != nil {
 		err = refusal
 	}
+	path := pathEngine
+	if isTemplate {
+		path = pathCached
+	}
 	s.metrics.recordStatement(s.kind, path, time.Since(s.startTime), err)
 	return err
-}
-
-func (s *session) runOnEngine(
-	ctx context.Context, bound sqlengine.PreparedStatement,
-	parameters []rowcodec.Value, writer *mysqlserver.ResultWriter,
-) (mysqlserver.Result, error) {
-	result, err := s.engine.ExecutePrepared(ctx, bound, parameters, rowSink{writer})
-	return mysqlserver.Result{
-		AffectedRowCount: result.AffectedRows,
-		LastInsertID:     result.LastInsertID,
-		WarningCount:     result.WarningCount,
-		Info:             result.Info,
-	}, err
-}
-
-// rowSink implements sqlengine.RowSink.
-type rowSink struct {
-	*mysqlserver.ResultWriter
-}
-
-func (r rowSink) WriteColumns(columns []sqlengine.Column) error {
-	r.ResultWriter.WriteColumns(mysqlserver.NewColumnSet(convertColumns(columns)))
-	return nil
-}
-
-func convertColumns(columns []sqlengine.Column) []mysqlserver.Column {
-	converted := make([]mysqlserver.Column, len(columns))
-	for index, column := range columns {
-		converted[index] = mysqlserver.Column(column)
-	}
-	return converted
 }
 
 // statement implements mysqlserver.Statement.
 type statement struct {
 	session        *session
 	fastPath       fastpath.Statement
-	bound          sqlengine.PreparedStatement
 	kind           statementKind
 	parameterCount int
 	columns        []mysqlserver.Column
@@ -163,14 +128,8 @@ func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.State
 	if err := s.engine.CheckClientText([]byte(text)); err != nil {
 		return nil, err
 	}
-	prepared := &statement{session: s, bound: s.engine.BindStatement(text), kind: classifyStatement([]byte(text))}
-	prepared.fastPath = s.fastPath.Prepare(text)
-	prepared.parameterCount, prepared.columns, err = prepared.fastPath.Describe()
-	if err != nil {
-		var columns []sqlengine.Column
-		prepared.parameterCount, columns, err = s.engine.Prepare(ctx, text)
-		prepared.columns = convertColumns(columns)
-	}
+	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), kind: classifyStatement([]byte(text))}
+	prepared.parameterCount, prepared.columns, err = prepared.fastPath.Describe(ctx)
 	return prepared, err
 }
 
@@ -187,25 +146,6 @@ func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 		}
 	}
 	ctx = s.session.startStatement(ctx, s.kind)
-	path := pathCached
-	result, err := s.fastPath.Execute(ctx, parameters, writer)
-	if errors.Is(err, fastpath.ErrUnsupported) {
-		path = pathEngine
-		result, err = s.runOnEngine(ctx, parameters, writer)
-	}
-	return result, s.session.finishStatement(path, err)
-}
-
-func (s *statement) runOnEngine(ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
-	// The engine may keep a value, as in SET @name = ?, but parameters alias the
-	// connection's input buffer.
-	for index, value := range parameters {
-		switch value.Kind() {
-		case rowcodec.KindString:
-			parameters[index] = rowcodec.NewString(strings.Clone(value.Text()))
-		case rowcodec.KindBytes:
-			parameters[index] = rowcodec.NewBytes([]byte(value.Text()))
-		}
-	}
-	return s.session.runOnEngine(ctx, s.bound, parameters, writer)
+	result, isTemplate, err := s.fastPath.Execute(ctx, parameters, writer)
+	return result, s.session.finishStatement(isTemplate, err)
 }

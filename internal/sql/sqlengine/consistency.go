@@ -132,6 +132,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 		if isRetry {
 			x.discardAttempt()
 			statement = x.newStatement()
+			statement.Parsed = first.Parsed
 			if relation, err = statement.CompileSelect(node); err != nil {
 				return err
 			}

@@ -77,6 +77,7 @@ type Engine struct {
 	statementMemoryBytes int
 	accounts             atomic.Pointer[accountsVersion]
 	requiresRootPassword bool
+	planReuseCount       atomic.Uint64
 	// sessions maps connection ids to *Session.
 	sessions sync.Map
 	// sequences maps table ids to *sequence.

@@ -52,6 +52,9 @@ type execution struct {
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment
+	// plan may be nil. instance is the statement that returns to it.
+	plan     *Plan
+	instance *query.Statement
 
 	result        Result
 	foundRowCount int64
@@ -69,17 +72,17 @@ func (s *Session) Execute(ctx context.Context, text string, parameters []rowcode
 func (s *Session) ExecutePrepared(
 	ctx context.Context, prepared PreparedStatement, parameters []rowcodec.Value, sink RowSink,
 ) (result Result, err error) {
-	x, finish := s.startExecution(ctx, prepared.text, &err)
+	x, finish := s.startExecution(ctx, prepared.Text, &err)
 	defer finish()
-	x.parameters, x.sink = parameters, sink
-	statement, err := x.parse(prepared.text, prepared.mode)
+	x.parameters, x.sink, x.plan = parameters, sink, prepared.Plan
+	statement, err := x.parse(prepared.Text, prepared.Mode)
 	if err != nil {
 		return Result{}, err
 	}
 	if _, showsWarnings := statement.Node.(*syntax.ShowWarnings); !showsWarnings {
 		s.diagnostics.clear()
 	}
-	if err := x.runInDatabase(prepared.database, statement); err != nil {
+	if err := x.runInDatabase(prepared.Database, statement); err != nil {
 		return Result{}, err
 	}
 	rowCount := int64(x.result.AffectedRows)
@@ -124,7 +127,9 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 		if *err != nil {
 			*err = s.FailStatement(*err)
 		}
-		x.releaseMemory()
+		if x.releaseMemory(); *err == nil {
+			x.releaseInstance()
+		}
 		x.treeMemory.ReleaseMemory()
 		s.SetRunningText(nil)
 		if x.hasUsedTable && s.transaction == nil {
@@ -136,8 +141,10 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 
 // parse first reserves memory for the copies of a long statement's text and for its syntax tree.
 func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, error) {
-	const minReservedLength, copyCount, treeBytesPerToken = 4 << 10, 5, 48
-	if len(text) < minReservedLength {
+	const minReservedLength, copyCount = 4 << 10, 5
+	if x.plan != nil {
+		return x.plan.parsed, nil
+	} else if len(text) < minReservedLength {
 		return syntax.Parse(text, syntax.Options{Mode: mode})
 	}
 	reservation := x.treeMemory.NewReservation("the statement's size")
@@ -145,7 +152,7 @@ func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, err
 		return nil, err
 	}
 	return syntax.Parse(text, syntax.Options{Mode: mode, Admit: func(tokenCount int) error {
-		return reservation.AddEntry(treeBytesPerToken * tokenCount)
+		return reservation.AddEntry(syntax.TreeBytesPerToken * tokenCount)
 	}})
 }
 

@@ -16,17 +16,16 @@ const (
 // PreparedStatement is a statement with the session state that decides what its text means.
 // As in MySQL, a later USE or SET sql_mode does not change that.
 type PreparedStatement struct {
-	text, database string
-	mode           syntax.Mode
+	Text, Database string
+	Mode           syntax.Mode
+	// Plan, unless nil, stands for Text. It requires AllowsPlanCache.
+	Plan *Plan
 }
 
 // BindStatement binds text to the current database and grammar. It does not validate text.
 func (s *Session) BindStatement(text string) PreparedStatement {
-	return PreparedStatement{text, s.database, s.settings.mode}
+	return PreparedStatement{Text: text, Database: s.database, Mode: s.settings.mode}
 }
-
-// HasDefaultGrammar reports whether the text means what it does under the default sql_mode.
-func (p PreparedStatement) HasDefaultGrammar() bool { return p.mode == syntax.Mode{} }
 
 // runInDatabase runs statement with database, which may be "", as the current one.
 func (x *execution) runInDatabase(database string, statement *syntax.Statement) error {
@@ -65,7 +64,7 @@ func (x *execution) executeNamed(node *syntax.Execute) error {
 	if !found {
 		return newUnknownStatementError(node.Name)
 	}
-	statement, err := x.parse(prepared.text, prepared.mode)
+	statement, err := x.parse(prepared.Text, prepared.Mode)
 	if err != nil {
 		return err
 	}
@@ -76,7 +75,7 @@ func (x *execution) executeNamed(node *syntax.Execute) error {
 	for _, variable := range node.Variables {
 		x.parameters = append(x.parameters, x.getUserVariable(variable))
 	}
-	return x.runInDatabase(prepared.database, statement)
+	return x.runInDatabase(prepared.Database, statement)
 }
 
 func (x *execution) deallocateNamed(name string) error {
@@ -90,7 +89,7 @@ func (x *execution) deallocateNamed(name string) error {
 // chargeNamedStatements charges the existing statements, and byteCount for a new one.
 func (s *Session) chargeNamedStatements(byteCount int) error {
 	for name, statement := range s.namedStatements {
-		byteCount += len(name) + len(statement.text)
+		byteCount += len(name) + len(statement.Text)
 	}
 	return s.memory.TrySet(&s.charges.namedStatements, byteCount)
 }

@@ -27,8 +27,7 @@ func (x *execution) runSelect(node ast.Query) (err error) {
 			x.ctx = unlimited
 		}()
 	}
-	statement := x.newStatement()
-	statement.Parsed = x.parsed
+	statement := x.acquireStatement()
 	relation, err := statement.CompileSelect(node)
 	if err != nil {
 		return err
@@ -153,7 +152,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 			return sqlerror.New(sqlerror.Retryable, "the statement conflicts with another transaction; not applied, retry")
 		}
 		x.discardAttempt()
-		statement = x.newStatement()
+		statement = x.acquireStatement()
 		statement.Transaction, statement.IsAutocommit = transaction, x.transaction == nil
 		result, err = write(statement)
 		return err
@@ -222,8 +221,7 @@ func (x *execution) loadData(node *syntax.Load) error {
 }
 
 func (x *execution) explain(node *syntax.Explain) (err error) {
-	statement := x.newStatement()
-	statement.Parsed = x.parsed
+	statement := x.acquireStatement()
 	switch explained := node.Node.(type) {
 	case ast.Query:
 		_, err = statement.CompileSelect(explained)

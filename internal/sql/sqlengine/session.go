@@ -141,10 +141,13 @@ func (s *Session) setDatabase(name string) {
 	s.database, s.activity.database = name, name
 }
 
-// AllowsFastPath reports whether statements mean what they do in a new session.
-func (s *Session) AllowsFastPath() bool {
-	return s.settings.allowsFastPath && s.next == nil && !s.getCharacteristics().isReadOnly &&
-		s.getRetainedReads() == nil
+// AllowsPlanCache reports whether the session may run a Plan.
+func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
+
+// AllowsTemplates reports whether a query.Template means what it does in a new session.
+func (s *Session) AllowsTemplates() bool {
+	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil &&
+		!s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
 }
 
 // GetQueryTimeout returns @@max_execution_time, which is zero without a limit.

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -73,8 +72,7 @@ func (x *execution) installSettings(changed settings, overrides map[string]rowco
 	}
 	_, disablesCache := overrides["hotsplit_plan_cache"]
 	_, limitsSelects := overrides["sql_select_limit"]
-	changed.allowsFastPath = !disablesCache && !limitsSelects && !changed.keepsZeroID &&
-		changed.mode == syntax.Mode{} && changed.location == time.UTC
+	changed.allowsPlanCache = !disablesCache && !limitsSelects
 	x.settings, x.systemVariables = changed, overrides
 	x.reportCharacterSet()
 	return nil

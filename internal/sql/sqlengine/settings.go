@@ -41,14 +41,14 @@ type settings struct {
 	defersInsertChecks bool
 	pipelinesLocks     bool          // See kvclient.TransactionOptions.PipelinesLocks.
 	lockWaitTimeout    time.Duration // Zero selects the default.
-	allowsFastPath     bool
+	allowsPlanCache    bool
 }
 
 // newSettings returns the settings of a client that logged in with collation.
 func newSettings(collation *rowcodec.Collation) settings {
 	result := settings{
 		isAutocommit: true, characteristics: characteristics{isolation: "SERIALIZABLE"}, location: time.UTC,
-		allowsFastPath: true, collation: collation, resultCharacterSet: collation.CharacterSet,
+		allowsPlanCache: true, collation: collation, resultCharacterSet: collation.CharacterSet,
 	}
 	result.setClientCharacterSet(collation.CharacterSet)
 	return result

@@ -22,6 +22,7 @@ type batchedInsert struct {
 }
 
 func (i *batchedInsert) run(addRows func() error) (WriteResult, error) {
+	i.IsReusable = false // The batches can change the schema of the plan.
 	for _, source := range i.storedTables {
 		if source.schema.Table.Id == i.schema.Table.Id {
 			return WriteResult{}, syntax.NewUnsupportedError(

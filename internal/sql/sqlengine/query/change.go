@@ -101,7 +101,7 @@ func (c *change) checkPrivileges(privilege accounts.Privilege, hasConditions boo
 			required |= accounts.PrivilegeSelect
 		}
 		name := ast.TableName{Database: joined.schema.Table.Database, Name: joined.schema.Table.Name}
-		if _, err := c.Tables.ResolveTable(name, required); err != nil {
+		if _, err := c.resolveTable(name, required); err != nil {
 			c.Fail(err)
 		}
 	}

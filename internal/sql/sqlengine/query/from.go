@@ -90,11 +90,12 @@ func (s *scope) compileTableName(name ast.TableName, alias string, privilege acc
 	}
 	relation, err := s.Tables.ResolveSystemTable(name)
 	if relation != nil {
+		s.IsReusable = false // The relation holds its rows.
 		return newSingleTableClause(s.newDerivedTable(alias, relation))
 	}
 	var schema *rowcodec.Schema
 	if err == nil {
-		schema, err = s.Tables.ResolveTable(name, privilege)
+		schema, err = s.resolveTable(name, privilege)
 	}
 	if err != nil {
 		s.Fail(err)

@@ -23,7 +23,7 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	case node.IsIgnore:
 		kind = kvclient.InsertIgnore
 	}
-	schema, err := s.Tables.ResolveTable(node.Table, privilege)
+	schema, err := s.resolveTable(node.Table, privilege)
 	if err != nil {
 		s.Fail(err)
 		return nil
@@ -118,6 +118,7 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 	block.commonTables = s.commonTables
 	relation := block.compileQuery(query)
 	source := &insertSource{block: block, carried: scalar.NewSource("", 0)}
+	s.AddReset(func() { source.rows = nil })
 	if block.output != nil && !block.grouping.isNeeded() {
 		s.insertSource = source
 	}

@@ -48,7 +48,7 @@ func (s *Statement) CompileLoad(node *syntax.Load) (*Load, error) {
 	if node.IsReplace {
 		load.kind, privilege = kvclient.Replace, privilege|accounts.PrivilegeDelete
 	}
-	schema, err := s.Tables.ResolveTable(node.Table, privilege)
+	schema, err := s.resolveTable(node.Table, privilege)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ type output struct {
 
 // compileOutput compiles ORDER BY and LIMIT over the scope's select list.
 func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
-	result := &output{Statement: s.Statement, fieldCount: len(s.selectList)}
+	result := &output{Statement: s.Statement, fieldCount: len(s.selectList), limit: noLimit}
 	result.isOutermost = s.isOutermost
 	result.countsAllRows = s.isOutermost && s.firstSelect != nil && s.firstSelect.CountsAllRows
 	for _, field := range s.selectList {
@@ -70,7 +70,8 @@ func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
 			result.order = append(result.order, sortKey{key, position, item.IsDescending})
 		}
 	}
-	result.offset, result.limit = s.compileRowCount(clauses.Offset, 0), s.compileRowCount(clauses.Limit, noLimit)
+	s.bindRowCount(&result.offset, clauses.Offset)
+	s.bindRowCount(&result.limit, clauses.Limit)
 	return result
 }
 
@@ -88,8 +89,13 @@ func (o *output) pushHints(group *joinGroup, keepsEveryRow bool) {
 	isLeftJoin := !slices.ContainsFunc(group.members[1:], func(member *joinMember) bool {
 		return member.table != nil || len(member.conditions) > 0
 	})
-	if keepsEveryRow && isLeftJoin && !o.isDistinct && !o.countsAllRows && o.limit != noLimit {
-		first.limit = o.offset + o.limit
+	if keepsEveryRow && isLeftJoin && !o.isDistinct && !o.countsAllRows {
+		o.RunOnBind(func() error {
+			if first.limit = 0; o.limit != noLimit {
+				first.limit = o.offset + o.limit
+			}
+			return nil
+		})
 	}
 }
 

@@ -42,6 +42,9 @@ func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
 			builder.autoIncrementIndex = index
 		}
 	}
+	s.AddReset(func() {
+		builder.rows, builder.generatedRows, builder.rowCount, builder.result = nil, nil, 0, WriteResult{}
+	})
 	return builder
 }
 

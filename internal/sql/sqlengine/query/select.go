@@ -130,12 +130,21 @@ func (s *scope) compileGroupBy(nodes []ast.Expr) {
 	}
 }
 
-// compileRowCount evaluates one operand of LIMIT.
-func (s *scope) compileRowCount(node ast.Expr, defaultCount int) int {
+// bindRowCount sets *count to an operand of LIMIT in each execution, unless node is nil.
+func (s *scope) bindRowCount(count *int, node ast.Expr) {
 	if node == nil || s.IsPreparing {
-		return defaultCount
+		return
 	}
-	value, err := s.Evaluate(node)
+	if compiled := s.newScope().compile(node); s.Err() == nil {
+		s.RunOnBind(func() (err error) {
+			*count, err = evaluateRowCount(compiled)
+			return err
+		})
+	}
+}
+
+func evaluateRowCount(operand *scalar.Expression) (int, error) {
+	value, err := operand.Evaluate()
 	if value.Kind().IsString() || value.Kind() == rowcodec.KindDouble {
 		// Some drivers bind every number as a string or a double.
 		value, _ = rowcodec.ParseNumber(value.String())
@@ -143,11 +152,7 @@ func (s *scope) compileRowCount(node ast.Expr, defaultCount int) int {
 	if err == nil && (!value.Kind().IsInteger() || value.Kind() == rowcodec.KindInt && value.Int() < 0) {
 		err = sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to LIMIT: expected a non-negative integer")
 	}
-	if err != nil {
-		s.Fail(err)
-		return 0
-	}
-	return int(min(value.Uint(), noLimit))
+	return int(min(value.Uint(), noLimit)), err
 }
 
 // getFirstSelect returns the leftmost query block of node.

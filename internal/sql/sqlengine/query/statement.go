@@ -1,7 +1,7 @@
 // Package query plans and runs SELECT, INSERT, UPDATE and DELETE.
 //
-// A statement is compiled for one execution, with its parameters as constants, or
-// without them as a Template for many.
+// A statement is compiled for the types of its parameters, and can then be bound to other values.
+// One that the stores can evaluate entirely also has a Template, which needs no state.
 // Rows flow through callbacks: each table in FROM owns a scalar.Source that
 // holds its current row, and expressions read from there. A row passed to a
 // callback is valid only during the call.
@@ -57,7 +57,7 @@ type GeneratedKey struct {
 	Key    []byte
 }
 
-// Statement is the state of one execution of one statement.
+// Statement is a compiled statement and the state of its current execution.
 type Statement struct {
 	*scalar.Environment
 	Tables        Tables
@@ -78,13 +78,22 @@ type Statement struct {
 	// IsPreparing means that the parameters are placeholders and nothing will run.
 	IsPreparing bool
 
-	// IsLocking is set by compilation for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
-	IsLocking, IsForUpdate bool
 	// FoundRowCount includes the rows before an OFFSET, and with SQL_CALC_FOUND_ROWS those after the LIMIT.
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
 	GeneratedKeys []GeneratedKey
 
+	compilation
+}
+
+// compilation is the part of a Statement that outlasts an execution.
+type compilation struct {
+	// IsLocking is set for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
+	IsLocking, IsForUpdate bool
+
+	// compiledQuery and compiledWrite are the results of CompileSelect and CompileWrite.
+	compiledQuery       *scalar.Relation
+	compiledWrite       Write
 	storedTables        []*table
 	commonTableUseCount int
 	// firstSelect is the only block that may have SQL_CALC_FOUND_ROWS.
@@ -106,27 +115,54 @@ type WriteResult struct {
 // Write runs a compiled INSERT, UPDATE or DELETE.
 type Write func() (WriteResult, error)
 
-// CompileSelect compiles a query.
-func (s *Statement) CompileSelect(node ast.Query) (*scalar.Relation, error) {
-	block := s.newScope()
-	block.isOutermost, s.firstSelect = true, getFirstSelect(node)
-	relation := block.compileQuery(node)
-	return relation, s.Err()
+// Unbind drops the state of an execution, and reports whether Rebind can follow.
+func (s *Statement) Unbind() (isReusable bool) {
+	*s = Statement{Environment: s.Environment, compilation: s.compilation}
+	return s.Environment.Unbind()
 }
 
-// CompileWrite compiles an *ast.Insert, *ast.Update or *ast.Delete.
+// Rebind starts the execution that next describes, and reports whether the compiled plan is valid for it.
+func (s *Statement) Rebind(next *Statement) bool {
+	environment, compiled := s.Environment, s.compilation
+	*s = *next
+	s.Environment, s.compilation = environment, compiled
+	return environment.Rebind(next.Environment)
+}
+
+// resolveTable makes the plan depend on the table's version, and on privilege.
+func (s *Statement) resolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error) {
+	schema, err := s.Tables.ResolveTable(name, privilege)
+	s.AddGuard(func() bool {
+		current, err := s.Tables.ResolveTable(name, privilege)
+		return err == nil && current == schema
+	})
+	return schema, err
+}
+
+// CompileSelect compiles a query, unless s is compiled.
+func (s *Statement) CompileSelect(node ast.Query) (*scalar.Relation, error) {
+	if s.compiledQuery == nil {
+		block := s.newScope()
+		block.isOutermost, s.firstSelect = true, getFirstSelect(node)
+		s.compiledQuery = block.compileQuery(node)
+	}
+	return s.compiledQuery, s.Err()
+}
+
+// CompileWrite compiles a write, unless s is compiled.
 func (s *Statement) CompileWrite(node ast.Write) (Write, error) {
-	s.IsWrite = true
-	var write Write
+	if s.IsWrite = true; s.compiledWrite != nil {
+		return s.compiledWrite, s.Err()
+	}
 	switch node := node.(type) {
 	case *ast.Insert:
-		write = s.newScope().compileInsert(node)
+		s.compiledWrite = s.newScope().compileInsert(node)
 	case *ast.Update:
-		write = s.newScope().compileUpdate(node)
+		s.compiledWrite = s.newScope().compileUpdate(node)
 	case *ast.Delete:
-		write = s.newScope().compileDelete(node)
+		s.compiledWrite = s.newScope().compileDelete(node)
 	}
-	return write, s.Err()
+	return s.compiledWrite, s.Err()
 }
 
 // Evaluate computes an expression that is outside any query.

@@ -40,10 +40,16 @@ type table struct {
 	limit int
 	// aggregation is a further hint, or nil.
 	aggregation *storeAggregation
-	// isOrdered says that the current run produces rows in order.
-	isOrdered bool
 
-	readOptions   kvclient.ReadOptions
+	readOptions kvclient.ReadOptions
+	binding     binding
+	tableState
+}
+
+// tableState is the part of a table that each execution starts without.
+type tableState struct {
+	// isOrdered says that the current run produces rows in order.
+	isOrdered     bool
 	isUnvalidated bool // The table is read outside the statement's transaction.
 
 	runCount int
@@ -52,7 +58,13 @@ type table struct {
 	prefetched *prefetchedRows
 
 	reservedAlternativeCount int
-	binding                  binding
+}
+
+func (s *Statement) newTable(alias string, columnCount int) *table {
+	t := &table{Statement: s, source: scalar.NewSource(alias, columnCount)}
+	nullRow := t.source.Row
+	s.AddReset(func() { t.tableState, t.source.Row = tableState{}, nullRow })
+	return t
 }
 
 // rowCache holds the rows that satisfy a table's local conditions, hashed by
@@ -68,8 +80,8 @@ type hashKey struct {
 }
 
 func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table {
-	stored := &table{Statement: s, schema: schema, source: scalar.NewSource(alias, len(schema.Columns))}
-	stored.readOptions.UnusedColumns = s.findUnusedColumns(schema)
+	stored := s.newTable(alias, len(schema.Columns))
+	stored.schema, stored.readOptions.UnusedColumns = schema, s.findUnusedColumns(schema)
 	stored.fields = make([]scalar.Field, len(schema.Columns))
 	for index, column := range schema.Columns {
 		stored.fields[index] = scalar.Field{Name: column.Name, Expression: s.NewStoredColumn(stored.source, schema, index)}
@@ -78,7 +90,8 @@ func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table
 }
 
 func (s *Statement) newDerivedTable(alias string, relation *scalar.Relation) *table {
-	derived := &table{Statement: s, relation: relation, source: scalar.NewSource(alias, len(relation.Fields))}
+	derived := s.newTable(alias, len(relation.Fields))
+	derived.relation = relation
 	for index, field := range relation.Fields {
 		column := relation.NewDerivedColumn(derived.source, index)
 		derived.fields = append(derived.fields, scalar.Field{Name: field.Name, Expression: column})

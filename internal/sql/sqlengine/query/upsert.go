@@ -37,7 +37,7 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert
 		return slices.Contains(current.value.Sources, existing.source)
 	}) {
 		// An error message, or the count of affected rows, would reveal the value.
-		if _, err := s.Tables.ResolveTable(node.Table, accounts.PrivilegeSelect); err != nil {
+		if _, err := s.resolveTable(node.Table, accounts.PrivilegeSelect); err != nil {
 			s.Fail(err)
 		}
 	}

@@ -28,7 +28,7 @@ type windowFunction struct {
 	// countsPeers is false for a ROWS frame, which ends at the current row.
 	countsPeers bool
 	aggregate   *scalar.Aggregate
-	// The arguments of LAG and LEAD. offset is negative for LAG.
+	// The arguments of LAG and LEAD.
 	value, fallback *scalar.Expression
 	offset          int
 	resultType      scalar.Type
@@ -89,13 +89,10 @@ func (w *windowStage) compileArguments(function *windowFunction, node *ast.Call)
 		arguments := s.getCompiler().CompileArguments(node, 1, 3)
 		function.value, function.fallback, function.offset = arguments[0], scalar.NewNull(), 1
 		if len(arguments) > 1 {
-			function.offset = s.compileRowCount(node.Arguments[1], 1)
+			s.bindRowCount(&function.offset, node.Arguments[1])
 		}
 		if len(arguments) > 2 {
 			function.fallback = arguments[2]
-		}
-		if function.name == "lag" {
-			function.offset = -function.offset
 		}
 		function.resultType = scalar.MergeTypes(function.value.Type, function.fallback.Type)
 	default:
@@ -177,6 +174,9 @@ func (f *windowFunction) computePartition(rows [][]rowcodec.Value, position int,
 			result = rowcodec.NewInt(denseRank)
 		case f.value != nil:
 			operand, index := f.value, start+f.offset
+			if f.name == "lag" {
+				index = start - f.offset
+			}
 			if index < 0 || index >= len(rows) {
 				operand, index = f.fallback, start
 			}

@@ -228,7 +228,7 @@ func (c Compiler) newNegation(operand *Expression) *Expression {
 	resultType := operand.getNumericType()
 	if operand.Kind.IsInteger() {
 		// MySQL makes room for the negation of a constant whose highest bit is set.
-		if resultType = integerType; c.getConstantValue(operand).Int() < 0 {
+		if resultType = integerType; inspectConstant(c, operand, func(value Value) bool { return value.Int() < 0 }) {
 			resultType.Kind = rowcodec.KindDecimal
 		}
 	}

@@ -93,7 +93,7 @@ func (c Compiler) resolveCollation(operands []*Expression) *rowcodec.Collation {
 func (c Compiler) checkLiterals(operands []*Expression, stringType Type) {
 	for _, operand := range operands {
 		if operand.Kind == rowcodec.KindString && len(operand.Operands) == 0 {
-			c.getConstantValue(convertCharacterSet(operand, stringType))
+			c.checkConstant(convertCharacterSet(operand, stringType))
 		}
 	}
 }

@@ -101,7 +101,7 @@ func comparesExactly(number, text *Expression) bool {
 
 // isBlankLiteral reports whether operand is a string that, as a double, is 0 without a warning.
 func (c Compiler) isBlankLiteral(operand *Expression) bool {
-	return len(operand.Operands) == 0 && isBlank(c.getConstantValue(operand))
+	return len(operand.Operands) == 0 && inspectConstant(c, operand, isBlank)
 }
 
 // convertJSONToRank returns a decimal that compares with a numeric column as the JSON
@@ -161,15 +161,20 @@ func (c Compiler) compareAsStored(column, constant *Expression) (_, _ *Expressio
 	if !column.isConverted || c.FieldVariables != nil {
 		return column, constant
 	}
-	value := c.getConstantValue(constant)
-	first, exists := temporal.ToInstant(value.Time(), c.Location, false)
-	second, _ := temporal.ToInstant(value.Time(), c.Location, true)
-	if value.IsNull() || !exists || !first.Equal(second) {
+	isUnambiguous := inspectConstant(c, constant, func(value Value) bool {
+		first, exists := temporal.ToInstant(value.Time(), c.Location, false)
+		second, _ := temporal.ToInstant(value.Time(), c.Location, true)
+		return !value.IsNull() && exists && first.Equal(second)
+	})
+	if !isUnambiguous {
 		return column, constant
 	}
 	stored := NewColumn(column.Source, column.ColumnIndex, column.Type)
 	stored.location = nil
-	return stored, NewConstant(rowcodec.NewDateTime(first, temporal.MaxScale))
+	return stored, newUnaryFunction(fullDateTimeType, constant, func(value Value) (Value, error) {
+		instant, _ := temporal.ToInstant(value.Time(), c.Location, false)
+		return rowcodec.NewDateTime(instant, temporal.MaxScale), nil
+	})
 }
 
 // convertTemporalConstant converts a number that is compared with a date or time column, or a

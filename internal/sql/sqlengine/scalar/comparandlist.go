@@ -34,12 +34,19 @@ func (s typeSet) hasTemporal() bool { return s.hasDate || s.hasTime }
 func (c Compiler) refuseMixedList(operands []*Expression) {
 	subject := operands[0]
 	if !subject.isColumn() || !subject.isTemporal() || slices.ContainsFunc(operands[1:], func(candidate *Expression) bool {
-		_, isValid := subject.getColumn().ConvertComparand(c.getConstantValue(candidate))
+		isValid := c.isValidComparand(subject, candidate)
 		return !candidate.isKnown() || !isValid && (subject.Kind != rowcodec.KindTime || !candidate.Kind.IsInteger())
 	}) {
 		c.Fail(syntax.NewUnsupportedError(
 			"this mix of numbers with dates or times in IN, CASE or BETWEEN; CAST the operands to one type"))
 	}
+}
+
+func (c Compiler) isValidComparand(column, constant *Expression) bool {
+	return inspectConstant(c, constant, func(value Value) bool {
+		_, isValid := column.getColumn().ConvertComparand(value)
+		return isValid
+	})
 }
 
 // checkListTypes fails unless operands[0] can be compared with all other operands of IN or CASE.
@@ -151,11 +158,7 @@ func (c Compiler) hasNonNumericBound(operands []*Expression) bool {
 	column, hasIntegerBound := operands[0], operands[1].Kind.IsInteger() || operands[2].Kind.IsInteger()
 	return (column.Kind == rowcodec.KindDecimal || column.Kind.IsInteger() && hasIntegerBound) &&
 		slices.ContainsFunc(operands[1:], func(bound *Expression) bool {
-			if !bound.Kind.IsString() {
-				return false
-			}
-			_, isNumber := column.getColumn().ConvertComparand(c.getConstantValue(bound))
-			return !isNumber
+			return bound.Kind.IsString() && !c.isValidComparand(column, bound)
 		})
 }
 

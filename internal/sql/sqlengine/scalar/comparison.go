@@ -66,13 +66,12 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 	operands := []*Expression{left, right}
 	collation := c.convertComparands(operands)
 	for _, operand := range operands {
-		// An invalid literal fails the statement, even if no row reaches this comparison.
 		literal := operand
 		for len(literal.Operands) == 1 {
 			literal = literal.Operands[0]
 		}
 		if literal != operand && len(literal.Operands) == 0 {
-			c.getConstantValue(operand)
+			c.checkConstant(operand)
 		}
 	}
 	isJSON, tolerance := operands[0].IsJSON, getTolerance(operands[0].Type, operands[1].Type)
@@ -223,7 +222,7 @@ func (c Compiler) hashCandidates(in *Expression, left []*Expression, candidates 
 			return
 		}
 	}
-	in.Evaluate = c.newMembershipTest(left, ListTypes(candidates[0]), memoize(func() (*rowSet, error) {
+	in.Evaluate = c.newMembershipTest(left, ListTypes(candidates[0]), memoize(c.Environment, func() (*rowSet, error) {
 		set := c.newRowSet(hashTypes)
 		row := make([]Value, len(left))
 		for _, candidate := range candidates {

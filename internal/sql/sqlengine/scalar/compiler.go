@@ -33,6 +33,7 @@ type Compiler struct {
 // Compile never returns nil. The result must not be evaluated if Err is set.
 func (c Compiler) Compile(node ast.Expr) *Expression {
 	if c.nodeCount++; c.nodeCount%nodesPerReservation == 0 {
+		c.IsReusable = false // An idle plan is charged to no session.
 		if err := c.NewReservation("the statement's size").AddEntry(nodesPerReservation * compiledNodeBytes); err != nil {
 			c.Fail(err)
 		}
@@ -45,6 +46,9 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 	if compiled.IsVolatile {
 		c.VolatileNodeCount++
 	}
+	if c.IsReusable {
+		compiled.environment = c.Environment
+	}
 	return c.reserveResult(compiled)
 }
 
@@ -53,9 +57,15 @@ func (c Compiler) CompileCondition(node ast.Expr) *Expression { return c.toCondi
 
 // EvaluateLiteral computes a node for which IsLiteral holds, and retains nothing.
 func (c Compiler) EvaluateLiteral(node ast.Expr) (Value, error) {
-	// The operand of a sign is counted, but must not reach a reservation.
-	defer func(nodeCount int) { c.nodeCount = nodeCount }(c.nodeCount)
-	c.nodeCount = 0
+	switch node := node.(type) {
+	case *ast.Literal:
+		return node.Value, nil
+	case *ast.Parameter:
+		return c.getParameter(node)
+	}
+	// The operand of a sign is counted, but must reach neither a reservation nor a guard.
+	defer func(nodeCount int, isReusable bool) { c.nodeCount, c.IsReusable = nodeCount, isReusable }(c.nodeCount, c.IsReusable)
+	c.nodeCount, c.IsReusable = 0, false
 	return c.compileNode(node).Evaluate()
 }
 
@@ -139,22 +149,28 @@ func (c Compiler) failColumnCount(expectedCount int) *Expression {
 	return c.Fail(sqlerror.New(sqlerror.OperandColumnCount, "Operand should contain %d column(s)", expectedCount))
 }
 
-// newLiteral returns a constant that has the session's collation if it is a string.
 func (c Compiler) newLiteral(value Value) *Expression {
-	literal := NewConstant(value)
-	if value.Kind() == rowcodec.KindString {
+	return c.applySessionCollation(NewConstant(value))
+}
+
+func (c Compiler) applySessionCollation(literal *Expression) *Expression {
+	if literal.Kind == rowcodec.KindString {
 		literal.Collation = c.Collation
 	}
 	return literal
 }
 
-func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
+func (c Compiler) getParameter(node *ast.Parameter) (Value, error) {
 	if node.Index >= len(c.Parameters) {
-		return c.Fail(sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %d has no value", node.Index+1))
+		return Value{}, sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %d has no value", node.Index+1)
 	}
-	literal := c.newLiteral(c.Parameters[node.Index])
-	literal.isParameter = !node.IsLiteral
-	return literal
+	return c.Parameters[node.Index], nil
+}
+
+func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
+	parameter := c.newInput(func() (Value, error) { return c.getParameter(node) })
+	parameter.isParameter = !node.IsLiteral
+	return c.applySessionCollation(parameter)
 }
 
 func (c Compiler) compileVariable(node *ast.Variable) *Expression {
@@ -163,21 +179,5 @@ func (c Compiler) compileVariable(node *ast.Variable) *Expression {
 			return field.Expression
 		}
 	}
-	value, err := c.Session.GetVariable(node.Name, node.Scope)
-	if err != nil {
-		return c.Fail(err)
-	}
-	return c.newLiteral(value)
-}
-
-// getConstantValue evaluates an operand that a result type depends on. The result is NULL unless it isKnown.
-func (c Compiler) getConstantValue(operand *Expression) Value {
-	if c.err != nil || !operand.isKnown() {
-		return Value{}
-	}
-	value, err := operand.Evaluate()
-	if err != nil {
-		c.Fail(err)
-	}
-	return value
+	return c.applySessionCollation(c.newInput(func() (Value, error) { return c.Session.GetVariable(node.Name, node.Scope) }))
 }

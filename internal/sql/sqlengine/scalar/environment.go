@@ -25,7 +25,7 @@ type Session interface {
 	AddWarnings(count int, warning *sqlerror.Error)
 }
 
-// Environment is shared by the expressions of one execution of a statement.
+// Environment is shared by the expressions of a statement, and holds the inputs of one execution.
 type Environment struct {
 	Context    context.Context
 	Session    Session
@@ -47,6 +47,7 @@ type Environment struct {
 	// Inputs is nil unless a template is compiled.
 	Inputs Inputs
 
+	reuseState
 	err           error
 	reservedBytes int
 	checkCount    int

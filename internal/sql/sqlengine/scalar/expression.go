@@ -9,6 +9,7 @@
 package scalar
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -77,6 +78,8 @@ type Expression struct {
 	isParameter bool
 	// hasSubquery keeps even a constant from being evaluated during compilation.
 	hasSubquery bool
+	// environment is set if the expression can run in several executions, and must be reset between them.
+	environment *Environment
 }
 
 // NewConstant returns a literal.
@@ -108,16 +111,19 @@ func newOperation(resultType Type, operands []*Expression, evaluate func() (Valu
 		result.Sources = MergeSources(result.Sources, operand.Sources)
 		result.IsVolatile = result.IsVolatile || operand.IsVolatile
 		result.hasSubquery = result.hasSubquery || operand.hasSubquery
+		result.environment = cmp.Or(result.environment, operand.environment)
 	}
 	if result.IsConstant() {
-		result.Evaluate = memoize(evaluate)
+		result.Evaluate = memoize(result.environment, evaluate)
 	}
 	return result
 }
 
-func memoize[Result any](compute func() (Result, error)) func() (Result, error) {
+// memoize keeps the first result of compute in each execution of environment, which may be nil.
+func memoize[Result any](environment *Environment, compute func() (Result, error)) func() (Result, error) {
 	var result Result
 	var isComputed bool
+	environment.AddReset(func() { result, isComputed = *new(Result), false })
 	return func() (_ Result, err error) {
 		if !isComputed {
 			result, err = compute()
@@ -127,9 +133,21 @@ func memoize[Result any](compute func() (Result, error)) func() (Result, error) 
 	}
 }
 
+// newArgumentBuffer returns one value for each operand. An idle plan does not retain them.
+func newArgumentBuffer(operands []*Expression) []Value {
+	values := make([]Value, len(operands))
+	for _, operand := range operands {
+		if operand.environment != nil && operand.Kind.IsString() {
+			operand.environment.AddReset(func() { clear(values) })
+			break
+		}
+	}
+	return values
+}
+
 // newFunction returns an operation that evaluates all operands first.
 func newFunction(resultType Type, operands []*Expression, compute func(values []Value) (Value, error)) *Expression {
-	values := make([]Value, len(operands))
+	values := newArgumentBuffer(operands)
 	return newOperation(resultType, operands, func() (Value, error) {
 		if err := EvaluateAll(operands, values); err != nil {
 			return Value{}, err
@@ -140,7 +158,7 @@ func newFunction(resultType Type, operands []*Expression, compute func(values []
 
 // newStrictFunction is newFunction, but stops with a NULL result at the first NULL operand.
 func newStrictFunction(resultType Type, operands []*Expression, compute func(values []Value) (Value, error)) *Expression {
-	values := make([]Value, len(operands))
+	values := newArgumentBuffer(operands)
 	return newOperation(resultType, operands, func() (_ Value, err error) {
 		for index, operand := range operands {
 			if values[index], err = operand.Evaluate(); err != nil || values[index].IsNull() {

@@ -96,8 +96,11 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 	case len(node.Arguments) == 0 && name == "last_insert_id" && c.Session.AssignsLastInsertID():
 		return c.newCurrentInsertID()
 	case len(node.Arguments) == 0:
-		if value, found := c.Session.GetInformation(name); found {
-			return NewConstant(value)
+		if _, found := c.Session.GetInformation(name); found {
+			return c.newInput(func() (Value, error) {
+				value, _ := c.Session.GetInformation(name)
+				return value, nil
+			})
 		}
 	case name == "date_add" || name == "adddate" || name == "date_sub" || name == "subdate":
 		return c.compileDateAdd(node, strings.Contains(name, "sub"))

@@ -26,6 +26,8 @@ type Reservation struct {
 	environment *Environment
 	operation   string
 	byteCount   int
+	// releaseCount is that of environment when byteCount was set.
+	releaseCount int
 }
 
 // NewReservation returns an empty reservation. operation appears in errors.
@@ -37,11 +39,12 @@ func (e *Environment) NewReservation(operation string) *Reservation {
 func (e *Environment) ReleaseMemory() {
 	_ = e.Memory.Add(-e.reservedBytes)
 	e.reservedBytes = 0
+	e.releaseCount++
 }
 
 func (r *Reservation) addBytes(byteCount int) error {
 	environment, budget := r.environment, r.environment.Memory
-	r.byteCount += byteCount
+	r.byteCount, r.releaseCount = r.GetByteCount()+byteCount, environment.releaseCount
 	environment.reservedBytes += byteCount
 	if err := budget.Add(byteCount); environment.reservedBytes <= budget.StatementBytes {
 		return err
@@ -68,10 +71,15 @@ func (r *Reservation) RetainRow(row []Value, extraBytes int) ([]Value, error) {
 func (r *Reservation) ReleaseRow(row []Value) { _ = r.addBytes(-getRowBytes(row)) }
 
 // Release returns all memory of the reservation, which stays usable.
-func (r *Reservation) Release() { _ = r.addBytes(-r.byteCount) }
+func (r *Reservation) Release() { _ = r.addBytes(-r.GetByteCount()) }
 
 // GetByteCount returns the reserved size.
-func (r *Reservation) GetByteCount() int { return r.byteCount }
+func (r *Reservation) GetByteCount() int {
+	if r.releaseCount != r.environment.releaseCount {
+		return 0
+	}
+	return r.byteCount
+}
 
 func getRowBytes(row []Value) int {
 	byteCount := entryOverheadBytes + len(row)*int(unsafe.Sizeof(Value{}))
@@ -111,7 +119,7 @@ func (e *Environment) reserveResult(operation *Expression) *Expression {
 	evaluate, reservation := operation.Evaluate, e.NewReservation("the size of computed strings")
 	operation.Evaluate = func() (Value, error) {
 		value, err := evaluate()
-		if growth := len(value.Text()) - reservation.byteCount; growth > minReservedResultBytes && err == nil {
+		if growth := len(value.Text()) - reservation.GetByteCount(); growth > minReservedResultBytes && err == nil {
 			err = reservation.addBytes(growth)
 		}
 		return value, err

@@ -138,10 +138,11 @@ func newSign(_ Compiler, arguments []*Expression) *Expression {
 }
 
 // newRandom builds RAND. A seed gives MySQL's sequence, which restarts for each row unless the seed is a constant.
-func newRandom(_ Compiler, arguments []*Expression) *Expression {
+func newRandom(c Compiler, arguments []*Expression) *Expression {
 	const modulus = 1<<30 - 1
 	var first, second uint64
 	isSeeded := false
+	c.AddReset(func() { isSeeded = false })
 	return newFunction(doubleType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
 		if len(arguments) == 0 {
 			return rowcodec.NewDouble(rand.Float64()), nil

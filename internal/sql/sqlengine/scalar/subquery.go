@@ -11,8 +11,8 @@ import (
 )
 
 // newOuterOperand stands for the rows of enclosing queries that relation reads.
-func newOuterOperand(relation *Relation) []*Expression {
-	return []*Expression{{Sources: relation.OuterSources, hasSubquery: true}}
+func (c Compiler) newOuterOperand(relation *Relation) []*Expression {
+	return []*Expression{{Sources: relation.OuterSources, hasSubquery: true, environment: c.Environment}}
 }
 
 func unwrapSubquery(node ast.Expr) *ast.Subquery {
@@ -46,14 +46,14 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 		})
 	}
 	if len(relation.OuterSources) == 0 {
-		readRow = memoize(readRow)
+		readRow = memoize(c.Environment, readRow)
 	}
 	columns := make([]*Expression, len(relation.Fields))
 	for index, field := range relation.Fields {
 		relation.ReplaceField(index, (*Expression).GetUnrounded)
 		columnType := field.Type
 		columnType.Schema = nil
-		columns[index] = newOperation(columnType, newOuterOperand(relation), func() (Value, error) {
+		columns[index] = newOperation(columnType, c.newOuterOperand(relation), func() (Value, error) {
 			row, err := readRow()
 			return row[index], err
 		})
@@ -105,9 +105,9 @@ func (c Compiler) newAnyComparison(operator expression.Operator, left *Expressio
 		return candidates, err
 	}
 	if len(relation.OuterSources) == 0 {
-		listCandidates = memoize(listCandidates)
+		listCandidates = memoize(c.Environment, listCandidates)
 	}
-	return newOperation(booleanType, append(newOuterOperand(relation), left), func() (Value, error) {
+	return newOperation(booleanType, append(c.newOuterOperand(relation), left), func() (Value, error) {
 		candidates, err := listCandidates()
 		if err == nil {
 			pair.Row[0], err = left.Evaluate()
@@ -152,7 +152,7 @@ func listExtremes(relation *Relation) (extremes []Value, err error) {
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {
 	relation := c.Scope.CompileSubquery(node.Query)
 	errFound := errors.New("row found")
-	return newOperation(booleanType, newOuterOperand(relation), func() (Value, error) {
+	return newOperation(booleanType, c.newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })
 		if errors.Is(err, errFound) {
 			return rowcodec.NewBoolean(true), nil
@@ -173,6 +173,7 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	hashTypes := getHashTypes(ListTypes(left), rightTypes)
 	var set *rowSet
+	c.AddReset(func() { set = nil })
 	getSet := func() (*rowSet, error) {
 		if set != nil {
 			set.reservation.Release()
@@ -182,10 +183,10 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	isCorrelated := len(relation.OuterSources) > 0
 	if !isCorrelated {
-		getSet = memoize(getSet)
+		getSet = memoize(c.Environment, getSet)
 	}
 	test := c.newMembershipTest(left, rightTypes, getSet)
-	result := newOperation(booleanType, slices.Concat(left, newOuterOperand(relation)), test.Evaluate)
+	result := newOperation(booleanType, slices.Concat(left, c.newOuterOperand(relation)), test.Evaluate)
 	if !isCorrelated && len(left) == 1 && hashTypes != nil && keepsColumnCollations(hashTypes[0].Collation, left) {
 		result.ListCandidates = func() (candidates []*Expression, err error) {
 			set, err := getSet()

@@ -41,14 +41,16 @@ func newCurrentTime(kind rowcodec.Kind, isUTC bool) callBuilder {
 		if len(arguments) > 0 {
 			resultType = c.newTemporalType(kind, int(c.getConstantValue(arguments[0]).Int()))
 		}
-		now := c.GetNow(resultType.Scale)
-		if isUTC {
-			now = rowcodec.NewDateTime(c.Now, temporal.MaxScale)
-		}
-		if kind == rowcodec.KindTime {
-			now, _ = now.ReadTime(c.Location)
-		}
-		return NewConstant(resultType.truncateTemporal(now))
+		return c.newInput(func() (Value, error) {
+			now := c.GetNow(resultType.Scale)
+			if isUTC {
+				now = rowcodec.NewDateTime(c.Now, temporal.MaxScale)
+			}
+			if kind == rowcodec.KindTime {
+				now, _ = now.ReadTime(c.Location)
+			}
+			return resultType.truncateTemporal(now), nil
+		})
 	}
 }
 
@@ -65,7 +67,7 @@ func newTemporalValue(c Compiler, arguments []*Expression) *Expression {
 // newUnixTimestamp builds UNIX_TIMESTAMP, which is 0 for a date that is invalid or out of range.
 func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) == 0 {
-		return NewConstant(rowcodec.NewInt(c.Now.Unix()))
+		return c.newInput(func() (Value, error) { return rowcodec.NewInt(c.Now.Unix()), nil })
 	}
 	argumentType := c.toDateTime(arguments[0]).Type
 	if arguments[0].Kind.IsString() && !arguments[0].IsJSON {

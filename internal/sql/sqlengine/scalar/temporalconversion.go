@@ -60,16 +60,19 @@ func (c Compiler) inferScale(operand *Expression, read func(Value, *time.Locatio
 	if operand.getNumericType().Kind.IsExact() || operand.Kind == rowcodec.KindNull {
 		return min(operand.Scale, temporal.MaxScale)
 	}
-	if operand.Kind.IsString() && operand.IsConstant() && !operand.IsJSON {
-		if value := c.getConstantValue(operand); !value.IsNull() {
+	if !operand.Kind.IsString() || operand.IsJSON {
+		return temporal.MaxScale
+	}
+	return inspectConstant(c, operand, func(value Value) int {
+		if !value.IsNull() {
 			if converted, status := read(value, c.Location); status.HasValue() {
 				return converted.Scale()
 			} else if status == temporal.Incomplete {
 				return 0
 			}
 		}
-	}
-	return temporal.MaxScale
+		return temporal.MaxScale
+	})
 }
 
 // refuseIncompleteDate guards the functions that MySQL answers for a date with a zero month or day.

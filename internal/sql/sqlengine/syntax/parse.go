@@ -15,6 +15,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
+// TreeBytesPerToken estimates the memory of a syntax tree.
+const TreeBytesPerToken = 48
+
 // Mode holds the parts of sql_mode that change the grammar.
 type Mode struct {
 	ANSIQuotes, PipesAsConcat bool
