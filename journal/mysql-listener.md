@@ -1,5 +1,7 @@
 # The MySQL listener: our own packet loop
 
+The benchmark of the stock listener was last in commit 53e94f4.
+
 ## Problem
 
 Placing an order is four statements, so the default order mix sends 1.9 statements for each request. Whatever a router spends

@@ -1,5 +1,7 @@
 # The SQL engine: which parts of go-mysql-server to use
 
+[parser.md](parser.md) removed the rest of the library.
+
 ## Problem
 
 Statements that the cached-plan path does not recognize need a general engine. It must give MySQL's answers, and it must compare

@@ -65,14 +65,7 @@ The sum's router CPU fell from 540-620 ms to 15-25 ms.
 | A template holds only its expressions | Their closures reach the compiler, and through it the catalog version and the session's memory account. Both references are now cleared |
 | Aggregating at the stores never loses | With about one row for each group of a page, 40,000 groups took 6.1-6.6 s instead of 3.7-4.3 s. Such a scan now switches to rows |
 
-## What remains
+## What came next
 
-- There are two executors. Joins, sorts, lists of primary keys, computed columns and writes that read are compiled for each execution.
-- `fastpath` keeps a lexer that extracts literals without allocating, beside the lexer of `syntax` and the library's tokenizer.
-- Types are checked twice: by `scalar` for the router, and by `expression` for the stores.
-- `EXPLAIN` says `Filter at stores` even if a template drops the whole filter because the key range implies it.
-- A scan with a constant condition that is no literal, such as `1 = 1`, has no cached plan.
-- Stores do not aggregate expressions, `DISTINCT` values or the entries of a global index. A join's prefix scans in a transaction run one at a time.
-- go-mysql-server is still linked for the list of system variables, the column names of `information_schema`, and the account
-  format of cluster version 1. The last must stay readable and writable by both releases during a rolling upgrade, so replacing
-  only the first two would not remove the dependency.
+[parser.md](parser.md) replaced the three lexers and the library's parser, and [plan-reuse.md](plan-reuse.md) caches the statements that have no template.
+The latter lists what remains.

@@ -127,6 +127,7 @@ func BenchmarkGlobalIndexCost(b *testing.B) {
 		o.measure(b.Context(), "warm-up", 10_000, 64, o.formatCheckout)
 		o.measure(b.Context(), "one row after "+change, 40_000, 64, o.newInsertFormat(1))
 		o.measure(b.Context(), "checkout after "+change, 40_000, 64, o.formatCheckout)
+		o.measure(b.Context(), "checkout from 8 clients after "+change, 10_000, 8, o.formatCheckout)
 	}
 }
 
@@ -169,6 +170,7 @@ func BenchmarkLargeOrderTable(b *testing.B) {
 		"SELECT * FROM orders WHERE seller_id = 0 AND (created_at < ? OR (created_at = ? AND order_id < ?))"+newest)
 	list := strings.Trim(strings.ReplaceAll(fmt.Sprint(rand.Perm(100)), " ", ","), "[]")
 	o.measureQuery(20, 0, fmt.Sprintf("SELECT * FROM orders WHERE seller_id IN (%s) AND order_id IN (%[1]s)", list))
+	o.measureQuery(3, 0, "SELECT status, SUM(buyer_id * version) FROM orders GROUP BY status")
 	o.measureQuery(3, 0, "DELETE FROM orders WHERE created_at < 20000 LIMIT 5000")
 	for _, statement := range []string{
 		"DELETE FROM orders WHERE created_at < 20000 ORDER BY created_at LIMIT 5000",

@@ -236,7 +236,8 @@ func (g *generator) generateAggregate(qualifier string, column column) string {
 		formats += "|MIN(%s)|MAX(%s)"
 	}
 	if column.isExact() {
-		formats += "|SUM(%s)|SUM(%s)|AVG(%s)|SUM(DISTINCT %s)"
+		formats += "|SUM(%s)|SUM(%s)|AVG(%s)|SUM(DISTINCT %s)|SUM(%s * 1.5)|AVG(%s - 0.25)|MAX(COALESCE(%s, 0) * 2.0)" +
+			"|SUM(CASE WHEN %[1]s > 1 THEN %[1]s ELSE 0.5 END)|COUNT(IF(%s > 1, 1, NULL))|SUM(%s = 1)"
 	}
 	return fmt.Sprintf(g.pickFrom(formats), qualifier+column.name)
 }

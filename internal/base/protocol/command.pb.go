@@ -1780,11 +1780,13 @@ func (x *Aggregation) GetAggregates() []*Aggregate {
 	return nil
 }
 
-// Aggregate applies function to one column of a group.
+// Aggregate applies function to one column or expression of a group.
 type Aggregate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Function      AggregateFunction      `protobuf:"varint,1,opt,name=function,proto3,enum=hotsplit.AggregateFunction" json:"function,omitempty"`
-	Column        uint32                 `protobuf:"varint,2,opt,name=column,proto3" json:"column,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function AggregateFunction      `protobuf:"varint,1,opt,name=function,proto3,enum=hotsplit.AggregateFunction" json:"function,omitempty"`
+	Column   uint32                 `protobuf:"varint,2,opt,name=column,proto3" json:"column,omitempty"`
+	// Code of package expression. If set, it replaces column.
+	Operand       []byte `protobuf:"bytes,3,opt,name=operand,proto3" json:"operand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1831,6 +1833,13 @@ func (x *Aggregate) GetColumn() uint32 {
 		return x.Column
 	}
 	return 0
+}
+
+func (x *Aggregate) GetOperand() []byte {
+	if x != nil {
+		return x.Operand
+	}
+	return nil
 }
 
 // RowGroup stands for the rows of a page whose group columns are identical.
@@ -2773,10 +2782,11 @@ const file_command_proto_rawDesc = "" +
 	"\rgroup_columns\x18\x01 \x03(\rR\fgroupColumns\x123\n" +
 	"\n" +
 	"aggregates\x18\x02 \x03(\v2\x13.hotsplit.AggregateR\n" +
-	"aggregates\"\\\n" +
+	"aggregates\"v\n" +
 	"\tAggregate\x127\n" +
 	"\bfunction\x18\x01 \x01(\x0e2\x1b.hotsplit.AggregateFunctionR\bfunction\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\rR\x06column\"|\n" +
+	"\x06column\x18\x02 \x01(\rR\x06column\x12\x18\n" +
+	"\aoperand\x18\x03 \x01(\fR\aoperand\"|\n" +
 	"\bRowGroup\x12\x1b\n" +
 	"\tfirst_row\x18\x01 \x01(\fR\bfirstRow\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x126\n" +

@@ -30,6 +30,14 @@ func CompileFilter(code []byte, schema *rowcodec.Schema, condition *Node, parame
 	return c.finish()
 }
 
+// CompileExactNumber appends the code of an integer or decimal expression of at most maxDigitCount digits.
+func CompileExactNumber(code []byte, schema *rowcodec.Schema, node *Node, maxDigitCount int) ([]byte, error) {
+	c := compiler{code: code, schema: schema}
+	result := c.compile(node)
+	c.require(result.kind.IsExact() && result.integerDigits+result.scale <= maxDigitCount)
+	return c.finish()
+}
+
 // CompileAssignments appends the code of assignments, and of setting the other
 // ON UPDATE CURRENT_TIMESTAMP columns to now. A statement that can change a
 // primary key column moves rows between partitions and is ErrUnsupported.

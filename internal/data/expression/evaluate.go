@@ -33,6 +33,14 @@ func (e *Evaluator) Match(schema *rowcodec.Schema, filter, row []byte) (bool, er
 	return e.err == nil && value.IsTrue(), e.err
 }
 
+// Evaluate returns the value of code, from CompileExactNumber, for a decoded row.
+func (e *Evaluator) Evaluate(schema *rowcodec.Schema, code []byte, row []rowcodec.Value) (rowcodec.Value, error) {
+	e.schema, e.encodedInsertedRow, e.row, e.err = schema, nil, append(e.row[:0], row...), nil
+	value := e.evaluate(&code, 0)
+	e.requireWellFormed(len(code) == 0)
+	return value, e.err
+}
+
 // Assign applies assignments from left to right, each seeing the results of the
 // earlier ones, and appends the updated encoding of row to buffer. insertedRow
 // is nil except for ON DUPLICATE KEY UPDATE.

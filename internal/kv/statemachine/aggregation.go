@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -20,8 +21,9 @@ type pageAggregator struct {
 	groups       []*protocol.RowGroup
 	byteCount    int
 	// Reused buffers.
-	buffer []byte
-	row    []rowcodec.Value
+	buffer    []byte
+	row       []rowcodec.Value
+	evaluator expression.Evaluator
 }
 
 func newPageAggregator(schema *rowcodec.Schema, aggregation *protocol.Aggregation) (*pageAggregator, error) {
@@ -42,7 +44,11 @@ func (a *pageAggregator) addRow(encoded []byte) (err error) {
 	group := a.findOrAddGroup(encoded)
 	group.RowCount++
 	for index, aggregate := range a.Aggregates {
-		if value := a.row[aggregate.Column]; !value.IsNull() && err == nil {
+		value := a.row[aggregate.Column]
+		if len(aggregate.Operand) > 0 && err == nil {
+			value, err = a.evaluator.Evaluate(a.schema, aggregate.Operand, a.row)
+		}
+		if !value.IsNull() && err == nil {
 			err = a.addValue(group.Partials[index], aggregate.Function, value)
 		}
 	}

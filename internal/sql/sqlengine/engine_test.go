@@ -54,9 +54,9 @@ func testExplain(t *testing.T, _ *fixture, c *client) {
 	c.mustRun("ALTER TABLE o SPLIT INTO PARTITIONS 4 BY HOT VALUE (88)")
 	for query, expected := range map[string]string{
 		"SELECT * FROM o WHERE s = 88 AND id = 1":                                            "const | PRIMARY | 1 | ''",
-		"SELECT * FROM o WHERE s = '88' ORDER BY id DESC LIMIT 5":                            "range | PRIMARY | 4 | Filter at stores; Limit at stores; Ordered by key",
+		"SELECT * FROM o WHERE s = '88' ORDER BY id DESC LIMIT 5":                            "range | PRIMARY | 4 | Limit at stores; Ordered by key",
 		"SELECT * FROM o WHERE s = 88 AND (status, id) > (1, 7) ORDER BY status, id LIMIT 5": "range | by_status | 4 | Filter at stores; Limit at stores; Ordered by key",
-		"SELECT MAX(id) FROM o WHERE s = 88":                                                 "range | PRIMARY | 4 | Filter at stores; Limit at stores; Ordered by key",
+		"SELECT MAX(id) FROM o WHERE s = 88":                                                 "range | PRIMARY | 4 | Limit at stores; Ordered by key",
 		"DELETE FROM o WHERE s = 7 AND status = 1":                                           "range | by_status | 1 | Filter at stores",
 		"SELECT * FROM o WHERE status % 2 ORDER BY status LIMIT 1":                           "ALL | PRIMARY | 6 | Filter at router",
 	} {

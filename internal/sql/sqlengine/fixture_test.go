@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -110,6 +111,9 @@ func (s *textSink) WriteRow(values []rowcodec.Value) error {
 	texts := make([]string, len(values))
 	for index, value := range values {
 		texts[index] = cmp.Or(value.String(), "''")
+	}
+	if index := slices.IndexFunc(s.columns, func(column Column) bool { return column.Name == "partitions" }); index >= 0 {
+		texts[index] = "*" // The ids in EXPLAIN depend on the tables of other tests.
 	}
 	s.lines = append(s.lines, strings.Join(texts, " | "))
 	return nil

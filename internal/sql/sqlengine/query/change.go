@@ -77,9 +77,11 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	}
 	c.matches = c.compileOutput(&node.Clauses)
 	c.from.group.plan(false)
+	c.from.group.markSorted(c.matches)
 	c.matches.runInput = c.from.group.run
 	c.matches.pushHints(&c.from.group, true)
 	c.buildTemplate = func(b *templateBuilder) { b.buildChange(c, hasOrderOrLimit) }
+	c.compiledChange = c
 	return c.run
 }
 
@@ -139,7 +141,7 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 			return nil, false, nil
 		}
 	}
-	filter, residual, err := only.compileFilter(only.localConditions)
+	filter, residual, err := only.compileFilter(path)
 	// Every mutation carries its own copy of the filter.
 	const maxTotalFilterBytes = 1 << 20
 	if err != nil || len(residual) > 0 || len(path.ranges) > 1 && (len(c.matches.order) > 0 || len(filter)*len(path.ranges) > maxTotalFilterBytes) {

@@ -63,7 +63,7 @@ func (t *table) reserveAlternatives(count int) error {
 }
 
 func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, error) {
-	if condition.IsIndependentOf(t.source) {
+	if condition.IsIndependentOf(t.source) && (!t.isExplained || condition.IsConstant()) {
 		if value, err := t.binding.evaluateOperand(condition.GetUnrounded()); err != nil || !value.IsTrue() {
 			return nil, err
 		}
@@ -144,6 +144,9 @@ func (t *table) analyzeComparison(operator expression.Operator, column, operand 
 		return unconstrained, nil
 	}
 	value, err := t.binding.evaluateOperand(operand)
+	if t.isExplained && !operand.IsConstant() {
+		value, err = getSampleValue(t.schema.Columns[column.ColumnIndex], operand), nil
+	}
 	if err != nil || value.IsNull() {
 		return nil, err
 	}

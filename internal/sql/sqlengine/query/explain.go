@@ -2,8 +2,10 @@ package query
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -12,10 +14,11 @@ import (
 // maxListedPartitionCount keeps the partitions column of EXPLAIN readable.
 const maxListedPartitionCount = 64
 
-// Explain describes how the compiled statement reads each stored table.
+// Explain describes how the compiled statement reads each stored table, in join order. It asks the
+// same functions as an execution does, and afterwards the statement cannot run.
 func (s *Statement) Explain() (*scalar.Relation, error) {
 	var rows [][]any
-	for index, stored := range s.storedTables {
+	for index, stored := range s.joinOrder {
 		row, err := stored.explainAccess()
 		if err != nil {
 			return nil, err
@@ -25,39 +28,46 @@ func (s *Statement) Explain() (*scalar.Relation, error) {
 	return scalar.NewTable([]string{"id", "table", "type", "key", "partition_count", "partitions", "Extra"}, rows), nil
 }
 
-func (t *table) explainAccess() ([]any, error) {
-	if t.isLookup {
-		return []any{"lookup", nil, nil, nil, "Key lookup for each outer row"}, nil
+// markSorted records for Explain whether result orders the rows of the planned group.
+func (g *joinGroup) markSorted(result *output) {
+	if len(g.members) > 0 && g.members[0].table != nil {
+		g.members[0].table.isSorted = len(result.order) > 0
 	}
-	path, err := t.planAccess(t.localConditions, len(t.joinConditions) == 0)
+}
+
+// getSampleValue stands for the value of operand, which depends on another table, in a comparison with column.
+func getSampleValue(column *rowcodec.Column, operand *scalar.Expression) rowcodec.Value {
+	switch {
+	case column.ValueKind.HasDate():
+		return rowcodec.NewDate(time.Now())
+	case operand.Kind.IsNumber():
+		return rowcodec.NewInt(0)
+	}
+	value, _ := column.GetZeroValue()
+	return value
+}
+
+func (t *table) explainAccess() ([]any, error) {
+	conditions := t.localConditions
+	if t.isExplained = true; !t.isHashed() {
+		conditions = slices.Concat(conditions, t.joinConditions)
+	}
+	path, err := t.planAccess(conditions, !t.isHashed())
 	if err != nil {
 		return nil, err
 	}
-	accessType, notes := "const", []string(nil)
-	if !path.isLookup {
-		scan, residual, err := t.newScan(path)
-		if err != nil {
-			return nil, err
-		}
-		if accessType = "range"; path.estimatedRowCount >= assumedRowCount {
-			accessType = "ALL"
-		}
-		isGlobal, isCovered := path.index.Global != nil, scan.IsCoveredBy(path.index)
-		filtersAtStores := len(scan.Filter) > 0 && isGlobal == isCovered
-		for note, applies := range map[string]bool{
-			"Global index": isGlobal, "Covering": isCovered, "Filter at stores": filtersAtStores,
-			"Filter at router": len(residual) > 0 || len(scan.Filter) > 0 && !filtersAtStores,
-			"Ordered by key":   path.isOrdered, "Limit at stores": scan.Limit > 0,
-			"Aggregate at stores": t.aggregatesAtStores(path, scan, residual),
-		} {
-			if applies {
-				notes = append(notes, note)
-			}
-		}
-		slices.Sort(notes)
+	notes, err := t.listNotes(path)
+	if err != nil {
+		return nil, err
 	}
-	if t.isRepeated {
-		notes = append(notes, "Hash join")
+	accessType, indexName := "range", getIndexName(t.schema, path.index)
+	switch {
+	case t.isLookup:
+		return []any{"lookup", indexName, nil, nil, strings.Join(notes, "; ")}, nil
+	case path.isLookup:
+		accessType = "const"
+	case path.estimatedRowCount >= assumedRowCount:
+		accessType = "ALL"
 	}
 	partitionIDs, err := t.listPartitionIDs(path)
 	var names []string
@@ -67,7 +77,33 @@ func (t *table) explainAccess() ([]any, error) {
 	if len(names) < len(partitionIDs) {
 		names = append(names, "...")
 	}
-	return []any{accessType, getIndexName(t.schema, path.index), len(partitionIDs), strings.Join(names, ","), strings.Join(notes, "; ")}, err
+	return []any{accessType, indexName, len(partitionIDs), strings.Join(names, ","), strings.Join(notes, "; ")}, err
+}
+
+func (t *table) listNotes(path *accessPath) (_ []string, err error) {
+	notes := map[string]bool{"Hash join": t.isHashed(), "Key lookup for each outer row": t.isLookup}
+	if t.compiledChange != nil {
+		if _, notes["Write at stores"], err = t.compiledChange.buildBlindMutations(); err != nil {
+			return nil, err
+		}
+	}
+	if !path.isLookup {
+		scan, residual, err := t.newScan(path)
+		if err != nil {
+			return nil, err
+		}
+		isGlobal, isCovered := path.index.Global != nil, scan.IsCoveredBy(path.index)
+		isAtStores := isGlobal == isCovered
+		maps.Copy(notes, map[string]bool{
+			"Global index": isGlobal, "Covering": isCovered, "Filter at stores": len(scan.Filter) > 0 && isAtStores,
+			"Filter at router": len(residual) > 0 || len(scan.Filter) > 0 && !isAtStores,
+			"Ordered by key":   path.isOrdered, "Limit at stores": scan.Limit > 0,
+			"Aggregate at stores": t.planAggregation(path, scan, residual) != nil,
+		})
+	}
+	notes["Sort at router"] = t.isSorted && !path.isOrdered
+	maps.DeleteFunc(notes, func(_ string, applies bool) bool { return !applies })
+	return slices.Sorted(maps.Keys(notes)), nil
 }
 
 func getIndexName(schema *rowcodec.Schema, index *rowcodec.Index) string {

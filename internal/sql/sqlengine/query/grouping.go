@@ -170,13 +170,10 @@ func (g *grouping) pushHints() {
 
 // countAtStores answers a query whose only use of one table is COUNT(*).
 func (g *grouping) countAtStores() (bool, error) {
-	tables := g.scope.from.tables
-	if len(g.keys) > 0 || len(g.retained) > 0 || len(tables) != 1 || tables[0].schema == nil ||
-		len(tables[0].joinConditions) > 0 && !tables[0].isLookup ||
-		slices.ContainsFunc(g.aggregates, func(aggregate *scalar.Aggregate) bool { return !aggregate.CountsRows }) {
+	if !g.atStores.countsOnly {
 		return false, nil
 	}
-	rowCount, ok, err := tables[0].countAtStores()
+	rowCount, ok, err := g.scope.from.tables[0].countAtStores()
 	for index := range g.results.Row {
 		g.results.Row[index] = rowcodec.NewInt(int64(rowCount))
 	}

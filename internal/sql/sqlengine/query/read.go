@@ -16,9 +16,44 @@ const (
 	smallBatchBytes    = 1 << 20
 )
 
-// compileFilter returns the code of the conditions that stores can evaluate
-// exactly, and the remaining conditions.
-func (t *table) compileFilter(conditions []*scalar.Expression) (filter []byte, residual []*scalar.Expression, err error) {
+// splitKeyEqualities finds for each leading column of a local index a condition "column = operand"
+// that every range implies. It returns their operands, and the other conditions. isKey decides
+// whether an operand selects exactly one key of its column.
+func (t *table) splitKeyEqualities(
+	index *rowcodec.Index, conditions []*scalar.Expression, isKey func(*rowcodec.Column, *scalar.Expression) bool,
+) (operands, remaining []*scalar.Expression) {
+	remaining = slices.Clone(conditions)
+	for _, columnIndex := range index.GetRangeColumns() {
+		var operand *scalar.Expression
+		position := slices.IndexFunc(remaining, func(condition *scalar.Expression) bool {
+			if condition.Operator != expression.Equal || index.Global != nil {
+				return false
+			}
+			column := condition.Operands[0]
+			if operand = condition.Operands[1]; operand.IsStoredColumnOf(t.source) {
+				column, operand = operand, column
+			}
+			return column.IsStoredColumnOf(t.source) && column.ColumnIndex == columnIndex &&
+				operand.IsIndependentOf(t.source) && isKey(t.schema.Columns[columnIndex], operand)
+		})
+		if position < 0 {
+			break
+		}
+		operands, remaining = append(operands, operand), slices.Delete(remaining, position, position+1)
+	}
+	return operands, remaining
+}
+
+func isKeyValue(column *rowcodec.Column, operand *scalar.Expression) bool {
+	value, err := operand.Evaluate()
+	_, match := column.ConvertKey(value)
+	return err == nil && match == rowcodec.MatchKey
+}
+
+// compileFilter divides the conditions that the ranges of path do not imply. It returns the
+// code of those that stores can evaluate exactly, and the others.
+func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scalar.Expression, err error) {
+	_, conditions := t.splitKeyEqualities(path.index, path.conditions, isKeyValue)
 	var accepted []*expression.Node
 	for _, condition := range conditions {
 		node, err := condition.ToStoreNode(t.source, nil)
@@ -50,7 +85,7 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 		return err
 	}
 	consume := t.newConsumer(residual, emit)
-	if t.aggregatesAtStores(path, scan, residual) {
+	if scan.Aggregation = t.planAggregation(path, scan, residual); scan.Aggregation != nil {
 		path.aggregation.attachToScan(&scan, consume)
 	}
 	for _, current := range path.ranges {
@@ -91,7 +126,7 @@ func consumeRows(rows [][]byte, consume func([]byte) error) error {
 
 // newScan returns the scan of path, without its range, and the conditions left to check.
 func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, error) {
-	filter, residual, err := t.compileFilter(path.conditions)
+	filter, residual, err := t.compileFilter(path)
 	scan := t.newUnfilteredScan(path, len(residual) > 0)
 	scan.Filter = filter
 	return scan, residual, err

@@ -52,6 +52,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	}
 
 	s.from.group.plan(false)
+	s.from.group.markSorted(result)
 	runRows := s.from.group.run
 	if s.grouping.isNeeded() {
 		runRows = s.grouping.run

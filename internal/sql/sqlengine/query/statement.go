@@ -6,8 +6,9 @@
 // holds its current row, and expressions read from there. A row passed to a
 // callback is valid only during the call.
 //
-// Invariant: key ranges only narrow a scan. Every condition is also evaluated,
-// at the stores or here, so a result never depends on the access path.
+// Invariant: key ranges only narrow a scan. Every condition but an equality that is
+// exactly a key prefix is also evaluated, at the stores or here,
+// so a result never depends on the access path.
 //
 // Compilation records its first error in the scalar.Environment and continues
 // with placeholders. See journal/sql-engine.md.
@@ -96,6 +97,10 @@ type compilation struct {
 	compiledWrite       Write
 	storedTables        []*table
 	commonTableUseCount int
+	// joinOrder holds storedTables in the order in which each block reads them.
+	joinOrder []*table
+	// compiledChange is set for UPDATE and DELETE.
+	compiledChange *change
 	// firstSelect is the only block that may have SQL_CALC_FOUND_ROWS.
 	firstSelect *ast.Select
 	// buildTemplate is set by the compilation of a write that may have a Template.

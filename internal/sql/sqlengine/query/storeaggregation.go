@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -9,43 +11,51 @@ import (
 // storeAggregation lets a scan deliver, for each group of each page, its first row and the
 // partial aggregates of all its rows. Stores group by bytes, and the router then by collation.
 type storeAggregation struct {
-	request *protocol.Aggregation
+	groupColumns []uint32
+	aggregates   []*scalar.Aggregate
+	// countsOnly says that the query needs nothing but the number of rows.
+	countsOnly bool
 	// current is set while the table's row stands for a group.
 	current *protocol.RowGroup
 }
 
-// pushAggregation offers the grouping to the stores if its keys and operands are columns of one table.
+// pushAggregation offers the grouping to the stores if its keys are columns of one table.
 func (g *grouping) pushAggregation() {
 	tables := g.scope.from.tables
 	if len(tables) != 1 || tables[0].schema == nil {
 		return
 	}
-	only, request := tables[0], &protocol.Aggregation{}
+	only := tables[0]
 	for _, key := range g.keys {
 		if !key.IsStoredColumnOf(only.source) {
 			return
 		}
-		request.GroupColumns = append(request.GroupColumns, uint32(key.ColumnIndex))
+		g.atStores.groupColumns = append(g.atStores.groupColumns, uint32(key.ColumnIndex))
 	}
-	for _, aggregate := range g.aggregates {
-		partial := aggregate.ToStoreAggregate(only.source)
+	g.atStores.aggregates, only.aggregation = g.aggregates, &g.atStores
+	g.atStores.countsOnly = len(g.keys) == 0 && len(g.retained) == 0 && (len(only.joinConditions) == 0 || only.isLookup) &&
+		!slices.ContainsFunc(g.aggregates, func(aggregate *scalar.Aggregate) bool { return !aggregate.CountsRows })
+}
+
+// planAggregation returns nil unless scan can return groups. A locking read needs each row.
+func (t *table) planAggregation(path *accessPath, scan kvclient.Scan, residual []*scalar.Expression) *protocol.Aggregation {
+	if path.aggregation == nil || len(residual) > 0 || scan.Order != kvclient.Unordered || scan.Limit > 0 ||
+		path.index.Global != nil && !scan.IsCoveredBy(path.index) || t.readOptions.Lock != kvclient.NoLock {
+		return nil
+	}
+	request := &protocol.Aggregation{GroupColumns: path.aggregation.groupColumns}
+	for _, aggregate := range path.aggregation.aggregates {
+		partial := aggregate.ToStoreAggregate(t.source, t.schema)
 		if partial == nil {
-			return
+			return nil
 		}
 		request.Aggregates = append(request.Aggregates, partial)
 	}
-	g.atStores.request, only.aggregation = request, &g.atStores
-}
-
-// aggregatesAtStores reports whether scan can return groups. A locking read needs each row.
-func (t *table) aggregatesAtStores(path *accessPath, scan kvclient.Scan, residual []*scalar.Expression) bool {
-	return path.aggregation != nil && len(residual) == 0 && scan.Order == kvclient.Unordered && scan.Limit == 0 &&
-		path.index.Global == nil && t.readOptions.Lock == kvclient.NoLock
+	return request
 }
 
 // attachToScan makes scan pass the first row of each group to consume.
 func (a *storeAggregation) attachToScan(scan *kvclient.Scan, consume func([]byte) error) {
-	scan.Aggregation = a.request
 	scan.OnGroup = func(group *protocol.RowGroup) error {
 		a.current = group
 		defer func() { a.current = nil }()

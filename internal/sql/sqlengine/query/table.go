@@ -38,6 +38,8 @@ type table struct {
 	// if the rows come in that order. Zero means no limit.
 	order []sortKey
 	limit int
+	// isSorted says that the table is the first of a block with ORDER BY.
+	isSorted bool
 	// aggregation is a further hint, or nil.
 	aggregation *storeAggregation
 
@@ -49,7 +51,9 @@ type table struct {
 // tableState is the part of a table that each execution starts without.
 type tableState struct {
 	// isOrdered says that the current run produces rows in order.
-	isOrdered     bool
+	isOrdered bool
+	// isExplained makes the planner assume some key for each value of another table.
+	isExplained   bool
 	isUnvalidated bool // The table is read outside the statement's transaction.
 
 	runCount int
@@ -107,7 +111,9 @@ func (t *table) setConditions(conditions []*scalar.Expression, isRepeated bool) 
 			t.joinConditions = append(t.joinConditions, condition)
 		}
 	}
-	t.isRepeated = isRepeated
+	if t.isRepeated = isRepeated; t.schema != nil {
+		t.joinOrder = append(t.joinOrder, t)
+	}
 	t.isLookup = len(t.joinConditions) > 0 && t.scoreKeyAccess(conditions) > t.scoreKeyAccess(t.localConditions)
 }
 
@@ -144,6 +150,9 @@ func (t *table) run(emit func() error) error {
 	return nil
 }
 
+// isHashed reports whether the table is read once, into a rowCache, from its first run on.
+func (t *table) isHashed() bool { return t.isRepeated && !t.isLookup }
+
 func (t *table) considerCaching() error {
 	switch {
 	case t.relation != nil && len(t.relation.OuterSources) > 0:
@@ -151,7 +160,7 @@ func (t *table) considerCaching() error {
 		if err := t.fillCache(maxOptionalCacheBytes); !errors.Is(err, errCacheTooLarge) {
 			return err
 		}
-	case !t.isLookup && (t.isRepeated || t.runCount > 1):
+	case t.isHashed() || !t.isLookup && t.runCount > 1:
 		return t.fillCache(0)
 	}
 	return nil

@@ -238,55 +238,43 @@ func (b *templateBuilder) translateAssignments(t *target, inserted *scalar.Sourc
 	return result
 }
 
-func (b *templateBuilder) translateConditions(t *table) (filters []*expression.Node) {
+// translateConditions maps each condition of t to its form for the stores.
+func (b *templateBuilder) translateConditions(t *table) map[*scalar.Expression]*expression.Node {
+	filters := map[*scalar.Expression]*expression.Node{}
 	for _, condition := range t.localConditions {
-		filters = append(filters, b.translateExpression(condition, t.source, nil))
+		filters[condition] = b.translateExpression(condition, t.source, nil)
 	}
 	return filters
 }
 
 // findPrimaryKey returns nil unless equalities fix every column of the primary key.
-func (b *templateBuilder) findPrimaryKey(t *table, filters []*expression.Node) *KeyCondition {
+func (b *templateBuilder) findPrimaryKey(t *table, filters map[*scalar.Expression]*expression.Node) *KeyCondition {
 	if key := b.divideConditions(t, t.schema.Primary, filters); len(key.valueIndexes) == len(key.Index.KeyColumns) {
 		return key
 	}
 	return nil
 }
 
-// divideConditions removes from filters, the result of translateConditions, the equalities that
-// every range of a local index implies.
-func (b *templateBuilder) divideConditions(t *table, index *rowcodec.Index, filters []*expression.Node) *KeyCondition {
-	result, remaining := &KeyCondition{Index: index}, slices.Clone(filters)
-	for _, columnIndex := range index.GetRangeColumns() {
-		position, valueIndex := b.findEquality(t, columnIndex)
-		if position < 0 || index.Global != nil {
-			break
-		}
-		result.valueIndexes, remaining[position] = append(result.valueIndexes, valueIndex), nil
+// divideConditions assumes that each input is a key, which KeyCondition.ConvertKey checks.
+func (b *templateBuilder) divideConditions(
+	t *table, index *rowcodec.Index, filters map[*scalar.Expression]*expression.Node,
+) *KeyCondition {
+	isInput := func(_ *rowcodec.Column, operand *scalar.Expression) bool { return b.Inputs[operand] != nil }
+	operands, remaining := t.splitKeyEqualities(index, t.localConditions, isInput)
+	result := &KeyCondition{Index: index}
+	for _, operand := range operands {
+		result.valueIndexes = append(result.valueIndexes, b.valueIndexes[operand])
 	}
-	remaining = slices.DeleteFunc(remaining, func(filter *expression.Node) bool { return filter == nil })
-	if len(remaining) == 1 {
-		result.Filter = remaining[0]
-	} else if len(remaining) > 1 {
-		result.Filter = expression.NewCall(expression.And, remaining...)
+	var nodes []*expression.Node
+	for _, condition := range remaining {
+		nodes = append(nodes, filters[condition])
+	}
+	if len(nodes) == 1 {
+		result.Filter = nodes[0]
+	} else if len(nodes) > 1 {
+		result.Filter = expression.NewCall(expression.And, nodes...)
 	}
 	return result
-}
-
-// findEquality returns the position of "column = input" among the table's conditions, or -1.
-func (b *templateBuilder) findEquality(t *table, columnIndex int) (position, valueIndex int) {
-	for position, condition := range t.localConditions {
-		if condition.Operator != expression.Equal {
-			continue
-		}
-		for side, column := range condition.Operands {
-			valueIndex, isInput := b.valueIndexes[condition.Operands[1-side]]
-			if isInput && column.IsStoredColumnOf(t.source) && column.ColumnIndex == columnIndex {
-				return position, valueIndex
-			}
-		}
-	}
-	return -1, NoValue
 }
 
 // templateSession implements the methods of scalar.Session that the expressions of a template can reach.

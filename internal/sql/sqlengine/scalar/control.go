@@ -147,7 +147,7 @@ func (c Compiler) compileCase(node *ast.Case) *Expression {
 	if node.Else != nil {
 		elseIndex, branches = len(branches), append(branches, c.Compile(node.Else))
 	}
-	return c.newBranch(operands, branches, func() (int, error) {
+	result := c.newBranch(operands, branches, func() (int, error) {
 		if err := subject.refresh(); err != nil {
 			return -1, err
 		}
@@ -158,6 +158,10 @@ func (c Compiler) compileCase(node *ast.Case) *Expression {
 		}
 		return elseIndex, nil
 	})
+	if len(conditions) == 1 && conditions[0] == operands[0] && node.Else != nil {
+		result.Operator = expression.If
+	}
+	return result
 }
 
 // newCaseEquality differs from "=" in that it compares JSON as a number or as text,
@@ -170,6 +174,13 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 		subject, candidate = c.toText(subject), c.toText(candidate)
 	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.HasDate() {
 		return c.Fail(syntax.NewUnsupportedError("CASE on a time with a date among its candidates"))
+	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.IsString() && !candidate.IsConstant() {
+		candidate = newUnaryFunction(fullTimeType, candidate.getBranchValue(), func(value Value) (Value, error) {
+			if parsed, status := value.ReadDateTime(c.Location); status.HasValue() && parsed.Kind() == rowcodec.KindDateTime {
+				return Value{}, nil // MySQL keeps the date, so no time is equal.
+			}
+			return c.readTime(value)
+		})
 	} else if subject.Kind == rowcodec.KindTime {
 		candidate = c.toTime(candidate)
 	}

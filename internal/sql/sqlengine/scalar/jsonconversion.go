@@ -35,9 +35,9 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 		return operand
 	}
 	if operand.Operator == expression.Coalesce && operand.Kind.IsString() &&
-		slices.ContainsFunc(operand.Operands, isDoubleLiteral) {
-		// MySQL's COALESCE returns the text of that literal as a binary string.
-		return c.Fail(syntax.NewUnsupportedError("COALESCE or IFNULL of a DOUBLE literal and a string as JSON; use CAST"))
+		slices.ContainsFunc(operand.Operands, isBinaryInCoalesce) {
+		// MySQL's COALESCE returns that operand as a binary string.
+		return c.Fail(syntax.NewUnsupportedError("COALESCE or IFNULL of a DOUBLE literal or a binary string with text, as JSON; use CAST"))
 	}
 	source := operand.GetUnrounded()
 	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {
@@ -68,7 +68,10 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	})
 }
 
-func isDoubleLiteral(operand *Expression) bool {
+func isBinaryInCoalesce(operand *Expression) bool {
+	if len(operand.Operands) == 1 && operand.Operands[0].Kind == rowcodec.KindBytes && operand.Operands[0].isKnown() {
+		return true // newChoice has converted it to text.
+	}
 	return operand.Kind == rowcodec.KindDouble && operand.isKnown() && len(operand.Operands) == 0 && !operand.isParameter
 }
 

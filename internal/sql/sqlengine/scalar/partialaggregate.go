@@ -3,35 +3,53 @@ package scalar
 import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // maxSummedDigits keeps every sum from overflowing, so that the order of additions does not matter.
-const maxSummedDigits = 40
+const maxSummedDigits = 45
 
-// ToStoreAggregate returns the part of a that stores can compute on the rows of source, or nil.
-// A sum of floating-point numbers has none, because it depends on their order.
-func (a *Aggregate) ToStoreAggregate(source *Source) *protocol.Aggregate {
+// ToStoreAggregate returns the part of a that stores can compute on the rows of source, with the
+// current values of everything else, or nil. A sum of floating-point numbers has none, because it
+// depends on their order.
+func (a *Aggregate) ToStoreAggregate(source *Source, schema *rowcodec.Schema) *protocol.Aggregate {
 	if a.CountsRows {
 		return &protocol.Aggregate{} // AddGroup uses the group's row count instead.
 	}
-	if a.isDistinct || len(a.operands) != 1 || !a.operands[0].IsStoredColumnOf(source) {
+	function, isFound := storeAggregateFunctions[a.name]
+	if !isFound || a.isDistinct {
 		return nil
 	}
-	column := a.operands[0]
-	result := &protocol.Aggregate{Column: uint32(column.ColumnIndex)}
-	switch isOrdered := column.Kind.IsExact() || column.isTemporal(); {
-	case a.name == "count":
-	case (a.name == "sum" || a.name == "avg") && column.Kind.IsExact() && column.getColumn().Length <= maxSummedDigits:
-		result.Function = protocol.AggregateFunction_AGGREGATE_SUM
-	case a.name == "min" && isOrdered:
-		result.Function = protocol.AggregateFunction_AGGREGATE_MIN
-	case a.name == "max" && isOrdered:
-		result.Function = protocol.AggregateFunction_AGGREGATE_MAX
-	default:
+	operand := a.operands[0]
+	if operand.IsStoredColumnOf(source) {
+		isSummable := operand.Kind.IsExact() && operand.getColumn().Length <= maxSummedDigits
+		isOrdered := operand.Kind.IsExact() || operand.isTemporal()
+		if a.name == "count" || isSummable || a.ExtremeOperand != nil && isOrdered {
+			return &protocol.Aggregate{Function: function, Column: uint32(operand.ColumnIndex)}
+		}
 		return nil
 	}
-	return result
+	// Stores pad the branches of IF with zeros, which beyond this scale would extend the quotient.
+	if a.name == "avg" && operand.Scale+rowcodec.DivisionScaleIncrement > digitGroupLength {
+		return nil
+	}
+	// An error in a constant is left to the router, which reports it only if there is a row.
+	node, err := operand.ToStoreNode(source, nil)
+	if node == nil || err != nil {
+		return nil
+	}
+	code, err := expression.CompileExactNumber(nil, schema, node, maxSummedDigits)
+	if err != nil {
+		return nil
+	}
+	return &protocol.Aggregate{Function: function, Operand: code}
+}
+
+var storeAggregateFunctions = map[string]protocol.AggregateFunction{
+	"count": protocol.AggregateFunction_AGGREGATE_COUNT,
+	"sum":   protocol.AggregateFunction_AGGREGATE_SUM, "avg": protocol.AggregateFunction_AGGREGATE_SUM,
+	"min": protocol.AggregateFunction_AGGREGATE_MIN, "max": protocol.AggregateFunction_AGGREGATE_MAX,
 }
 
 func (s *accumulator) AddGroup(rowCount uint64, partial *protocol.PartialAggregate) error {

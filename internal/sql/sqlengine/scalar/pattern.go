@@ -85,7 +85,9 @@ func newLocate(c Compiler, arguments []*Expression) *Expression {
 			start = values[2].Int()
 		}
 		for position := int64(1); start > 0; position++ {
-			if position >= start && matcher.hasPrefix(text, search) {
+			if position >= start && search == "" && matcher.collation.CharacterSet != "latin1" {
+				return rowcodec.NewInt(int64(len(values[1].Text()) - len(text) + 1)), nil // MySQL counts bytes here.
+			} else if position >= start && matcher.hasPrefix(text, search) {
 				return rowcodec.NewInt(position), nil
 			}
 			if err := c.CheckInterrupt(); err != nil || text == "" {
