@@ -57,8 +57,8 @@ func testExplain(t *testing.T, _ *fixture, c *client) {
 		"SELECT * FROM o WHERE s = '88' ORDER BY id DESC LIMIT 5":                            "range | PRIMARY | 4 | Limit at stores; Ordered by key",
 		"SELECT * FROM o WHERE s = 88 AND (status, id) > (1, 7) ORDER BY status, id LIMIT 5": "range | by_status | 4 | Filter at stores; Limit at stores; Ordered by key",
 		"SELECT MAX(id) FROM o WHERE s = 88":                                                 "range | PRIMARY | 4 | Limit at stores; Ordered by key",
-		"DELETE FROM o WHERE s = 7 AND status = 1":                                           "range | by_status | 1 | Filter at stores",
-		"SELECT * FROM o WHERE status % 2 ORDER BY status LIMIT 1":                           "ALL | PRIMARY | 6 | Filter at router",
+		"DELETE FROM o WHERE s = 7 AND status = 1":                                           "range | by_status | 1 | ''",
+		"SELECT * FROM o WHERE status % 2 ORDER BY status LIMIT 1":                           "ALL | PRIMARY | 6 | Filter at router; Sort at router",
 	} {
 		clustertest.WaitUntil(t, 10*time.Second, func() error {
 			columns := strings.Split(c.mustRun("EXPLAIN "+query), " | ")
