@@ -48,6 +48,10 @@ func (d *segmentDirectory) getPath(sequence uint32) string {
 	return d.options.FS.PathJoin(d.options.Directory, fmt.Sprintf("%010d%s", sequence, segmentSuffix))
 }
 
+func (d *segmentDirectory) getSummaryPath(sequence uint32) string {
+	return d.options.FS.PathJoin(d.options.Directory, fmt.Sprintf("%010d%s", sequence, summarySuffix))
+}
+
 func (d *segmentDirectory) getTemporaryPath() string {
 	return d.options.FS.PathJoin(d.options.Directory, temporaryFileName)
 }
@@ -65,11 +69,16 @@ func (d *segmentDirectory) listSequences() ([]uint32, error) {
 	if err := osutil.SyncDirectory(d.options.FS, d.options.Directory); err != nil {
 		return nil, err
 	}
+	return d.listFiles(segmentSuffix)
+}
+
+// listFiles returns the sequence numbers of the files with suffix in ascending order.
+func (d *segmentDirectory) listFiles(suffix string) ([]uint32, error) {
 	names, err := d.options.FS.List(d.options.Directory)
 	var sequences []uint32
 	for _, name := range names {
-		number, isSegment := strings.CutSuffix(name, segmentSuffix)
-		if sequence, parseErr := strconv.ParseUint(number, 10, 32); isSegment && parseErr == nil {
+		number, hasSuffix := strings.CutSuffix(name, suffix)
+		if sequence, parseErr := strconv.ParseUint(number, 10, 32); hasSuffix && parseErr == nil {
 			sequences = append(sequences, uint32(sequence))
 		}
 	}

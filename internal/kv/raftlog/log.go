@@ -3,6 +3,7 @@
 //
 // A Batch is atomic, and is durable before it becomes visible. Open discards a
 // torn last write and reports damage to any earlier or sealed write as ErrCorrupt.
+// In a long log, ReadEntries may be the first to report it; see summary.go.
 //
 // Segments are written with zeros before use and recycled afterwards, so a sync
 // changes no file system metadata. A background goroutine releases the oldest

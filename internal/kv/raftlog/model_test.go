@@ -70,11 +70,27 @@ func (m model) addRandomOperation(random *rand.Rand, batch *Batch) {
 	m[groupID] = g
 }
 
+// If a model has the backlog group, each batch appends to it, so that old segments get summaries.
+const (
+	backlogGroupID       = 100
+	maxBacklogEntryCount = 40
+)
+
 // buildRandomBatch returns a batch and the model after it.
 func (m model) buildRandomBatch(random *rand.Rand) (*Batch, model) {
 	batch, updated := new(Batch), maps.Clone(m)
 	for range 1 + random.IntN(5) {
 		updated.addRandomOperation(random, batch)
+	}
+	if g, exists := updated[backlogGroupID]; exists {
+		g.state.LastIndex++
+		entry := newEntry(g.state.LastIndex, 0, make([]byte, 8<<10))
+		batch.Append(backlogGroupID, HardState{}, []*raftpb.Entry{entry})
+		if g.entries = append(slices.Clip(g.entries), entry); len(g.entries) > maxBacklogEntryCount {
+			g.state.BaseIndex, g.entries = g.state.BaseIndex+1, g.entries[1:]
+			batch.Truncate(backlogGroupID, g.state.BaseIndex)
+		}
+		updated[backlogGroupID] = g
 	}
 	return batch, updated
 }

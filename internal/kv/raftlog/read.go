@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,7 +32,7 @@ func (l *Log) ReadEntries(groupID, low, high, maxBytes uint64) ([]*raftpb.Entry,
 	if err != nil {
 		return nil, err
 	}
-	return readReferences(references)
+	return l.readReferences(references)
 }
 
 func (l *Log) referenceEntries(groupID, low, high, maxBytes uint64) ([]entryReference, error) {
@@ -70,7 +71,7 @@ type entryStorage struct {
 	entryType   raftpb.EntryType
 }
 
-func readReferences(references []entryReference) ([]*raftpb.Entry, error) {
+func (l *Log) readReferences(references []entryReference) ([]*raftpb.Entry, error) {
 	defer func() {
 		for _, reference := range references {
 			reference.segment.readers.Done()
@@ -90,13 +91,13 @@ func readReferences(references []entryReference) ([]*raftpb.Entry, error) {
 		spanBytes := int(nearby[len(nearby)-1].end - spanStart)
 		span = slices.Grow(span[:0], spanBytes)[:spanBytes]
 		if readBytes, err := s.file.ReadAt(span, spanStart); readBytes < spanBytes {
-			return nil, fmt.Errorf("%w: read %d bytes at offset %d of segment %d: %w", ErrCorrupt, spanBytes, spanStart, s.sequence, err)
+			return nil, l.reportDamage(s, fmt.Errorf("read %d bytes at offset %d: %w", spanBytes, spanStart, err))
 		}
 		for _, reference := range nearby {
 			encoded := span[reference.start-spanStart : reference.end-spanStart]
 			header, entryType := decodeEntryHeader(encoded)
 			if header.index != reference.index || !isEntryIntact(encoded) {
-				return nil, fmt.Errorf("%w: entry %d at offset %d of segment %d fails its checksum", ErrCorrupt, reference.index, reference.start, s.sequence)
+				return nil, l.reportDamage(s, fmt.Errorf("entry %d at offset %d fails its checksum", reference.index, reference.start))
 			}
 			stored := &storage[len(entries)]
 			stored.index, stored.term, stored.entryType = header.index, header.term, entryType
@@ -109,6 +110,11 @@ func readReferences(references []entryReference) ([]*raftpb.Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// reportDamage returns ErrCorrupt, and makes the next Open find the damage too.
+func (l *Log) reportDamage(s *segment, cause error) error {
+	return errors.Join(fmt.Errorf("%w: segment %d: %w", ErrCorrupt, s.sequence, cause), l.directory.removeSummary(s.sequence))
 }
 
 // selectNearbyReferences returns the longest prefix that one read should cover.

@@ -30,6 +30,7 @@ func (l *Log) runReclaimer() {
 			_ = l.failWriter(err) // The next Write reports it.
 			l.unlockWriter()
 		}
+		l.writeSummaries()
 		select {
 		case <-l.wakeReclaimer:
 		case <-l.closed:
@@ -61,7 +62,9 @@ func (l *Log) reclaimSegments() error {
 			return err
 		}
 		oldest.readers.Wait()
-		if err := errors.Join(oldest.file.Close(), l.directory.releaseSegment(oldest.sequence, oldest.size)); err != nil {
+		if err := errors.Join(
+			oldest.file.Close(), l.directory.removeSummary(oldest.sequence), l.directory.releaseSegment(oldest.sequence, oldest.size),
+		); err != nil {
 			return err
 		}
 	}
@@ -76,7 +79,7 @@ func (l *Log) relocateEntries(oldest *segment, groupIDs []uint64) error {
 		if len(references) == 0 {
 			return nil
 		}
-		entries, err := readReferences(references)
+		entries, err := l.readReferences(references)
 		if err != nil {
 			return err
 		}

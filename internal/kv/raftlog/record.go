@@ -78,15 +78,16 @@ func appendChangeHeader(buffer []byte, c *change) []byte {
 	if c.kind == operationDrop {
 		isDrop = 1
 	}
-	s := &c.summary
-	buffer = append(buffer, isDrop)
-	for _, field := range [changeFieldCount]uint64{
-		c.groupID, s.ReplicaID, s.HardState.Term, s.HardState.Vote, s.HardState.Commit,
-		s.BaseIndex, s.BaseTerm, s.LastIndex, uint64(len(c.entries)),
-	} {
-		buffer = binary.AppendUvarint(buffer, field)
+	entryCount := uint64(len(c.entries))
+	fields := listChangeFields(&c.groupID, &c.summary.GroupState, &entryCount)
+	return appendUvarints(append(buffer, isDrop), fields[:]...)
+}
+
+func listChangeFields(groupID *uint64, s *GroupState, entryCount *uint64) [changeFieldCount]*uint64 {
+	return [...]*uint64{
+		groupID, &s.ReplicaID, &s.HardState.Term, &s.HardState.Vote, &s.HardState.Commit,
+		&s.BaseIndex, &s.BaseTerm, &s.LastIndex, entryCount,
 	}
-	return buffer
 }
 
 func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
@@ -141,16 +142,10 @@ func (r record) decodeChanges(sequence uint32, visit func(*storedChange)) error 
 	for rest := r.data[recordHeaderBytes:]; len(rest) > 0; {
 		c.isDrop, c.entries, rest = rest[0] == 1, c.entries[:0], rest[1:]
 		var entryCount uint64
-		s := &c.state
-		for _, field := range [changeFieldCount]*uint64{
-			&c.groupID, &s.ReplicaID, &s.HardState.Term, &s.HardState.Vote, &s.HardState.Commit,
-			&s.BaseIndex, &s.BaseTerm, &s.LastIndex, &entryCount,
-		} {
-			var size int
-			if *field, size = binary.Uvarint(rest); size <= 0 {
-				return malformed()
-			}
-			rest = rest[size:]
+		var isValid bool
+		fields := listChangeFields(&c.groupID, &c.state, &entryCount)
+		if rest, isValid = decodeUvarints(rest, fields[:]...); !isValid {
+			return malformed()
 		}
 		for range entryCount {
 			if len(rest) < entryHeaderBytes {

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -22,7 +23,14 @@ type recovery struct {
 type recoveredGroup struct {
 	state         GroupState
 	stateSequence uint32
-	entries       []storedEntry // In the order written; the last copy of an index counts.
+	runs          []entryRun // In the order written; the last copy of an index counts.
+	entryCount    uint64
+}
+
+// entryRun is a group's entries in one segment.
+type entryRun struct {
+	sequence uint32
+	entries  entryList
 }
 
 // recoverSegments rebuilds the index and opens the writer.
@@ -44,23 +52,21 @@ func (l *Log) recoverSegments() error {
 		return l.resumeWriting(new(segmentContent))
 	}
 
-	firstSequence, currentSequence, err := l.findLiveSegments(sequences)
+	var content segmentContent
+	firstSequence, currentSequence, lastRecordNumber, err := l.findLiveSegments(sequences, &content)
 	if err != nil {
 		return err
 	}
+	firstScannedSequence := max(currentSequence+1, scannedSegmentCount) - scannedSegmentCount
+	if err := l.directory.removeSummariesOutside(firstSequence, firstScannedSequence); err != nil {
+		return err
+	}
 	r := recovery{groups: map[uint64]*recoveredGroup{}, hasFirstSegment: firstSequence == 1}
-	var content segmentContent
 	for sequence := firstSequence; sequence <= currentSequence; sequence++ {
 		if _, isFound := slices.BinarySearch(sequences, sequence); !isFound {
 			return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, sequence)
 		}
-		s, err := l.loadSegment(sequence, &content)
-		if err != nil {
-			return err
-		}
-		l.segments = append(l.segments, s)
-		l.usedBytes += uint64(s.endOffset - blockBytes)
-		if err := r.replaySegment(s, content.records); err != nil {
+		if err := l.recoverSegment(&r, sequence, lastRecordNumber, &content); err != nil {
 			return err
 		}
 	}
@@ -80,56 +86,84 @@ func (l *Log) recoverSegments() error {
 	return l.adoptUnusedSegments(sequences)
 }
 
-// findLiveSegments returns the sequence range that the newest record names.
-func (l *Log) findLiveSegments(sequences []uint32) (firstSequence, currentSequence uint32, err error) {
-	var content segmentContent
-	for _, sequence := range slices.Backward(sequences) {
-		s, err := l.loadSegment(sequence, &content)
-		if err != nil {
-			return 0, 0, err
-		}
-		if err := s.file.Close(); err != nil {
-			return 0, 0, err
-		}
-		if count := len(content.records); count > 0 {
-			if firstSequence = content.records[count-1].firstSequence; firstSequence > sequence {
-				return 0, 0, fmt.Errorf("%w: segment %d names first segment %d", ErrCorrupt, sequence, firstSequence)
-			}
-			return firstSequence, sequence, nil
-		}
-		if _, isFound := slices.BinarySearch(sequences, sequence-1); !isFound && sequence > 1 {
-			return 0, 0, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, sequence-1)
-		}
+// recoverSegment replays a segment's summary or, without one, the records that it reads into content.
+func (l *Log) recoverSegment(r *recovery, sequence uint32, lastRecordNumber uint64, content *segmentContent) error {
+	s, err := l.openSegment(sequence)
+	if err != nil {
+		return err
 	}
-	return 1, 1, nil
+	l.segments = append(l.segments, s)
+	summary, err := l.directory.loadSummary(s, lastRecordNumber)
+	if err != nil {
+		return err
+	}
+	if summary != nil {
+		err = r.replaySummary(s, summary)
+	} else if err = s.readContent(content); err == nil {
+		err = r.replaySegment(s, content.records)
+	}
+	l.usedBytes += uint64(s.endOffset - blockBytes)
+	return err
 }
 
-// loadSegment opens a segment and reads it into content, whose memory it reuses.
-func (l *Log) loadSegment(sequence uint32, content *segmentContent) (*segment, error) {
+// findLiveSegments returns the sequence range that the newest record names, and that record's number.
+func (l *Log) findLiveSegments(
+	sequences []uint32, content *segmentContent,
+) (firstSequence, currentSequence uint32, lastRecordNumber uint64, err error) {
+	for _, sequence := range slices.Backward(sequences) {
+		s, err := l.openSegment(sequence)
+		if err == nil {
+			err = errors.Join(s.readContent(content), s.file.Close())
+		}
+		if err != nil {
+			return 0, 0, 0, err
+		}
+		if count := len(content.records); count > 0 {
+			last := content.records[count-1]
+			if last.firstSequence > sequence {
+				err = fmt.Errorf("%w: segment %d names first segment %d", ErrCorrupt, sequence, last.firstSequence)
+			}
+			return last.firstSequence, sequence, last.number, err
+		}
+		if _, isFound := slices.BinarySearch(sequences, sequence-1); !isFound && sequence > 1 {
+			return 0, 0, 0, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, sequence-1)
+		}
+	}
+	return 1, 1, 0, nil
+}
+
+// openSegment verifies a segment's header, and returns the segment as an empty one.
+func (l *Log) openSegment(sequence uint32) (*segment, error) {
 	file, err := l.directory.options.FS.Open(l.directory.getPath(sequence))
 	if err != nil {
 		return nil, err
 	}
 	s := newSegment(sequence, 0)
 	s.file = file
-	if err := s.readContent(content); err != nil {
+	if err := s.readHeader(); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *segment) readContent(content *segmentContent) error {
+func (s *segment) readHeader() error {
 	info, err := s.file.Stat()
 	if err != nil {
 		return err
 	}
 	s.size = info.Size() &^ (blockBytes - 1)
-	content.data = slices.Grow(content.data[:0], int(s.size))[:s.size]
-	if readBytes, err := s.file.ReadAt(content.data, 0); readBytes < len(content.data) {
+	block := make([]byte, min(s.size, blockBytes))
+	if readBytes, err := s.file.ReadAt(block, 0); readBytes < len(block) {
 		return err
 	}
-	if err := s.decodeHeader(content.data); err != nil {
+	return s.decodeHeader(block)
+}
+
+// readContent reuses the memory of content.
+func (s *segment) readContent(content *segmentContent) error {
+	content.data = slices.Grow(content.data[:0], int(s.size))[:s.size]
+	if readBytes, err := s.file.ReadAt(content.data, 0); readBytes < len(content.data) {
 		return err
 	}
 	content.records = content.records[:0]
@@ -163,10 +197,9 @@ func (r *recovery) replaySegment(s *segment, records []record) error {
 		return fmt.Errorf("%w: segment %d has no records", ErrCorrupt, s.sequence)
 	}
 	for _, record := range records {
-		if (r.lastRecordNumber != 0 || r.hasFirstSegment) && record.number != r.lastRecordNumber+1 {
-			return fmt.Errorf("%w: record %d in segment %d follows record %d", ErrCorrupt, record.number, s.sequence, r.lastRecordNumber)
+		if err := r.addRecords(s, record.number, record.number); err != nil {
+			return err
 		}
-		r.lastRecordNumber = record.number
 		if err := record.decodeChanges(s.sequence, func(c *storedChange) { r.replayChange(s, c) }); err != nil {
 			return err
 		}
@@ -174,18 +207,56 @@ func (r *recovery) replaySegment(s *segment, records []record) error {
 	return nil
 }
 
+func (r *recovery) replaySummary(s *segment, summary *segmentSummary) error {
+	for _, groupID := range summary.droppedIDs {
+		delete(r.groups, groupID)
+	}
+	for _, summarized := range summary.groups {
+		g := r.setState(s, summarized.groupID, summarized.state)
+		g.runs[len(g.runs)-1].entries = summarized.entries
+		g.entryCount += summarized.entryCount
+		s.addContents(summarized.groupID, summarized.indexes)
+	}
+	s.endOffset, s.hasSummary = int64(summary.endOffset), true
+	return r.addRecords(s, summary.firstRecordNumber, summary.lastRecordNumber)
+}
+
+// addRecords checks that the records [first, last] of s continue the log.
+func (r *recovery) addRecords(s *segment, first, last uint64) error {
+	if (r.lastRecordNumber != 0 || r.hasFirstSegment) && first != r.lastRecordNumber+1 {
+		return fmt.Errorf("%w: record %d in segment %d follows record %d", ErrCorrupt, first, s.sequence, r.lastRecordNumber)
+	}
+	r.lastRecordNumber = last
+	s.addRecords(first, last)
+	return nil
+}
+
+// setState returns the group, whose last run is that of s.
+func (r *recovery) setState(s *segment, groupID uint64, state GroupState) *recoveredGroup {
+	g := r.groups[groupID]
+	if g == nil {
+		g = new(recoveredGroup)
+		r.groups[groupID] = g
+	}
+	if g.stateSequence != s.sequence {
+		g.runs = append(g.runs, entryRun{sequence: s.sequence})
+	}
+	g.state, g.stateSequence = state, s.sequence
+	return g
+}
+
 func (r *recovery) replayChange(s *segment, c *storedChange) {
 	if c.isDrop {
 		delete(r.groups, c.groupID)
+		s.droppedIDs = append(s.droppedIDs, c.groupID)
 		return
 	}
-	g := r.groups[c.groupID]
-	if g == nil {
-		g = new(recoveredGroup)
-		r.groups[c.groupID] = g
+	g := r.setState(s, c.groupID, c.state)
+	run := &g.runs[len(g.runs)-1]
+	for _, entry := range c.entries {
+		run.entries = run.entries.appendEntry(entry.index, entry.term, uint64(entry.offset), uint64(entry.dataBytes))
 	}
-	g.state, g.stateSequence = c.state, s.sequence
-	g.entries = append(g.entries, c.entries...)
+	g.entryCount += uint64(len(c.entries))
 	var added indexRange
 	if len(c.entries) > 0 {
 		added = indexRange{first: c.entries[0].index, last: c.entries[len(c.entries)-1].index}
@@ -195,19 +266,25 @@ func (r *recovery) replayChange(s *segment, c *storedChange) {
 
 func (r *recoveredGroup) buildGroup() (*group, error) {
 	entryCount := r.state.LastIndex - r.state.BaseIndex
-	if r.state.LastIndex < r.state.BaseIndex || entryCount > uint64(len(r.entries)) {
-		return nil, fmt.Errorf("%w: found %d of the entries (%d, %d]", ErrCorrupt, len(r.entries), r.state.BaseIndex, r.state.LastIndex)
+	if r.state.LastIndex < r.state.BaseIndex || entryCount > r.entryCount {
+		return nil, fmt.Errorf("%w: found %d of the entries (%d, %d]", ErrCorrupt, r.entryCount, r.state.BaseIndex, r.state.LastIndex)
 	}
-	newest := make([]*storedEntry, entryCount)
-	for i := range r.entries {
-		if entry := &r.entries[i]; entry.index > r.state.BaseIndex && entry.index <= r.state.LastIndex {
-			newest[entry.index-r.state.BaseIndex-1] = entry
+	newest := make([]storedEntry, entryCount)
+	for _, run := range r.runs {
+		var index, term, offset, dataBytes uint64
+		var isValid bool
+		for rest := []byte(run.entries); len(rest) > 0; {
+			rest, isValid = decodeUvarints(rest, &index, &term, &offset, &dataBytes)
+			if isValid && index > r.state.BaseIndex && index <= r.state.LastIndex {
+				newest[index-r.state.BaseIndex-1] = storedEntry{position{run.sequence, uint32(offset)}, index, term, uint32(dataBytes)}
+			}
 		}
 	}
 	g := &group{groupSummary: groupSummary{GroupState: r.state}, stateSequence: r.stateSequence}
-	g.LastIndex, g.LastTerm = g.BaseIndex, g.BaseTerm
+	// Without spare capacity, the first write would copy the locations of every group.
+	g.LastIndex, g.LastTerm, g.locations = g.BaseIndex, g.BaseTerm, make([]location, 0, entryCount+entryCount/8)
 	for _, entry := range newest {
-		if entry == nil {
+		if entry.index == 0 {
 			return nil, fmt.Errorf("%w: entry %d is missing", ErrCorrupt, g.LastIndex+1)
 		}
 		g.appendTerm(entry.term)
@@ -245,7 +322,7 @@ func (l *Log) adoptUnusedSegments(sequences []uint32) error {
 		l.directory.diskBytes.Add(info.Size())
 		switch {
 		case sequence == currentSequence+1:
-			l.writer.next, err = l.loadSegment(sequence, new(segmentContent))
+			l.writer.next, err = l.openSegment(sequence)
 		case sequence > currentSequence:
 			err = fmt.Errorf("%w: segment %d has no records", ErrCorrupt, sequence-1)
 		case sequence < l.segments[0].sequence:

@@ -1,6 +1,10 @@
 package raftlog
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+)
 
 func (l *Log) getCurrentSegment() *segment { return l.segments[len(l.segments)-1] }
 
@@ -55,6 +59,7 @@ func (l *Log) rotateSegment(recordBytes int64, class reserveClass) error {
 	l.segments = append(l.segments, w.next)
 	l.mu.Unlock()
 	w.appender, w.next = appender, nil
+	wait.Notify(l.wakeReclaimer)
 	return previous.file.Close()
 }
 

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -32,9 +33,13 @@ type segment struct {
 	readers sync.WaitGroup
 
 	// Guarded by Log.writeLock.
-	size      int64
-	endOffset int64                 // Where the next record starts.
-	contents  map[uint64]indexRange // By id of each group that was written here.
+	size       int64
+	endOffset  int64                 // Where the next record starts.
+	contents   map[uint64]indexRange // By id of each group that was written here.
+	droppedIDs []uint64              // Of the groups that were dropped here.
+
+	firstRecordNumber, lastRecordNumber uint64 // Guarded by Log.writeLock.
+	hasSummary                          bool   // Owned by the reclaimer.
 }
 
 // indexRange bounds the indexes of one group's entries in one segment. It is
@@ -57,6 +62,10 @@ func (s *segment) addContents(groupID uint64, added indexRange) {
 	}
 }
 
+func (s *segment) addRecords(firstNumber, lastNumber uint64) {
+	s.firstRecordNumber, s.lastRecordNumber = cmp.Or(s.firstRecordNumber, firstNumber), lastNumber
+}
+
 func (s *segment) encodeHeader() []byte {
 	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), protocol.FormatVersion)
 	header = binary.LittleEndian.AppendUint32(header, s.sequence)
@@ -65,7 +74,7 @@ func (s *segment) encodeHeader() []byte {
 	return binary.LittleEndian.AppendUint32(header, computeChecksum(header))
 }
 
-// decodeHeader verifies the header in a segment file's content and sets s.salt.
+// decodeHeader verifies the header in a segment's first block and sets s.salt.
 func (s *segment) decodeHeader(content []byte) error {
 	const checksumOffset = segmentHeaderBytes - 4
 	if len(content) < blockBytes || string(content[:len(segmentMagic)]) != segmentMagic ||
@@ -78,8 +87,8 @@ func (s *segment) decodeHeader(content []byte) error {
 	if sequence := binary.LittleEndian.Uint32(content[12:]); sequence != s.sequence {
 		return fmt.Errorf("%w: segment %d has the header of segment %d", ErrCorrupt, s.sequence, sequence)
 	}
-	if size := binary.LittleEndian.Uint64(content[16:]); size > uint64(len(content)) {
-		return fmt.Errorf("%w: segment %d has %d bytes, expected %d", ErrCorrupt, s.sequence, len(content), size)
+	if size := binary.LittleEndian.Uint64(content[16:]); size > uint64(s.size) {
+		return fmt.Errorf("%w: segment %d has %d bytes, expected %d", ErrCorrupt, s.sequence, s.size, size)
 	}
 	s.salt = salt(content[24:])
 	return nil

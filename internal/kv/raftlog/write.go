@@ -162,6 +162,7 @@ func (l *Log) writeRecord(changes []change, firstSequence uint32, class reserveC
 	}
 	l.usedBytes += uint64(recordBytes)
 	l.mu.Unlock()
+	current.addRecords(w.lastRecordNumber, w.lastRecordNumber)
 	current.endOffset += int64(recordBytes)
 	if w.next == nil && w.preparedNext == nil && !w.isDiskFull && current.endOffset > blockBytes+current.size/8 {
 		l.startPreparingNextSegment()
@@ -189,6 +190,7 @@ func (l *Log) applyChange(c *change, s *segment) {
 	switch {
 	case c.kind == operationDrop:
 		delete(l.groups, c.groupID)
+		s.droppedIDs = append(s.droppedIDs, c.groupID)
 		return
 	case c.kind == operationReset:
 		g = new(group)
