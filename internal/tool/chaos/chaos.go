@@ -85,10 +85,12 @@ type session struct {
 	start         time.Time
 	isLoadStopped atomic.Bool // Before its scheduled end.
 
-	mu       sync.Mutex
-	report   Report                  // Guarded by mu.
-	errors   bench.ErrorTally        // Errors of the transactional workloads. Guarded by mu.
-	requests []bench.FinishedRequest // Of the sale. Guarded by mu.
+	mu     sync.Mutex
+	report Report           // Guarded by mu.
+	errors bench.ErrorTally // Errors of the transactional workloads. Guarded by mu.
+	// requests holds those of the sale in chunks, because copying one growing slice would stall
+	// every client for hundreds of milliseconds in a long run. Guarded by mu.
+	requests [][]bench.FinishedRequest
 }
 
 func newSession(config Config) *session {

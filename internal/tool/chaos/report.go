@@ -45,18 +45,25 @@ func (f *FaultRecord) covers(request bench.FinishedRequest) bool {
 func (s *session) recordRequest(request bench.FinishedRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.isLoadStopped.Load() { // The sale counts the requests that it abandons as failed.
-		s.requests = append(s.requests, request)
+	if s.isLoadStopped.Load() { // The sale counts the requests that it abandons as failed.
+		return
 	}
+	const chunkLength = 4096
+	if count := len(s.requests); count == 0 || len(s.requests[count-1]) == chunkLength {
+		s.requests = append(s.requests, make([]bench.FinishedRequest, 0, chunkLength))
+	}
+	chunk := &s.requests[len(s.requests)-1]
+	*chunk = append(*chunk, request)
 }
 
 // checkDelays completes the fault records and applies Config.MaxDelay to each
 // request. The sale began saleOffset after the load.
 func (s *session) checkDelays(saleOffset time.Duration, findings *history.Report) {
 	const noFault = "no fault"
-	for requestIndex, request := range s.requests {
+	requests := slices.Concat(s.requests...)
+	for requestIndex, request := range requests {
 		request.Scheduled, request.Sent, request.End = request.Scheduled+saleOffset, request.Sent+saleOffset, request.End+saleOffset
-		s.requests[requestIndex] = request
+		requests[requestIndex] = request
 		latency, isDelayAllowed, cause := request.End-request.Scheduled, s.config.MaxDelay == 0, noFault
 		for index := range s.report.Faults {
 			fault := &s.report.Faults[index]
@@ -78,7 +85,7 @@ func (s *session) checkDelays(saleOffset time.Duration, findings *history.Report
 	}
 	for _, fault := range s.report.Faults {
 		if fault.Percentiles != nil {
-			fault.Percentiles.compute(s.requests)
+			fault.Percentiles.compute(requests)
 		}
 	}
 }
