@@ -1,5 +1,7 @@
 package transport
 
+import "context"
+
 const (
 	// replyBacklogBytes of queued replies delay the next one by a few milliseconds.
 	replyBacklogBytes = 1 << 20
@@ -22,6 +24,14 @@ func (c Call) GetBacklogSignal() <-chan struct{} {
 		c.connection.drained = make(chan struct{}, drainSignalCount)
 	}
 	return c.connection.drained
+}
+
+type connectionKey struct{}
+
+// IsBacklogged reports whether replies are backlogged on the connection of a HandleUnary handler's ctx.
+func IsBacklogged(ctx context.Context) bool {
+	connection, _ := ctx.Value(connectionKey{}).(*serverConnection)
+	return Call{connection: connection}.GetBacklogSignal() != nil
 }
 
 // signalDrainedLocked must follow each removal of the queue.

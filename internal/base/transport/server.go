@@ -149,7 +149,7 @@ func (s *Server) addConnection(socket net.Conn) bool {
 		return false
 	}
 	connection := &serverConnection{server: s}
-	connection.initialize(s.ctx, maxReplyQueueBytes)
+	connection.initialize(context.WithValue(s.ctx, connectionKey{}, connection), maxReplyQueueBytes)
 	s.acceptedCount++
 	number := s.acceptedCount
 	s.connections[number] = connection

@@ -38,7 +38,7 @@ func (c *Client) newGlobalIndexScanner(
 	}
 	// The filter needs the rows, so any number of entries may be read. fetchRows sizes the pages.
 	entryScan.Filter, entryScan.Limit = nil, 0
-	scanner := &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory}
+	scanner := &Scanner{order: scan.Order, limit: scan.Limit, memory: scanMemory{account: scan.Memory}}
 	source := globalIndexSource{ctx: ctx, client: c, transaction: transaction, scan: scan, index: index}
 	if selectsOneEntry(index, scan.Range) {
 		scanner.source = newUniqueEntrySource(source, entryScan)

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -28,6 +29,7 @@ var errNeedsPages = errors.New("the list must be read in pages")
 type list struct {
 	selection  *protocol.Selection
 	limit      int
+	byteLimit  int // Of the watched rows; 0 selects maxQueryBytes.
 	done       chan error
 	isCanceled atomic.Bool
 
@@ -222,7 +224,7 @@ func (l *list) checkSize() error {
 	for _, entry := range l.watched {
 		byteCount += len(entry.row.Value)
 	}
-	if byteCount > maxQueryBytes {
+	if byteCount > cmp.Or(l.byteLimit, maxQueryBytes) {
 		return errNeedsPages
 	}
 	return nil

@@ -18,6 +18,10 @@ import (
 const (
 	// maxRelayedRows limits the row limits of a relay's lists together, and so its CPU time and memory.
 	maxRelayedRows = 32_000
+	// maxRelayedListBytes limits one list's rows. Copying more costs the relay more than shared rounds save.
+	maxRelayedListBytes = 512 << 10
+	// A list above maxBackloggedListBytes is not added to a connection's backlog of replies.
+	maxBackloggedListBytes = 16 << 10
 	// relayRoutePeriod is the interval at which a relay asks the routers for a span's routes again.
 	relayRoutePeriod = time.Second
 )
@@ -74,11 +78,16 @@ func (r *ListRelay) ServeList(
 	if schema == nil {
 		return &protocol.RelayListResponse{NeedsRoutes: true}, err
 	}
-	l := &list{selection: request.Selection, limit: int(request.RowLimit), done: make(chan error, 1)}
+	l := &list{
+		selection: request.Selection, limit: int(request.RowLimit), byteLimit: maxRelayedListBytes, done: make(chan error, 1),
+	}
 	l.startScan()
 	r.client.submitList(schema, l)
 	if err := l.waitForResult(new(r.client.newOperation(ctx))); err != nil {
 		return nil, err
+	}
+	if byteCount := countRowBytes(l.rows); byteCount > maxBackloggedListBytes && transport.IsBacklogged(ctx) {
+		return nil, fmt.Errorf("a list of %d bytes would queue behind earlier replies", byteCount)
 	}
 	return encodeRelayedList(l), nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"unsafe"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 )
 
 // entryMemoryBytes estimates the structures around one written or read key, those of the commit included.
@@ -32,6 +34,33 @@ func meterRows(ctx context.Context, byteCount int) error {
 		return meter(byteCount)
 	}
 	return nil
+}
+
+// maxFetchBytes is about the most that one fetch of an ordered scan keeps of its pages.
+const maxFetchBytes = maxQueryBytes + 2*maxRoundBytes
+
+// scanMemory is a Scanner's part of its connection's memory account, which may be nil.
+type scanMemory struct {
+	mu      sync.Mutex // The pieces of an ordered scan are read in parallel.
+	account *memorybudget.Account
+	charge  memorybudget.Charge
+}
+
+func (m *scanMemory) setCharge(byteCount int) error {
+	if m.account == nil {
+		return nil
+	}
+	return m.account.Set(&m.charge, byteCount)
+}
+
+// chargePage counts a page of a fetch in progress, for which the account's owner waits. m may be nil.
+func (m *scanMemory) chargePage(byteCount int) error {
+	if m == nil {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.setCharge(min(int(m.charge)+byteCount, maxFetchBytes))
 }
 
 // estimateMemoryBytes assumes that each batch which is read ahead will be as large as the latest.

@@ -77,6 +77,7 @@ type scanContext struct {
 	selection   *protocol.Selection // What remains to be read.
 	list        *descendingList     // Set for a descending scan of RunQuery.
 	scanned     *orderedRange       // Set once an ordered scan of a transaction has delivered rows.
+	memory      *scanMemory         // Set for an ordered scan, which reads no page ahead.
 }
 
 // Scanner streams the rows of a scan in bounded memory.
@@ -87,8 +88,7 @@ type Scanner struct {
 	err    error
 	list   *descendingList
 
-	memory *memorybudget.Account
-	charge memorybudget.Charge
+	memory scanMemory
 
 	limit, returnedCount int
 	// The transaction's writes when the scan began: the rows that the scan
@@ -128,10 +128,13 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 			return c.newGlobalIndexScanner(ctx, transaction, scan, index)
 		}
 	}
-	s := &Scanner{order: scan.Order, limit: scan.Limit, memory: scan.Memory}
+	s := &Scanner{order: scan.Order, limit: scan.Limit, memory: scanMemory{account: scan.Memory}}
 	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)
 	if !isNonEmpty {
 		return s
+	}
+	if scan.Order != Unordered {
+		base.memory = &s.memory
 	}
 	if transaction != nil {
 		if s.err = transaction.prepareScan(ctx, scan); s.err == nil {
@@ -258,6 +261,9 @@ func (s *scanContext) decodePage(rows []scannedRow, pages *pageReads, request *p
 	if _, err := getResumeKey(request.Key, response.ResumeKey); err != nil {
 		return nil, err
 	}
+	if err := s.memory.chargePage(len(response.Rows)); err != nil {
+		return nil, err
+	}
 	findFirstRead(s.ctx).checkResponse(request, response) // A page that was not tracked has no cursor.
 	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
 	addRow := func(row protocol.PackedRow) { rows = append(rows, newScannedRow(s.selection, s.order, row)) }
@@ -306,13 +312,16 @@ func (s *Scanner) fetchRows() {
 	if s.limit > 0 {
 		neededCount = min(s.limit-s.returnedCount, math.MaxInt32/2) + len(s.writtenKeys)
 	}
+	if s.order != Unordered {
+		_ = s.memory.setCharge(0) // The previous rows have been returned, and a release cannot fail.
+	}
 	var isLast bool
 	if s.stored, isLast, s.err = s.source.fetchRows(neededCount); isLast {
 		s.source.close()
 		s.source = nil
 	}
-	if s.err == nil && s.memory != nil {
-		s.err = s.memory.Set(&s.charge, s.estimateMemoryBytes())
+	if s.err == nil && s.memory.account != nil {
+		s.err = s.memory.setCharge(s.estimateMemoryBytes())
 	}
 }
 
@@ -325,8 +334,8 @@ func (s *Scanner) Close() {
 		s.source.close()
 	}
 	s.source, s.stored, s.written = nil, nil, nil
-	if s.memory != nil {
-		s.memory.Release(&s.charge)
+	if s.memory.account != nil {
+		s.memory.account.Release(&s.memory.charge)
 	}
 }
 

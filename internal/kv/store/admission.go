@@ -1,7 +1,6 @@
 package store
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,8 +32,7 @@ type gates struct {
 type queues struct {
 	writes, reads, scans, locks admission.Queue
 	holdTime                    time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
-	// largeRepliesUntil counts from lifecycle.start; see deferIfBacklogged.
-	largeRepliesUntil atomic.Int64
+	largeReply                  replyEstimate
 }
 
 func newGates(cpuCount int, memoryBytes int64) gates {
@@ -44,8 +42,9 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 		Waiting:       admission.Usage{Count: 16384, ByteCount: runningBytes / 2},
 		ReservedCount: 8, UnshedCount: 128,
 	}
-	// Each running scan is a runnable goroutine, for which Raft's goroutines wait.
-	scanCount := 2 + 2*cpuCount
+	// Each running scan is a runnable goroutine, for which Raft's goroutines wait. It may also
+	// hold a few copies of the largest row, before deferIfBacklogged knows of such rows.
+	scanCount := min(2+2*cpuCount, max(int(memoryBytes/(16<<20)), 8))
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),

@@ -36,4 +36,5 @@ func TestLargeReadsWaitForTheirConnection(t *testing.T) {
 	require.Positive(t, servedCount)
 	require.Less(t, servedCount, requestCount/2)
 	require.Equal(t, requestCount-servedCount, countByCode[protocol.FailureCode_OVERLOADED])
+	c.waitUntil("the reads have released their memory", func() bool { return s.largeReplies.TryAcquire(s.config.getLargeRepliesBytes()) })
 }

@@ -39,6 +39,7 @@ type read struct {
 	// scannedKeyCount is the number of keys that a scan has visited in the tables.
 	scannedKeyCount int
 	backlogDeadline time.Duration // From lifecycle.start. Zero until the read is deferred.
+	reservedBytes   int64         // Of Store.largeReplies.
 }
 
 // Read executes request like the network handler.
@@ -228,4 +229,5 @@ func (q *read) reply(response *protocol.ReadResponse) {
 	} else {
 		q.call.Reply(response)
 	}
+	q.releaseReplyMemory()
 }

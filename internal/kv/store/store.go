@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
@@ -70,8 +71,10 @@ type Store struct {
 
 	catalogCopy catalogCopyFile
 	gates       gates
-	metrics     metrics
-	rowLocks    rowLocks
+	// largeReplies counts the bytes of the large replies that are being built.
+	largeReplies *semaphore.Weighted
+	metrics      metrics
+	rowLocks     rowLocks
 
 	valueSurveys valueSurveys
 	version      savedVersion
@@ -99,6 +102,7 @@ func Open(config Config) (*Store, error) {
 	s.raftFiles.engine = &s.engine
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.listRelay = kvclient.NewListRelay(s.pool, config.Now)
+	s.largeReplies = semaphore.NewWeighted(config.getLargeRepliesBytes())
 	s.replicas.initialize()
 	s.rowLocks.initialize()
 	s.destroyer.initialize(s)
