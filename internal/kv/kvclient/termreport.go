@@ -68,11 +68,11 @@ func (p *PendingCall) waitForReport() bool {
 // isConfirmed reports whether response may be used. The caller holds mu.
 func (p *PendingCall) isConfirmed(response *protocol.ReadResponse) bool {
 	required, call := response.RequiredReport, p.reportCall
-	if required == nil || call != nil && call.report.Satisfies(required) {
+	if required != nil && call != nil && call.report.Satisfies(required) {
 		return true
 	}
-	if call != nil {
+	if call != nil { // The follower is slow or behind, or the leader has asked another because it does not vote.
 		call.follower.RecordRoundTrip(attemptTimeout)
 	}
-	return false
+	return required == nil
 }

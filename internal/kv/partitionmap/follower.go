@@ -11,6 +11,7 @@ const (
 
 // RecordRoundTrip records how long the store took, or has taken so far, to report a term.
 func (s *Store) RecordRoundTrip(roundTrip time.Duration) {
+	s.measuredRoundTrip.Store(int64(roundTrip))
 	if s.roundTrip.Store(int64(roundTrip)); roundTrip < nearRoundTrip {
 		s.isNear.Store(true)
 	}
@@ -35,5 +36,9 @@ func (e *Entry) ChooseFollower(leader *Store) *Store {
 		chosen, other = other, chosen
 	}
 	other.roundTrip.Add(-other.roundTrip.Load() / decayDivisor)
+	// Only one read measures a follower again, since each waits for a timeout if it is still slow.
+	if measured := chosen.measuredRoundTrip.Load(); chosen.roundTrip.Load() != measured {
+		chosen.roundTrip.Store(measured)
+	}
 	return chosen
 }

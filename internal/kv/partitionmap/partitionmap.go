@@ -22,10 +22,10 @@ type Store struct {
 	ID      uint64
 	Address string
 
-	isSilent  atomic.Bool
-	isProbed  atomic.Bool
-	isNear    atomic.Bool
-	roundTrip atomic.Int64
+	isSilent                     atomic.Bool
+	isProbed                     atomic.Bool
+	isNear                       atomic.Bool
+	roundTrip, measuredRoundTrip atomic.Int64
 }
 
 // TryBeginProbe returns false if a probe of the store is running. Otherwise the caller must call EndProbe.
