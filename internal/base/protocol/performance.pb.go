@@ -33,6 +33,8 @@ type PerformanceReport struct {
 	RedirectCount uint64 `protobuf:"varint,5,opt,name=redirect_count,json=redirectCount,proto3" json:"redirect_count,omitempty"`
 	// The sender is slow and has led nothing for a second.
 	HasHandedOver bool `protobuf:"varint,6,opt,name=has_handed_over,json=hasHandedOver,proto3" json:"has_handed_over,omitempty"`
+	// The sender is slow only by a hold time that relapses have lengthened.
+	HasRecovered  bool `protobuf:"varint,7,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,18 +111,26 @@ func (x *PerformanceReport) GetHasHandedOver() bool {
 	return false
 }
 
+func (x *PerformanceReport) GetHasRecovered() bool {
+	if x != nil {
+		return x.HasRecovered
+	}
+	return false
+}
+
 var File_performance_proto protoreflect.FileDescriptor
 
 const file_performance_proto_rawDesc = "" +
 	"\n" +
-	"\x11performance.proto\x12\bhotsplit\"\x82\x02\n" +
+	"\x11performance.proto\x12\bhotsplit\"\xa7\x02\n" +
 	"\x11PerformanceReport\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x122\n" +
 	"\x15log_write_nanoseconds\x18\x02 \x01(\x03R\x13logWriteNanoseconds\x12\x1b\n" +
 	"\tcpu_cores\x18\x03 \x01(\x01R\bcpuCores\x12\x17\n" +
 	"\ais_slow\x18\x04 \x01(\bR\x06isSlow\x12%\n" +
 	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCount\x12&\n" +
-	"\x0fhas_handed_over\x18\x06 \x01(\bR\rhasHandedOverB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x0fhas_handed_over\x18\x06 \x01(\bR\rhasHandedOver\x12#\n" +
+	"\rhas_recovered\x18\a \x01(\bR\fhasRecoveredB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_performance_proto_rawDescOnce sync.Once

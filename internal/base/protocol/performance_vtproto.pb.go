@@ -32,6 +32,7 @@ func (m *PerformanceReport) CloneVT() *PerformanceReport {
 	r.IsSlow = m.IsSlow
 	r.RedirectCount = m.RedirectCount
 	r.HasHandedOver = m.HasHandedOver
+	r.HasRecovered = m.HasRecovered
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -65,6 +66,9 @@ func (this *PerformanceReport) EqualVT(that *PerformanceReport) bool {
 		return false
 	}
 	if this.HasHandedOver != that.HasHandedOver {
+		return false
+	}
+	if this.HasRecovered != that.HasRecovered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -106,6 +110,16 @@ func (m *PerformanceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRecovered {
+		i--
+		if m.HasRecovered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.HasHandedOver {
 		i--
@@ -173,6 +187,9 @@ func (m *PerformanceReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RedirectCount))
 	}
 	if m.HasHandedOver {
+		n += 2
+	}
+	if m.HasRecovered {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -316,6 +333,26 @@ func (m *PerformanceReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasHandedOver = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecovered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -475,6 +512,26 @@ func (m *PerformanceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasHandedOver = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecovered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +35,7 @@ type performanceMonitor struct {
 // peerPerformance holds the measurements of one peer. It is guarded by Node.mu.
 type peerPerformance struct {
 	slowness.Peer
-	isSlow, hasHandedOver bool
+	isSlow, hasHandedOver, hasRecovered bool
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -72,7 +71,7 @@ func (n *Node) measureBatch(p *peer, batch *protocol.RaftBatch, now time.Time) {
 			RoundTrip: time.Duration(report.RoundTripNanoseconds), LogWrite: time.Duration(report.LogWriteNanoseconds),
 			CPUCores: report.CpuCores,
 		}
-		state.isSlow, state.hasHandedOver = report.IsSlow, report.HasHandedOver
+		state.isSlow, state.hasHandedOver, state.hasRecovered = report.IsSlow, report.HasHandedOver, report.HasRecovered
 		state.receivedRedirects += report.RedirectCount
 	}
 }
@@ -129,6 +128,7 @@ func (n *Node) endPerformancePeriod(peers []*peer) {
 			RoundTripNanoseconds: int64(report.RoundTrip), LogWriteNanoseconds: int64(report.LogWrite), CpuCores: report.CPUCores,
 			IsSlow: reason != "" || n.draining, RedirectCount: p.performance.sentRedirects.Swap(0),
 			HasHandedOver: now.Sub(n.performance.leadingTime) >= time.Second,
+			HasRecovered:  detector.HasRecovered() && !n.draining,
 		}
 		if p.performance.isSlow {
 			n.reads.avoidPeer(p, now.Add(2*heartbeatInterval))
@@ -170,14 +170,29 @@ func (g *Group) handOverFromSlowStore() {
 			candidates = append(candidates, m)
 		}
 	}
-	// A slow voter, which may only be in its hold time, still serves better than an unreachable one.
-	fastCandidates := slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return m.peer.performance.isSlow })
-	if len(fastCandidates) > 0 || !g.node.performance.detector.IsUnreachable() {
-		candidates = fastCandidates
-	}
+	candidates = selectSuccessors(candidates, &g.node.performance.detector)
 	if len(candidates) > 0 { // A random choice spreads the leaderships, and passes over a voter that refuses.
 		g.startTransfer(candidates[rand.N(len(candidates))].ReplicaId)
 	}
+}
+
+// selectSuccessors returns the best of voters, provided that they serve better than the local store.
+func selectSuccessors(voters []*member, local *slowness.Detector) []*member {
+	var fast, recovered []*member
+	for _, m := range voters {
+		if !m.peer.performance.isSlow {
+			fast = append(fast, m)
+		} else if m.peer.performance.hasRecovered {
+			recovered = append(recovered, m)
+		}
+	}
+	switch {
+	case len(fast) > 0 || local.HasRecovered():
+		return fast
+	case len(recovered) > 0 || !local.IsUnreachable():
+		return recovered
+	}
+	return voters
 }
 
 // avoidPeer keeps new reads away from p until deadline.

@@ -89,6 +89,12 @@ func (d *Detector) GetReason() string { return d.reason }
 // IsUnreachable reports whether the store serves no router at all.
 func (d *Detector) IsUnreachable() bool { return d.awaitsRequest }
 
+// HasRecovered reports whether the store would not be slow but for earlier relapses. It then
+// takes the leaderships for which a store with current symptoms has no other voter.
+func (d *Detector) HasRecovered() bool {
+	return !d.awaitsRequest && d.observationTime.Sub(d.symptomTime) > minHoldTime
+}
+
 // GetReport covers two periods, so that a delay that hits all stores is in every report
 // with which it is compared.
 func (d *Detector) GetReport() Report {

@@ -120,6 +120,7 @@ func TestHoldTimeDoublesAfterRelapse(t *testing.T) {
 			f.observeFor(2*time.Second, delayRoundTrips)
 			f.observeFor(expected-time.Second, changeNothing)
 			require.NotEmpty(t, f.GetReason())
+			require.Equal(t, expected > minHoldTime, f.HasRecovered())
 			f.observeFor(2*time.Second, changeNothing)
 			require.Empty(t, f.GetReason())
 		}
@@ -132,6 +133,7 @@ func TestUnreachableStoreWaitsForARequest(t *testing.T) {
 	f.observeFor(2*time.Second, func(o *Observation) { o.RequestCount, o.RedirectCount = 0, 5 })
 	f.observeFor(5*time.Minute, func(o *Observation) { o.RequestCount = 0 })
 	require.NotEmpty(t, f.GetReason())
+	require.False(t, f.HasRecovered())
 	f.observeFor(period, changeNothing)
 	require.Empty(t, f.GetReason())
 }

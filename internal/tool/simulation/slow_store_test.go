@@ -133,6 +133,29 @@ func TestUnreachableStoreHandsOverToVotersInTheirHoldTime(t *testing.T) {
 	})
 }
 
+// Relapses lengthen the hold times until they overlap, although only one store is slow at a time.
+func TestSlowStoreHandsOverToRecoveredVoters(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount = 3, 6
+		c, partitionIDs := startLoadedCluster(options)
+		c.workloads.stop()
+		for index := range 9 {
+			slow := c.stores[index%len(c.stores)]
+			restore := slowFaults["network"](c, []*node{slow})
+			time.Sleep(handOverLimit)
+			if count := slow.countLeaderships(partitionIDs); count > 0 {
+				failf("%s leads %d partitions %v into fault %d", slow.name, count, handOverLimit, index)
+			}
+			time.Sleep(3 * handOverLimit)
+			restore()
+			time.Sleep(time.Second)
+		}
+		c.verifyAndReport()
+	})
+}
+
 // countSlowStores adds each later change of a store's slowness to c.counts["slow-stores"].
 func (c *cluster) countSlowStores() {
 	for _, n := range c.stores {
