@@ -68,7 +68,31 @@ Once the simulated operator ran `forget` only after a reboot, 4 of 6,237 seeds n
 docs/operations.md has the figures of a quiet machine. On 8 CPUs of a busy one, at 6,000 requests/s, six restarts of a store served after 0.9 to 1.7 s,
 five of all nodes after 1.5 to 2.5 s, and six without markers after 3.5 to 4.6 s. None repeated the 2.7 s of a single store.
 
-The start grows with the log, which
-it reads once for the index and again for the unapplied entries. With one store down and 9,000 writes/s, logs of 80, 128 and 192 MiB
-took 0.68, 0.77 and 1.19 s to open, and the longest requests 1.3, 1.4 and 1.6 s. A log of about twice that would pass 2 s. A saved index
-would bound it, and was not built.
+The start grew with the log, all of which it read for the index, and the log grows for as long as a peer is down.
+
+| Option | Verdict |
+|---|---|
+| Keep less log for a dead peer | Not built: it would copy partitions again, and a large move keeps a long log too |
+| Scan on all CPUs | Not built: reading 1.7 GiB took 1 s of the disk's time alone |
+| Summarize a full segment by reading it back | Not built: the log is written with `O_DIRECT`, so that would read all of it from the disk |
+| Summarize it from the index in memory | Chosen. It costs no read and no sync, and a log of up to eight segments gets no summary |
+
+A summary made from memory omits entries that later records truncated, so it names the last of those records and is void without it. Damage
+behind a summary is found by the read of that entry, which deletes the summary and stops the store; the next start then scans the segment.
+
+Seconds from the start after SIGKILL until a query of all partitions answers. Three stores with 600 partitions and the generator shared an 8-CPU virtual machine.
+
+| Load | Peer down for | Log, MiB | Before | With summaries |
+|---|---|---|---|---|
+| 4,000 requests/s | 2 min | 109 | 1.5 | 0.8 |
+| | 10 min | 380 | 1.9 | 1.3, 1.2, 1.3 |
+| The same with rows of 2 KB | 2 min | 385 | 1.7 | 1.6; by key 1.2 |
+| | 10 min | 1,700 | 5.5 | 2.8, 2.4, 2.8; by key 1.5, 1.2, 1.2 |
+| 9,000 requests/s | 2 min | 200 | 1.7 | 4.5, while the host withheld CPU time and writes already queued for 10 s |
+| | 10 min | 780 | 3.5 | 2.6, 2.1, 1.9 on that host |
+| 8,000 requests/s | 2 and 5 min | 190 and 385 | | By key 1.7 and 1.8 |
+| | 10 min | 700 | | By key 1.1, 1.2, 1.2 |
+
+With 1,700 MiB the log opened in 0.6 s instead of 3.5, and the sale's longest request fell from 4.1 to 1.3 s. The first query was a count over all hash vectors,
+which ended over a second after the sale had recovered; "by key" is a second run with 5,000 point reads in its place. The rest of a start is the replay of
+the unflushed entries, which the flushes bound.

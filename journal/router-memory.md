@@ -52,4 +52,16 @@ The loads above except the last, and five more, ran against three budgets. Peaks
 Stores with `--memory 256MiB` reached 216 under 3,000 updates of a 1 MB row with one store paused, and 237 with 1,000 such clients. Bursts of large
 reads took them to 394, and failed point reads on the same router: up to 128 MiB of replies queued on its connection. Such reads now wait for the
 connection before they run. For 200 reads of 60 rows of 1 MB, that cut the peak from 326 to 221, and the longest point read beside them from 1.1 to 0.26 s.
-The 300 lists still reach 357, and delayed a point read by 2.6 s. A limit in the router was not built, because it does not know a reply's size.
+300 lists still reached 357, and delayed a point read by 2.6 s.
+
+## Lists of large rows
+
+Three stores with `--memory 256MiB` and a router with 2 GiB shared 8 CPUs. Six sellers had 60 rows of 1 MB each. Peaks are in MiB.
+
+| Load | Before | After | Cause and change |
+|---|---|---|---|
+| 1,000 lists of 3 rows | Store: 392 | 236 | A list relay limited its rows but not their bytes, and copied each result twice. It now returns large lists to the router |
+| 300 lists of 50 rows, or 200 reads of 60, also through six routers | Store: 255 | 228 | The reads in progress grew with the CPU count. Large ones now reserve their expected size, and the scan limit follows the memory too |
+| 2,000 lists of 50 rows | Router: 3,301 | 1,749 | A fetch of 8 MB was charged only at its end. Each page is now charged |
+
+The first two changes were measured together. The 357 above did not recur on 8 CPUs.

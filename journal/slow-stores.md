@@ -67,4 +67,12 @@ A store under such a quota also needs up to 0.9 s for the transfers. Followers t
 
 The slow disk of chaos is a wrapper of the store's file system, because a control group needs root and a block device.
 
-One of three runs on a quiet machine still had a read p99 of 48 ms after `delay-store`. That is one tick, so some reads probably still wait for a hedge. It was not traced.
+## Repeated faults
+
+Sixteen faults in four minutes lengthen the hold times until most stores are in one. Three handovers then took 3.9, 13 and 18 s, because both other
+voters were marked slow. A store with symptoms now hands over to a voter that has had none for 10 s. Without those 10 s, three voters that are slow only
+under load would pass a leadership around as fast as they detect it. The same seed, twice, and 32 further delays then took 1.0 to 1.9 s.
+
+A read p99 of 48 ms after `delay-store` looked like one tick, so the guess was a late hedge. It was the generator's backlog. In those 64 faults, 841 point reads
+took over 30 ms in the first 250 ms after the handover and 2 later, and all but 12 had spent that time waiting for a client connection. Reads have a
+pool of their own, which explains why writes were not affected.
