@@ -48,6 +48,31 @@ and the commit record. Even at the roofline, a one-row insert would be near 2.
 | Stores: applying, of which memtable inserts 14% and prefetching absent keys 13% | 48% |
 | Stores: receiving frames; the log writer; scheduler | 21%; 11%; 11% |
 
+### The target is missed on later code
+
+A fresh cluster for each run, 4 CPUs of a busy machine, data on tmpfs, 10 s of orders with two items; µs of all servers, three alternating runs:
+
+| Clients | Without | With a unique global index | Ratio |
+|---|---|---|---|
+| 64 | 441, 431, 471 | 1,191, 1,132, 1,094 | 2.7, 2.6, 2.3 |
+| 8 | 1,084, 1,110, 1,253 | 2,728, 3,069, 3,079 | 2.5, 2.8, 2.5 |
+
+So the ratio does not depend on the number of clients, and the build's compactions were a wrong guess. Commit 0ed710c, before the new
+parser, cost the same within the noise: 991 to 1,227 µs with 64 clients, and 2,333 to 3,718 with 8, against up to 3,702. Why the earlier runs gave 1.7
+was not found; they had 8 CPUs and a disk. An index that is not unique needs no lock, and took 922 and 2,770 µs in one run.
+
+| Share of a store's profile | 64 clients, without | With | 8 clients, without | With |
+|---|---|---|---|---|
+| Applying | 37% | 34% | 18% | 30% |
+| System calls | 13% | 9% | 20% | 15% |
+| Scheduler | 11% | 8% | 12% | 13% |
+| Lock requests | 8% | 9% | 6% | 7% |
+| Raft messages; the log writer | 6%; 6% | 6%; 5% | 9%; 11% | 8%; 12% |
+| Prefetching absent keys; flushes and compactions | -; - | 6%; 6% | -; 16% | 7%; - |
+
+The shares barely change, so no function is at fault: an order makes more requests. It takes a lock for the entry, and three replicated writes instead of one.
+Only a commit protocol with fewer writes would reach 1.7, such as one that sends a resolution with the partition's next write. That was not built.
+
 ## Lookups
 
 A lookup by a unique value read the entry, read the row, and then validated both; an `UPDATE` prepared its read of the entry. But a row that has the value

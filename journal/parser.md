@@ -34,7 +34,7 @@ text of a syntax error. go-mysql-server was linked for two lists and the account
 | 46 default expressions, formatted by one parser and read by the other, both ways | All parse, to equivalent text |
 | 500 random sets of accounts, encoded by one codec and decoded by the other, both ways | Equal |
 
-The new parser accepts a few invalid statements, such as `ROW_NUMBER(a)`, and more names without quotes than MySQL.
+The new parser accepts a few invalid statements, such as `DEFAULT RAND()` without parentheses, and more names without quotes than MySQL.
 
 ## Measurements
 

@@ -28,7 +28,28 @@ of its statements with other values.
 
 ## Measurements
 
-Router CPU for each statement of the order mix, with both routers loaded at once, fell by 3 to 6% in six runs.
+All routers of a run shared three stores, with data on tmpfs, and were loaded at once on 4 CPUs of a busy AMD EPYC virtual machine. Only the
+comparisons count. Each cell is the router's CPU in µs for one statement, in three runs, and then its allocations. Old is commit 0ed710c.
+
+| `hotsplit bench flash-sale` | Old | New | New, lists without templates | New, no templates |
+|---|---|---|---|---|
+| `--rate 1000` | 137, 121, 137; 6.3 | 129, 116, 129; 6.3 | 138, 123, 139; 7.5 | 186, 161, 185; 56 |
+| `--rate 1000 --text` | 124, 120, 121; 6.1 | 119, 116, 116; 6.1 | 125, 121, 122; 7.3 | 162, 163, 164; 57 |
+| `--rate 600 --mix list=1` | 399, 422, 413; 69 | 377, 399, 393; 68 | 499, 528, 523; 201 | 500, 531, 516; 201 |
+| `--rate 3000`, the new router started first | 76, 75, 79; 5.6 | 74, 75, 78; 5.6 | | |
+| The same with `--text` | 76, 74, 82; 5.6 | 75, 71, 81; 5.6 | | |
+
+The order mix does the same work as before, so its gain of 0.5 to 6% has no known cause.
+
+| Statement without a template, 8 connections | Old, text | New, text | Old, prepared | New, prepared |
+|---|---|---|---|---|
+| Two keys in an `IN` list | 299, 296, 308; 357 | 205, 190, 202; 186 | 311, 271, 304; 357 | 196, 173, 194; 185 |
+| An order joined with its item | 510, 482, 496; 496 | 317, 321, 326; 168 | 491, 526, 471; 496 | 315, 323, 291; 167 |
+| 5 of 10 rows, sorted, with a computed column | 315, 299, 309; 288 | 214, 197, 195; 115 | 350, 348, 304; 289 | 214, 214, 186; 114 |
+| An `UPDATE` by key that reads its row | 571, 663, 660; 338 | 425, 507, 501; 137 | 644, 649, 630; 338 | 475, 491, 465; 136 |
+
+The new parser and the reuse were not timed apart. The floor is the socket work of a template; the engine's 50 further allocations for a statement of the order mix
+are the distance to it.
 
 ## What remains
 

@@ -60,12 +60,16 @@ Independent samples are almost never equal, so most comparisons were false on bo
 `JSON_CONTAINS('[1, [2, 3]]', '2')` was 0 took over a million cases to show. A quarter of the operands now resemble the first.
 
 No fresh seed of that size has been clean: about one case in 50,000 differs. Of the 14 differences in seeds 114 to 116,
-eight are fixed and two are refused, each with a case in `internal/sql/sqlengine/testdata/values.txt`. Four remain, and no exclusion covers them:
+eight are fixed and two are refused, each with a case in `internal/sql/sqlengine/testdata/values.txt`. Four remained:
 
 | Expression | Cases | hotsplit | MySQL |
 |---|---|---|---|
 | A computed `TIME` in a list, such as `CAST(TIME '10:20:30' AS TIME(6)) IN (TIME '838:59:59', TIME '10:20:30')` | 3 | 1 | 0 or NULL, although its `=` gives 1 |
 | `COALESCE(latin1_column, binary_column)`, for `'café'` | 1 | latin1 bytes; refused since | UTF-8 bytes |
+
+Seeds 201 and 202, of 189,728 cases each, had three and two differences. `CASE` on a time with a datetime string, and `LOCATE` of an empty string, are fixed.
+`COALESCE` of text and a binary constant is refused as JSON. The computed `TIME` above, and `BETWEEN` on a `BIGINT` with one string bound, now have exclusions,
+because MySQL contradicts its own `=` and `<=` there.
 
 Manual queries on MySQL showed two related rules that are not implemented:
 

@@ -76,7 +76,9 @@ func appendKeyPrefix(key []byte, source *planSource) []byte {
 
 // getPlan returns the plan for key. It builds one from source if the cached one is missing
 // or belongs to another version of the catalog.
-func (c *Cache) getPlan(key []byte, source *planSource, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
+func (c *Cache) getPlan(
+	key []byte, source *planSource, snapshot *catalog.Snapshot, memory *memorybudget.Account,
+) *plan {
 	c.mu.RLock()
 	cached := c.plans[string(key)]
 	c.mu.RUnlock()

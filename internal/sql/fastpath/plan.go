@@ -47,7 +47,8 @@ func buildPlan(source *planSource, snapshot *catalog.Snapshot, memory *memorybud
 		}
 		return nil
 	}
-	parsed, err := syntax.Parse(text, syntax.Options{Mode: source.Mode, ExtractsLiterals: !source.isPrepared, Admit: admit})
+	options := syntax.Options{Mode: source.Mode, ExtractsLiterals: !source.isPrepared, Admit: admit}
+	parsed, err := syntax.Parse(text, options)
 	if err != nil {
 		return p
 	}

@@ -10,8 +10,7 @@ import "github.com/hotsplit/hotsplit/internal/data/rowcodec"
 type Expr interface {
 	// listOperands returns the subexpressions outside subqueries and windows. Some may be nil.
 	listOperands() []Expr
-	// String returns SQL that means the same under the default sql_mode, except for subqueries and windows.
-	String() string
+	listParts() parts
 }
 
 // leaf is embedded in the expressions that have no operands.

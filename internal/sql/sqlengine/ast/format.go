@@ -20,108 +20,127 @@ func QuoteString(text string) string {
 	return "'" + stringEscaper.Replace(text) + "'"
 }
 
-func joinExpressions(nodes []Expr, separator string) string {
-	texts := make([]string, len(nodes))
+// Format returns SQL that means the same as node under the default sql_mode. It abbreviates
+// subqueries, parameters, and the clauses of aggregate and window functions.
+func Format(node Expr) string {
+	var text strings.Builder
+	writeParts(&text, parts{node})
+	return text.String()
+}
+
+// parts is the text of a node. Each element is an Expr, further parts, a string or a number.
+type parts []any
+
+func writeParts(text *strings.Builder, elements parts) {
+	for _, element := range elements {
+		switch element := element.(type) {
+		case Expr:
+			writeParts(text, element.listParts())
+		case parts:
+			writeParts(text, element)
+		default:
+			fmt.Fprint(text, element)
+		}
+	}
+}
+
+func joinExpressions(nodes []Expr, separator string) (joined parts) {
 	for index, node := range nodes {
-		texts[index] = node.String()
+		joined = append(joined, includeIf(index > 0, separator), node)
 	}
-	return strings.Join(texts, separator)
+	return joined
 }
 
-// formatIf returns "" unless isPresent.
-func formatIf(isPresent bool, parts ...any) string {
+func includeIf(isPresent bool, elements ...any) parts {
 	if !isPresent {
-		return ""
+		return nil
 	}
-	return fmt.Sprint(parts...)
+	return elements
 }
 
-func (n *Literal) String() string {
+func (n *Literal) listParts() parts {
 	switch value := n.Value; {
 	case n.IsBoolean:
-		return strconv.FormatBool(value.IsTrue())
+		return parts{strconv.FormatBool(value.IsTrue())}
 	case value.IsNull():
-		return "null"
+		return parts{"null"}
 	case value.Kind() == rowcodec.KindString:
-		return QuoteString(value.Text())
+		return parts{QuoteString(value.Text())}
 	case value.Kind().IsString():
-		return formatIf(value.Kind() == rowcodec.KindBytes, "_binary ") + fmt.Sprintf("X'%X'", value.Bytes())
+		return parts{includeIf(value.Kind() == rowcodec.KindBytes, "_binary "), fmt.Sprintf("X'%X'", value.Bytes())}
 	case value.Kind() == rowcodec.KindDouble:
-		return strconv.FormatFloat(value.Float(), 'e', -1, 64)
+		return parts{strconv.FormatFloat(value.Float(), 'e', -1, 64)}
 	}
-	return n.Value.String()
+	return parts{n.Value.String()}
 }
 
-func (*Parameter) String() string  { return "?" }
-func (*Default) String() string    { return "default" }
-func (*Subquery) String() string   { return "(select ...)" }
-func (n *Exists) String() string   { return "exists " + n.Subquery.String() }
-func (n *Inserted) String() string { return "values(" + n.Column.String() + ")" }
-func (n Tuple) String() string     { return "(" + joinExpressions(n, ", ") + ")" }
-func (n *Logical) String() string  { return joinExpressions(n.Operands, " "+n.Operator+" ") }
-func (n *Binary) String() string   { return fmt.Sprintf("%v %s %v", n.Left, n.Operator, n.Right) }
-func (n *Collate) String() string  { return fmt.Sprintf("%v collate %s", n.Operand, n.Collation) }
-func (n *Interval) String() string { return fmt.Sprintf("interval %v %s", n.Count, n.Unit) }
-
-func (n *Column) String() string {
-	return formatIf(!n.Table.IsEmpty(), QuoteName(n.Table.Name), ".") + QuoteName(n.Name)
+var variablePrefixes = [...]string{
+	ScopeDefault: "@@", ScopeSession: "@@session.", ScopeGlobal: "@@global.", ScopeUser: "@",
 }
 
-func (n *Variable) String() string {
-	return [...]string{ScopeDefault: "@@", ScopeSession: "@@session.", ScopeGlobal: "@@global.", ScopeUser: "@"}[n.Scope] +
-		QuoteName(n.Name)
+func (*Parameter) listParts() parts  { return parts{"?"} }
+func (*Default) listParts() parts    { return parts{"default"} }
+func (*Subquery) listParts() parts   { return parts{"(select ...)"} }
+func (n *Exists) listParts() parts   { return parts{"exists ", n.Subquery} }
+func (n *Inserted) listParts() parts { return parts{"values(", n.Column, ")"} }
+func (n Tuple) listParts() parts     { return parts{"(", joinExpressions(n, ", "), ")"} }
+func (n *Logical) listParts() parts  { return joinExpressions(n.Operands, " "+n.Operator+" ") }
+func (n *Unary) listParts() parts {
+	return parts{n.Operator, includeIf(len(n.Operator) > 1, " "), n.Operand}
+}
+func (n *Binary) listParts() parts { return parts{n.Left, " ", n.Operator, " ", n.Right} }
+func (n *Is) listParts() parts {
+	return parts{n.Operand, " is ", includeIf(n.IsNegated, "not "), n.Value}
+}
+func (n *Collate) listParts() parts  { return parts{n.Operand, " collate ", n.Collation} }
+func (n *Interval) listParts() parts { return parts{"interval ", n.Count, " ", n.Unit} }
+func (n *Variable) listParts() parts { return parts{variablePrefixes[n.Scope], QuoteName(n.Name)} }
+
+func (n *Column) listParts() parts {
+	return parts{includeIf(!n.Table.IsEmpty(), QuoteName(n.Table.Name), "."), QuoteName(n.Name)}
 }
 
-func (n *Unary) String() string {
-	return n.Operator + formatIf(len(n.Operator) > 1, " ") + n.Operand.String()
+func (n *Comparison) listParts() parts {
+	escape := includeIf(n.Escape != nil, " escape ", n.Escape)
+	return parts{n.Left, includeIf(n.IsNegated, " not"), " ", n.Operator, " ", n.Quantifier, n.Right, escape}
 }
 
-func (n *Comparison) String() string {
-	return fmt.Sprintf("%v %s%s %s%v%s", n.Left, formatIf(n.IsNegated, "not "), n.Operator,
-		n.Quantifier, n.Right, formatIf(n.Escape != nil, " escape ", n.Escape))
+func (n *Between) listParts() parts {
+	return parts{n.Operand, includeIf(n.IsNegated, " not"), " between ", n.Lower, " and ", n.Upper}
 }
 
-func (n *Is) String() string {
-	return fmt.Sprintf("%v is %s%s", n.Operand, formatIf(n.IsNegated, "not "), n.Value)
-}
-
-func (n *Between) String() string {
-	return fmt.Sprintf("%v %sbetween %v and %v", n.Operand, formatIf(n.IsNegated, "not "), n.Lower, n.Upper)
-}
-
-func (n *Case) String() string {
-	var text strings.Builder
+func (n *Case) listParts() parts {
+	result := parts{"case", includeIf(n.Subject != nil, " ", n.Subject)}
 	for index, condition := range n.Conditions {
-		fmt.Fprintf(&text, " when %v then %v", condition, n.Results[index])
+		result = append(result, " when ", condition, " then ", n.Results[index])
 	}
-	return "case" + formatIf(n.Subject != nil, " ", n.Subject) + text.String() +
-		formatIf(n.Else != nil, " else ", n.Else) + " end"
+	return append(result, includeIf(n.Else != nil, " else ", n.Else), " end")
 }
 
-func (n *Call) String() string {
-	switch n.Name {
-	case "trim":
-		return fmt.Sprintf("trim(%s %v from %v)", n.Keyword, n.Arguments[1], n.Arguments[0])
-	case "extract":
-		return fmt.Sprintf("extract(%s from %v)", n.Keyword, n.Arguments[0])
-	}
+func (n *Call) listParts() parts {
 	arguments := joinExpressions(n.Arguments, ", ")
 	switch {
+	case n.Name == "trim":
+		arguments = parts{n.Keyword, " ", n.Arguments[1], " from ", n.Arguments[0]}
+	case n.Name == "extract":
+		arguments = parts{n.Keyword, " from ", arguments}
 	case n.Name == "char":
-		arguments += formatIf(n.Keyword != "", " using ", n.Keyword)
+		arguments = append(arguments, includeIf(n.Keyword != "", " using ", n.Keyword))
 	case n.Keyword != "":
-		arguments = n.Keyword + ", " + arguments
-	case n.Name == "count" && arguments == "":
-		arguments = "*"
+		arguments = parts{n.Keyword, ", ", arguments}
+	case n.Name == "count" && arguments == nil:
+		arguments = parts{"*"}
 	}
-	return n.Name + "(" + formatIf(n.IsDistinct, "distinct ") + arguments + ")"
+	return parts{n.Name, "(", includeIf(n.IsDistinct, "distinct "), arguments, ")"}
 }
 
-func (n *Cast) String() string {
+func (n *Cast) listParts() parts {
 	if n.Type.Name == "" {
-		return fmt.Sprintf("convert(%v using %s)", n.Operand, n.Type.CharacterSet)
+		return parts{"convert(", n.Operand, " using ", n.Type.CharacterSet, ")"}
 	}
-	size := formatIf(n.Type.Length != NoSize, "(", n.Type.Length, formatIf(n.Type.Scale != NoSize, ", ", n.Type.Scale), ")")
-	return fmt.Sprintf("cast(%v as %s%s%s)", n.Operand, n.Type.Name, size,
-		formatIf(n.Type.CharacterSet != "", " character set ", n.Type.CharacterSet))
+	return parts{
+		"cast(", n.Operand, " as ", n.Type.Name,
+		includeIf(n.Type.Length != NoSize, "(", n.Type.Length, includeIf(n.Type.Scale != NoSize, ", ", n.Type.Scale), ")"),
+		includeIf(n.Type.CharacterSet != "", " character set ", n.Type.CharacterSet), ")",
+	}
 }

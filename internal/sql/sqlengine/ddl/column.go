@@ -182,7 +182,7 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 	case err != nil:
 		return err
 	case !isLiteral:
-		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+node.String()+")")
+		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+ast.Format(node)+")")
 	case value.Kind().IsNumber():
 		column.DefaultSql = value.String()
 	case value.Kind() == rowcodec.KindBytes:

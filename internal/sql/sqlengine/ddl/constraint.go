@@ -25,7 +25,7 @@ func enforceByType(table *protocol.Table, condition ast.Expr) bool {
 		if column := findOperandColumn(table, node.Left); column != nil {
 			columnType, err := rowcodec.NewType(column.Type)
 			return err == nil && columnType.ValueKind == rowcodec.KindUint &&
-				node.Operator == ">=" && node.Right.String() == "0"
+				node.Operator == ">=" && ast.Format(node.Right) == "0"
 		}
 	case *ast.Call:
 		if node.Name != "json_valid" || len(node.Arguments) != 1 {

@@ -17,10 +17,13 @@ func ExpandClause(table *protocol.Table, clause any) (steps []any) {
 		return appendUniqueIndex([]any{clause}, clause.Column)
 	case *syntax.ObjectOptions: // Setting the counter can change the table's version.
 		if clause.Comment != nil && clause.AutoIncrement != nil {
-			return []any{&syntax.ObjectOptions{Comment: clause.Comment}, &syntax.ObjectOptions{AutoIncrement: clause.AutoIncrement}}
+			return []any{
+				&syntax.ObjectOptions{Comment: clause.Comment}, &syntax.ObjectOptions{AutoIncrement: clause.AutoIncrement},
+			}
 		}
 	case *syntax.DropColumn:
-		if dropped := findColumn(table, clause.Name); dropped != nil && !slices.Contains(table.PrimaryKeyColumnIds, dropped.Id) {
+		dropped := findColumn(table, clause.Name)
+		if dropped != nil && !slices.Contains(table.PrimaryKeyColumnIds, dropped.Id) {
 			for _, index := range table.Indexes {
 				steps = append(steps, removeIndexColumn(table, index, dropped.Id)...)
 			}

@@ -19,7 +19,9 @@ func isGlobalByDefault[ID comparable](columns, partitionColumns []ID, isUnique b
 }
 
 // setIndexScope makes index global if scope says so, or if it is silent and allowsGlobal is set.
-func setIndexScope(table *protocol.Table, index *protocol.Index, scope *syntax.IndexDefinition, allowsGlobal bool) error {
+func setIndexScope(
+	table *protocol.Table, index *protocol.Index, scope *syntax.IndexDefinition, allowsGlobal bool,
+) error {
 	if scope.IsLocal && scope.CoveringColumns != nil {
 		return syntax.NewUnsupportedError("COVERING for the local index '%s'", index.Name)
 	}

@@ -121,11 +121,11 @@ func (s *scope) compileGroupBy(nodes []ast.Expr) {
 			key = s.compile(node)
 		}
 		if s.isComputedFromGroups(key) {
-			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", node.String()))
+			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", ast.Format(node)))
 		}
 		if key.IsVolatile {
 			// The select list would evaluate it again.
-			s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", node.String()))
+			s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", ast.Format(node)))
 		}
 		s.grouping.keys = append(s.grouping.keys, key)
 	}

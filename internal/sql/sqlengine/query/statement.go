@@ -6,9 +6,8 @@
 // holds its current row, and expressions read from there. A row passed to a
 // callback is valid only during the call.
 //
-// Invariant: key ranges only narrow a scan. Every condition but an equality that is
-// exactly a key prefix is also evaluated, at the stores or here,
-// so a result never depends on the access path.
+// Invariant: key ranges only narrow a scan. Every condition, except an equality that is exactly a
+// key prefix, is also evaluated at the stores or here, so a result never depends on the access path.
 //
 // Compilation records its first error in the scalar.Environment and continues
 // with placeholders. See journal/sql-engine.md.

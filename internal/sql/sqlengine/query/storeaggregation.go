@@ -38,7 +38,9 @@ func (g *grouping) pushAggregation() {
 }
 
 // planAggregation returns nil unless scan can return groups. A locking read needs each row.
-func (t *table) planAggregation(path *accessPath, scan kvclient.Scan, residual []*scalar.Expression) *protocol.Aggregation {
+func (t *table) planAggregation(
+	path *accessPath, scan kvclient.Scan, residual []*scalar.Expression,
+) *protocol.Aggregation {
 	if path.aggregation == nil || len(residual) > 0 || scan.Order != kvclient.Unordered || scan.Limit > 0 ||
 		path.index.Global != nil && !scan.IsCoveredBy(path.index) || t.readOptions.Lock != kvclient.NoLock {
 		return nil

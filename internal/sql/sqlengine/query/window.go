@@ -85,6 +85,7 @@ func (w *windowStage) compileArguments(function *windowFunction, node *ast.Call)
 	s := w.scope
 	switch function.name {
 	case "row_number", "rank", "dense_rank":
+		s.getCompiler().CompileArguments(node, 0, 0)
 	case "lag", "lead":
 		arguments := s.getCompiler().CompileArguments(node, 1, 3)
 		function.value, function.fallback, function.offset = arguments[0], scalar.NewNull(), 1

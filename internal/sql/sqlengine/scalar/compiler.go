@@ -64,7 +64,8 @@ func (c Compiler) EvaluateLiteral(node ast.Expr) (Value, error) {
 		return c.getParameter(node)
 	}
 	// The operand of a sign is counted, but must reach neither a reservation nor a guard.
-	defer func(nodeCount int, isReusable bool) { c.nodeCount, c.IsReusable = nodeCount, isReusable }(c.nodeCount, c.IsReusable)
+	nodeCount, isReusable := c.nodeCount, c.IsReusable
+	defer func() { c.nodeCount, c.IsReusable = nodeCount, isReusable }()
 	c.nodeCount, c.IsReusable = 0, false
 	return c.compileNode(node).Evaluate()
 }
@@ -142,7 +143,7 @@ func (c Compiler) compileAll(nodes ...ast.Expr) []*Expression {
 }
 
 func (c Compiler) failUnsupported(node ast.Expr) *Expression {
-	return c.Fail(syntax.NewUnsupportedError("the expression %.60q", node.String()))
+	return c.Fail(syntax.NewUnsupportedError("the expression %.60q", ast.Format(node)))
 }
 
 func (c Compiler) failColumnCount(expectedCount int) *Expression {
@@ -179,5 +180,6 @@ func (c Compiler) compileVariable(node *ast.Variable) *Expression {
 			return field.Expression
 		}
 	}
-	return c.applySessionCollation(c.newInput(func() (Value, error) { return c.Session.GetVariable(node.Name, node.Scope) }))
+	variable := c.newInput(func() (Value, error) { return c.Session.GetVariable(node.Name, node.Scope) })
+	return c.applySessionCollation(variable)
 }

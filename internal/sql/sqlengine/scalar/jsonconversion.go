@@ -37,7 +37,8 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	if operand.Operator == expression.Coalesce && operand.Kind.IsString() &&
 		slices.ContainsFunc(operand.Operands, isBinaryInCoalesce) {
 		// MySQL's COALESCE returns that operand as a binary string.
-		return c.Fail(syntax.NewUnsupportedError("COALESCE or IFNULL of a DOUBLE literal or a binary string with text, as JSON; use CAST"))
+		return c.Fail(syntax.NewUnsupportedError(
+			"COALESCE or IFNULL of a DOUBLE literal or a binary string with text, as JSON; use CAST"))
 	}
 	source := operand.GetUnrounded()
 	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {

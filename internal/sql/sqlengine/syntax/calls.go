@@ -11,7 +11,8 @@ import (
 
 var (
 	reservedFunctions = newWordSet("default insert left mod right values")
-	castTypes         = newWordSet("binary char date datetime decimal double float json nchar real signed time unsigned year")
+	castTypes         = newWordSet(`binary char date datetime decimal double float json nchar real signed time
+		unsigned year`)
 )
 
 // readCall reads a name with arguments in parentheses.

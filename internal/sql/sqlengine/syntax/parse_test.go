@@ -36,7 +36,7 @@ func TestParseReadsTextAsMySQLDoes(t *testing.T) {
 	} {
 		node, err := ParseExpression(text)
 		require.NoError(t, err, text)
-		require.Equal(t, expected, node.String())
+		require.Equal(t, expected, ast.Format(node))
 	}
 	if node := mustParse(t, `/*M!999999\- enable the sandbox mode */ ;`); node != nil {
 		t.Errorf("a comment parsed as %T, expected nil", node)
@@ -130,7 +130,7 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 		if node, err := ParseExpression(text); err == nil {
-			require.NotEmpty(t, node.String())
+			require.NotEmpty(t, ast.Format(node))
 		}
 		var shape lexer.Shape
 		options := Options{Mode: Mode{ANSIQuotes: hasANSIQuotes}, ExtractsLiterals: true}

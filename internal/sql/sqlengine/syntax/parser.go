@@ -25,12 +25,12 @@ type parser struct {
 }
 
 // reservedWords are the keywords that cannot be names without quotes. MySQL reserves all of them, and more.
-var reservedWords = newWordSet(`add all alter and as asc between binary by case check collate column constraint create cross
-	current_date current_time current_timestamp current_user default delete desc distinct distinctrow div drop else except exists
-	false for force foreign from fulltext group having ignore in index inner insert intersect interval into is join key left like
-	limit localtime localtimestamp lock mod natural not null on or order outer partition primary references regexp right rlike
-	select set spatial straight_join table then to true union unique update use using utc_date utc_time utc_timestamp values when
-	where with xor`)
+var reservedWords = newWordSet(`add all alter and as asc between binary by case check collate column constraint
+	create cross current_date current_time current_timestamp current_user default delete desc distinct distinctrow
+	div drop else except exists false for force foreign from fulltext group having ignore in index inner insert
+	intersect interval into is join key left like limit localtime localtimestamp lock mod natural not null on or
+	order outer partition primary references regexp right rlike select set spatial straight_join table then to true
+	union unique update use using utc_date utc_time utc_timestamp values when where with xor`)
 
 // wordSet holds words in lower case.
 type wordSet map[string]bool
@@ -61,11 +61,12 @@ func (p *parser) isWordIn(set wordSet) bool {
 func newParser(text string, options Options) *parser {
 	p := &parser{options: options, statement: &Statement{Text: text}}
 	p.Text, p.ANSIQuotes = text, options.ANSIQuotes
-	if p.err = p.statement.checkTokens(p.Lexer); p.err == nil && options.Admit != nil {
-		p.err = options.Admit(p.statement.TokenCount)
+	err := p.statement.checkTokens(p.Lexer)
+	if err == nil && options.Admit != nil {
+		err = options.Admit(p.statement.TokenCount)
 	}
-	if p.err == nil {
-		scanPastHints(&p.ShapeLexer)
+	if scanPastHints(&p.ShapeLexer); err != nil {
+		p.fail(err)
 	}
 	return p
 }

@@ -257,7 +257,8 @@ func (p *parser) readAlterClause() any {
 
 func (p *parser) readAlterOptions() *ObjectOptions {
 	options, start := &ObjectOptions{}, p.Start
-	for p.accept("CONVERT TO"); p.readObjectOption(options) || p.acceptAny("FORCE", "WITH VALIDATION", "WITHOUT VALIDATION"); {
+	p.accept("CONVERT TO")
+	for p.readObjectOption(options) || p.acceptAny("FORCE", "WITH VALIDATION", "WITHOUT VALIDATION") {
 		continue
 	}
 	if p.Start == start {

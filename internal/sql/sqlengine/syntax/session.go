@@ -123,7 +123,8 @@ func (p *parser) readSetNames(statement *Set, isNames bool) {
 }
 
 func (p *parser) readVariableAssignment() (assignment VariableAssignment) {
-	scope := cmp.Or(variableScopes[p.readChoice("SESSION", "LOCAL", "GLOBAL", "PERSIST", "PERSIST_ONLY")], ast.ScopeSession)
+	keyword := p.readChoice("SESSION", "LOCAL", "GLOBAL", "PERSIST", "PERSIST_ONLY")
+	scope := cmp.Or(variableScopes[keyword], ast.ScopeSession)
 	if p.Kind == lexer.Variable && scope == ast.ScopeSession {
 		assignment.Variable = *p.readVariable()
 	} else {
