@@ -41,10 +41,12 @@ func (f *observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	start := time.Since(f.store.start)
 	f.store.workers.BeginDiskRead()
-	// A blocked read keeps its Go processor until the runtime's monitor notices. The attempt above
-	// has started the disk read, so on a busy store it ends while the other goroutines run.
+	// The attempt above has started the disk read, so on a busy store it ends while the other goroutines run.
 	runtime.Gosched()
-	byteCount, err := f.File.ReadAt(buffer, offset)
+	byteCount, err := len(buffer), error(nil)
+	if f.descriptor == vfs.InvalidFd || !osutil.ReadFromDisk(f.descriptor, buffer, offset) {
+		byteCount, err = f.File.ReadAt(buffer, offset)
+	}
 	f.store.workers.EndDiskRead()
 	if counters := &f.store.metrics.engine; f.isRandom {
 		counters.readCount.Add(1)
