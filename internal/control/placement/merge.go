@@ -21,6 +21,8 @@ const (
 	coldFraction = 0.35
 	// The merged size is at most 1/mergedSizeDivisor of the size limit.
 	mergedSizeDivisor = 2
+	// maxMergingReplicas applies to each store. A merge flushes its memtable, and each flush slows all seeks until a compaction.
+	maxMergingReplicas = 8
 )
 
 // mergeColdPartitions merges cold neighbours that are on the same stores, and
@@ -93,7 +95,14 @@ func (r *round) canMerge(left, right *partition) bool {
 // canStartMerge requires every replica to be up, because a merge freezes the
 // right partition until all its replicas have applied the freeze.
 func (r *round) canStartMerge(p *partition) bool {
-	return p.isStable && !p.hasSlowVoter() && r.canStartOperator(p, routineClass)
+	return p.isStable && !p.hasSlowVoter() && r.canStartOperator(p, routineClass) &&
+		!slices.ContainsFunc(p.voters, func(s *store) bool { return s.mergingCount >= maxMergingReplicas })
+}
+
+func (p *partition) countMerge() {
+	for _, s := range p.voters {
+		s.mergingCount++
+	}
 }
 
 func (r *round) colocatePair(left, right *partition) {
@@ -120,4 +129,6 @@ func (r *round) addMerge(left, right *partition) {
 			(r.now - max(left.history.lastWarmTime, right.history.lastWarmTime)).Seconds(),
 			humanize.IBytes(left.SizeBytes+right.SizeBytes), right.descriptor.PartitionId)})
 	right.operator = left.operator
+	left.countMerge()
+	right.countMerge()
 }

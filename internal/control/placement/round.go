@@ -165,6 +165,8 @@ func (r *round) addRunningOperators() {
 		switch {
 		case p.operator == nil && p.history.hasPendingResult:
 			p.history.recordOperatorEnd(p.Route, r.now)
+		case p.operator != nil && p.operator.Kind == Merge:
+			p.countMerge()
 		case p.operator != nil && len(p.operator.Voters) > 0:
 			var target placement
 			for _, storeID := range p.operator.Voters {

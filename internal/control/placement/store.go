@@ -29,6 +29,8 @@ type store struct {
 	reservedBytes float64
 	// copyCount is the number of running snapshots that it sends or receives.
 	copyCount int
+	// mergingCount is the number of its replicas that are in a merge.
+	mergingCount int
 
 	// These are set by round.indexReplicas.
 	partitions []*partition
