@@ -157,7 +157,7 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 		leaveJoint(next)
 		return next, false
 	}
-	if s.removeLearners(next) || s.addLearners(next) {
+	if s.changeLearners(next) {
 		return next, false
 	}
 	if !isAtTarget(s.partition, s.target) {
@@ -183,8 +183,8 @@ func (s *reconfigureStep) changesOneLearnerAtATime() bool {
 	return s.store.GetClusterVersion() < clusterversion.V2
 }
 
-// removeLearners removes from next the learners that the target lacks, and reports whether there were any.
-func (s *reconfigureStep) removeLearners(next *protocol.Descriptor) (isChanged bool) {
+// changeLearners removes from next the learners that the target lacks, and adds the members that next lacks.
+func (s *reconfigureStep) changeLearners(next *protocol.Descriptor) (isChanged bool) {
 	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *protocol.Replica) bool {
 		if member.Role != protocol.ReplicaRole_ROLE_LEARNER || s.findTarget(member.StoreId) != nil ||
 			isChanged && s.changesOneLearnerAtATime() {
@@ -193,11 +193,6 @@ func (s *reconfigureStep) removeLearners(next *protocol.Descriptor) (isChanged b
 		isChanged = true
 		return true
 	})
-	return isChanged
-}
-
-// addLearners adds to next the target's members that it lacks, and reports whether there were any.
-func (s *reconfigureStep) addLearners(next *protocol.Descriptor) (isChanged bool) {
 	for _, expected := range s.target.Replicas {
 		if next.FindReplicaOnStore(expected.StoreId) != nil || isChanged && s.changesOneLearnerAtATime() {
 			continue
