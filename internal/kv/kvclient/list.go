@@ -58,9 +58,8 @@ type list struct {
 	// If only one piece has changed between the last two rounds, rows were current when that
 	// piece answered, provided that the others stay unchanged for another round.
 	changingPiece *listPiece
-	// firstChangeTime and changeCount describe the rounds that reported changes.
-	firstChangeTime time.Time
-	changeCount     int
+	startTime     time.Time
+	changeCount   int // Of the rounds that reported changes.
 }
 
 // listEntry is a list's view of a watched row.
@@ -182,9 +181,7 @@ func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 	if changes.piece == nil && !changes.isIncomplete {
 		return true, l.checkSize()
 	}
-	if l.changeCount++; l.changeCount == 1 {
-		l.firstChangeTime = time.Now()
-	}
+	l.changeCount++
 	if !changes.isIncomplete && !changes.hasManyPieces {
 		l.changingPiece = changes.piece
 	}

@@ -23,9 +23,11 @@ const (
 	cyclePauseFactor = 3
 	maxCyclePause    = 25 * time.Millisecond
 
-	// A list is starved once its rows have changed in every round for this time, in at least this many.
+	// A list is starved at this age, if its rows have changed in at least this many rounds.
 	starvationTime       = 250 * time.Millisecond
 	starvationRoundCount = 3 * roundsPerCycle
+	// From lateListAge on, which follows a move or slow rounds, that many would not end before the timeout.
+	lateListAge = 3 * starvationTime
 	// heldCyclePause lets the writes that precede a hold finish.
 	heldCyclePause = time.Millisecond
 )
@@ -154,7 +156,8 @@ func (g *listGroup) runCycle() {
 }
 
 func (l *list) isStarved() bool {
-	return l.changeCount >= starvationRoundCount && time.Since(l.firstChangeTime) > starvationTime
+	age := time.Since(l.startTime)
+	return l.changeCount >= starvationRoundCount && age > starvationTime || l.changeCount > 1 && age > lateListAge
 }
 
 // runHeldCycles asks the leaders to delay new writes of the watched rows until the starved lists are done.

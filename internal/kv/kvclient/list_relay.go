@@ -80,6 +80,7 @@ func (r *ListRelay) ServeList(
 	}
 	l := &list{
 		selection: request.Selection, limit: int(request.RowLimit), byteLimit: maxRelayedListBytes, done: make(chan error, 1),
+		startTime: time.Now(),
 	}
 	l.startScan()
 	r.client.submitList(schema, l)

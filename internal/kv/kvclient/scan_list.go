@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -81,7 +82,7 @@ func (s *listSource) runList() (*list, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &list{selection: s.selection, limit: s.limit}
+	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now()}
 	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
 		if err = s.runSharedList(l); !errors.Is(err, errNeedsPages) {
 			return l, err
