@@ -4,7 +4,7 @@
 #
 #   scripts/measure.sh SCENARIO RATE [further flags of "bench flash-sale"]
 #
-# The scenarios with 12 stores use CPUs 0-31; the others use those of run-sale.sh.
+# The scenarios with 12 stores use CPUs 0-31 by default; the others use those of run-sale.sh.
 # CLUSTER_FLAGS holds further flags of "cluster start", such as "--spread-size 0".
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -14,7 +14,7 @@ shift 2
 cluster=()
 load=(--warmup 3s --before 0s --ramp 0s --hold 10s --hot-share 0 --hot-preload 0)
 use_twelve_stores() {
-	export SERVER_CPUS=10-31 GENERATOR_CPUS=0-9
+	export SERVER_CPUS=${SERVER_CPUS:-10-31} GENERATOR_CPUS=${GENERATOR_CPUS:-0-9}
 	cluster=(--stores 12 --routers 4 --cpus-per-store 1)
 	load=(--warmup 5s --before 0s --ramp 15s --hold 10s --hot-preload 200000 --settle 2s "$@")
 }

@@ -301,9 +301,11 @@ type LockRequest struct {
 	// For PASS_ON.
 	Row []byte `protobuf:"bytes,16,opt,name=row,proto3" json:"row,omitempty"`
 	// For EXTEND: one for each key.
-	Extensions    []*LockExtension `protobuf:"bytes,17,rep,name=extensions,proto3" json:"extensions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Extensions []*LockExtension `protobuf:"bytes,17,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	// The owner is in the queue already.
+	IsRepeatedPoll bool `protobuf:"varint,18,opt,name=is_repeated_poll,json=isRepeatedPoll,proto3" json:"is_repeated_poll,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -453,6 +455,13 @@ func (x *LockRequest) GetExtensions() []*LockExtension {
 		return x.Extensions
 	}
 	return nil
+}
+
+func (x *LockRequest) GetIsRepeatedPoll() bool {
+	if x != nil {
+		return x.IsRepeatedPoll
+	}
+	return false
 }
 
 // LockExtension holds the fields of a RENEW that differ between owners.
@@ -951,7 +960,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\"\x8c\x06\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xb6\x06\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -974,7 +983,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x03row\x18\x10 \x01(\fR\x03row\x127\n" +
 	"\n" +
 	"extensions\x18\x11 \x03(\v2\x17.hotsplit.LockExtensionR\n" +
-	"extensions\"`\n" +
+	"extensions\x12(\n" +
+	"\x10is_repeated_poll\x18\x12 \x01(\bR\x0eisRepeatedPoll\"`\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +

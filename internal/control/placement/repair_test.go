@@ -321,3 +321,23 @@ func TestManualMoveIsRespected(t *testing.T) {
 		t.Errorf("replica counts are %v after the hold", counts)
 	}
 }
+
+func TestStoreRunsFewMergesAtOnce(t *testing.T) {
+	const partitionCount = 32
+	m := newModel(t, modelOptions{storeCount: 3, partitionCount: partitionCount})
+	setSizes := func(sizeBytes uint64) {
+		for index := range m.cluster.Partitions {
+			m.cluster.Partitions[index].SizeBytes = sizeBytes
+		}
+	}
+	setSizes(DefaultMaxPartitionBytes + 1)
+	m.runUntil(time.Minute, "all partitions are split", func() bool { return len(m.partitions) >= 2*partitionCount })
+	setSizes(0)
+	m.runUntil(time.Hour, "all are merged again", func() bool {
+		merges := slices.DeleteFunc(slices.Clone(m.cluster.Operators), func(o Operator) bool { return o.Kind != Merge })
+		if 2*len(merges) > maxMergingReplicas {
+			t.Fatalf("%d merges run at once", len(merges))
+		}
+		return len(m.partitions) == partitionCount
+	})
+}

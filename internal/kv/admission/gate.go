@@ -90,12 +90,11 @@ type Gate struct {
 	isStopped        bool
 	released         recentCount   // Over targetDelay.
 	sheddingUntil    time.Duration // The latest of its queues'.
-	limitFraction    float64
 }
 
 // NewGate returns a Gate. The caller must call Run.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, start: time.Now(), wakeup: make(chan struct{}, 1), limitFraction: 1}
+	return &Gate{limits: limits, start: time.Now(), wakeup: make(chan struct{}, 1)}
 }
 
 // Submit admits, queues or sheds request. limit becomes the limit on the running requests of queue.
@@ -152,11 +151,18 @@ func (g *Gate) IsCongested() bool {
 		g.running.Count+g.waiting.Count > g.limits.UnshedCount+g.released.get(now, targetDelay)
 }
 
-// ScaleQueueLimits sets the fraction of its limit on running requests that each queue may use.
-func (g *Gate) ScaleQueueLimits(fraction float64) {
+// IsShedding reports whether a queue has lately refused a request as sustained overload.
+func (g *Gate) IsShedding() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.limitFraction = fraction
+	return time.Since(g.start) < g.sheddingUntil
+}
+
+// GetThroughput returns the requests that have lately ended in a second.
+func (g *Gate) GetThroughput() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return float64(g.released.get(time.Since(g.start), targetDelay)) / targetDelay.Seconds()
 }
 
 // CountRequests returns the numbers of admitted and of waiting requests.
@@ -164,6 +170,12 @@ func (g *Gate) CountRequests() (runningCount, waitingCount int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.running.Count, g.waiting.Count
+}
+
+func (g *Gate) countQueueRequests(queue *Queue) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return queue.running.Count + queue.waiting.Count
 }
 
 // Run serves the queues until ctx ends. From then on the Gate admits every request,
@@ -200,9 +212,6 @@ func (g *Gate) hasCapacity(queue *Queue) bool {
 			return false
 		}
 		queue.heldUntil, queue.standing = 0, standingDetector{} // The backlog of a hold is no overload.
-	}
-	if float64(queue.running.Count) > g.limitFraction*float64(queue.limit.Count) {
-		return false
 	}
 	isReserved := queue.running.Count < g.limits.ReservedCount && g.running.ByteCount <= g.limits.Running.ByteCount
 	return queue.running.isBelow(queue.limit) && (isReserved || g.running.isBelow(g.limits.Running))
@@ -275,7 +284,7 @@ func (g *Gate) shedWaiters() {
 		isOverloaded := queue.heldUntil == 0 &&
 			queue.standing.checkOverload(now, queue.waiters[0].arrival, len(queue.waiters)) && isBacklogged
 		if isOverloaded {
-			queue.sheddingUntil = now + sheddingPeriod
+			queue.sheddingUntil, g.sheddingUntil = now+sheddingPeriod, now+sheddingPeriod
 		}
 		queue.waiters = slices.DeleteFunc(queue.waiters, func(w waiter) bool {
 			switch {

@@ -117,6 +117,19 @@ func (w *Window) Enter(ctx context.Context, deadline time.Time) error {
 	return <-request.result
 }
 
+// ForceEnter counts a request that is sent regardless of the limits. The caller must call Leave.
+func (w *Window) ForceEnter() { w.unansweredCount.Add(1) }
+
+// IsShedding reports whether Enter would refuse a request over the limits.
+func (w *Window) IsShedding() bool {
+	if w.backlog.Load() == nil {
+		return false
+	}
+	b, now := w.lockBacklog()
+	defer b.mu.Unlock()
+	return now < b.sheddingUntil
+}
+
 // Leave ends a request that entered.
 func (w *Window) Leave(outcome Outcome) {
 	// The decrement comes first, so a backlog that is created after the check sees it.

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
@@ -211,10 +212,15 @@ func (c *Client) exchangeLockRequest(op operation, request *protocol.LockRequest
 		response: response,
 	}
 	op.pollTimeout = time.Duration(request.PollTimeoutMs) * time.Millisecond
+	op.isSheddable = request.IsFirstOfTransaction()
 	switch err := e.run(&op); {
 	case err != nil:
 		return nil, err
 	case response.Failure != nil:
+		if window := &e.entry.Windows.Writes; response.Failure.IsSustained && !window.IsShedding() {
+			window.ForceEnter() // The next transactions then enter it.
+			window.Leave(admission.Refused)
+		}
 		return nil, convertFailure(response.Failure, nil)
 	case response.KeyCount == 0 || int(response.KeyCount) > len(request.Keys) ||
 		request.Action == protocol.LockRequest_ACQUIRE && len(response.Outcomes) != int(response.KeyCount):

@@ -105,7 +105,7 @@ func (s *lockSet) acquireKey(
 		}
 		s.publishWait(&protocol.LockWait{AwaitedOwners: awaited})
 		// One confirmation after the statement began makes its read linearizable.
-		request.ConfirmsLeadership, request.KnownAwaitedOwners = false, awaited
+		request.ConfirmsLeadership, request.KnownAwaitedOwners, request.IsRepeatedPoll = false, awaited, true
 		request.PollTimeoutMs = toPollTimeout(min(remaining, renewalInterval))
 	}
 	s.publishWait(nil)

@@ -60,6 +60,36 @@ func newOverloadFailure(isSustained bool) *protocol.Failure {
 	return &protocol.Failure{Code: protocol.FailureCode_OVERLOADED, IsSustained: isSustained}
 }
 
+func TestOverloadRefusesATransactionAtItsFirstLock(t *testing.T) {
+	runScriptedPartition(t, func(t *testing.T, p *scriptedPartition) {
+		var acquisitionCount atomic.Int64
+		p.leader.Handle(protocol.MethodWrite, func(call transport.Call) { call.Reply(&protocol.WriteResponse{}) })
+		p.leader.Handle(protocol.MethodLock, func(call transport.Call) {
+			var request protocol.LockRequest
+			response := &protocol.LockResponse{KeyCount: 1, Outcomes: []*protocol.LockOutcome{{IsGranted: true, HasRow: true}}}
+			if request.UnmarshalVT(call.Payload) == nil && request.IsFirstOfTransaction() && acquisitionCount.Add(1) > 1 {
+				response = &protocol.LockResponse{Failure: newOverloadFailure(true)}
+			}
+			call.Reply(response)
+		})
+		insertOrder := func() (*Transaction, error) {
+			transaction := p.client.Begin()
+			transaction.options = TransactionOptions{LocksRows: true, ChecksInserts: true}
+			_, err := transaction.Mutate(t.Context(), plainTable.newMutation(Insert, order{}))
+			return transaction, err
+		}
+		admitted := must(insertOrder())
+		for range 5 {
+			refused, err := insertOrder()
+			expectCode(t, err, sqlerror.Retryable)
+			refused.Rollback()
+		}
+		if err := admitted.Commit(t.Context()); err != nil || acquisitionCount.Load() != 2 {
+			t.Errorf("the commit returned %v after %d lock requests, expected nil and 2", err, acquisitionCount.Load())
+		}
+	})
+}
+
 func TestSustainedOverloadIsNotRetried(t *testing.T) {
 	runScriptedPartition(t, func(t *testing.T, p *scriptedPartition) {
 		var attemptCount atomic.Int64

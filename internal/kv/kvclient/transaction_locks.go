@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
@@ -87,8 +88,11 @@ func (t *Transaction) acquireRows(
 		return nil, nil
 	}
 	if t.locks == nil && request.Mode != rowlock.Shared {
-		if err := t.client.waitForWriteWindow(ctx, request.Keys[0]); err != nil {
+		var window *admission.Window
+		if window, err = t.client.waitForWriteWindow(ctx, request.Keys[0]); err != nil {
 			return nil, err
+		} else if window != nil {
+			defer func() { leaveAfterLock(window, err) }()
 		}
 	}
 	if t.readOnlyReads != nil {
@@ -124,21 +128,29 @@ func (t *Transaction) acquireRows(
 
 // waitForWriteWindow holds or refuses a transaction's first lock while a write to key would be held
 // or refused. An overloaded store would otherwise lock and release a row for each commit that it sheds.
-// The lock request itself stays outside the window, because its wait is not load.
-func (c *Client) waitForWriteWindow(ctx context.Context, key []byte) error {
-	if entry := c.routes.Find(key); entry == nil || hasRoom(&entry.Windows.Writes) {
-		return nil
+// The wait for a lock is not load, so the request counts only in a window that is shedding, which is then returned.
+func (c *Client) waitForWriteWindow(ctx context.Context, key []byte) (entered *admission.Window, err error) {
+	if entry := c.routes.Find(key); entry != nil && !hasRoom(&entry.Windows.Writes) {
+		e := exchange{client: c, key: key, request: (*protocol.WriteRequest)(nil)}
+		if err = e.enterWindow(new(c.newSheddableOperation(ctx))); err == nil && e.window.IsShedding() {
+			entered = e.window
+		} else if err == nil {
+			e.window.Leave(admission.Unanswered)
+		}
 	}
-	e := exchange{client: c, key: key, request: (*protocol.WriteRequest)(nil)}
-	err := e.enterWindow(new(c.newSheddableOperation(ctx)))
-	if err == nil {
-		e.window.Leave(admission.Unanswered)
+	return entered, err
+}
+
+func leaveAfterLock(window *admission.Window, err error) {
+	if sqlerror.HasCode(err, sqlerror.Retryable) {
+		window.Leave(admission.Refused)
+	} else {
+		window.Leave(admission.Unanswered) // Its commit is the answer.
 	}
-	return err
 }
 
 func hasRoom(window *admission.Window) bool {
-	isEntered := window.TryEnter()
+	isEntered := !window.IsShedding() && window.TryEnter()
 	if isEntered {
 		window.Leave(admission.Unanswered)
 	}

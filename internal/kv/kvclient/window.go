@@ -44,6 +44,11 @@ func (e *exchange) enterWindow(op *operation) error {
 		e.client.refreshFromLeader(entry, e.key)
 	}
 	if err = e.window.Enter(op.ctx, op.deadline); errors.Is(err, admission.ErrShed) {
+		// A transaction with locks has passed the window with its first one.
+		if write, _ := e.request.(*protocol.WriteRequest); write.GetLockOwner() != 0 {
+			e.window.ForceEnter()
+			return nil
+		}
 		e.client.shedRequests.Inc()
 		return errOverloaded
 	}

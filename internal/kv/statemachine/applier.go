@@ -24,11 +24,11 @@ const (
 // calls of Commit are a run, and belong to one partition. An Applier keeps only buffers
 // from one run to the next, so any Applier can take a partition's next run.
 type Applier struct {
-	// SkipsDuplicateChecks makes inserts assume that their keys are absent. The
-	// store sets it for requests in which another replica found no duplicate.
-	SkipsDuplicateChecks bool
-	// FoundDuplicate is set when an insert finds a key. The store clears it.
-	FoundDuplicate bool
+	// SkipsChecks makes inserts assume that their keys are absent, and commits that their ranges are
+	// unchanged. The store sets it for requests in which these checks passed on another replica.
+	SkipsChecks bool
+	// HasFailedCheck is set when such a check fails. The store clears it.
+	HasFailedCheck bool
 
 	// runBytes is the size of the rows that the run holds.
 	runBytes          int
@@ -293,12 +293,12 @@ func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
 	if e.isPreparing {
 		e.readKeys = append(e.readKeys, key)
 	}
-	if e.inserter != nil && e.inserter.SkipsDuplicateChecks {
+	if e.inserter != nil && e.inserter.SkipsChecks {
 		return nil, nil
 	}
 	value, err := e.writeSet.get(e.state, key)
 	if e.inserter != nil && value != nil {
-		e.inserter.FoundDuplicate = true
+		e.inserter.HasFailedCheck = true
 	}
 	return value, err
 }

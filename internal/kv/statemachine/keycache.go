@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -37,6 +39,8 @@ type keyCache struct {
 type cachedKeys struct {
 	cache atomic.Pointer[keyCache] // Nil until the first run.
 	runs  map[string][]*keyRun     // By getKeyIndexID; sorted and disjoint. Guarded by keyCache.mu.
+	// scans holds those of the tables that are in progress, by id and first suffix.
+	scans singleflight.Group
 
 	// Guarded by changeLog.mu.
 	prefixLengths uint64 // Has the bit of each length of a hash prefix in runs.
@@ -72,16 +76,20 @@ func searchRuns(runs []*keyRun, suffix []byte, includesEnd bool) int {
 	})
 }
 
+func getScanStart(order protocol.ScanOrder, selection *protocol.Selection) []byte {
+	if order == protocol.ScanOrder_ORDER_DESCENDING {
+		return selection.Upper
+	}
+	return selection.Lower
+}
+
 // findRun returns the run in which a scan of selection starts, or nil.
 func (k *cachedKeys) findRun(id string, order protocol.ScanOrder, selection *protocol.Selection) *keyRun {
 	c := k.cache.Load()
 	if c == nil {
 		return nil
 	}
-	start, isDescending := selection.Lower, order == protocol.ScanOrder_ORDER_DESCENDING
-	if isDescending {
-		start = selection.Upper
-	}
+	start, isDescending := getScanStart(order, selection), order == protocol.ScanOrder_ORDER_DESCENDING
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	runs := k.runs[id]
@@ -98,6 +106,40 @@ func (k *cachedKeys) findRun(id string, order protocol.ScanOrder, selection *pro
 	return run
 }
 
+// copyRun is findRun for a caller that has released the State. The copy has the keys as of
+// snapshot, from whose reader it takes those that were written since.
+func (k *cachedKeys) copyRun(
+	snapshot *snapshotRows, reader *keyReader, id string, order protocol.ScanOrder, selection *protocol.Selection,
+) (*keyRun, error) {
+	var writtenKeys [][]byte
+	changes, prefix := snapshot.changes, getHashPrefix(id)
+	changes.mu.Lock()
+	run := k.findRun(id, order, selection)
+	addKey := func(changed change) {
+		if run.coversKey(prefix, changed.key) {
+			writtenKeys = append(writtenKeys, changed.key)
+		}
+	}
+	if run == nil || !changes.visitChangesLocked(snapshot.cursor.LogId, snapshot.cursor.Position, addKey) {
+		changes.mu.Unlock()
+		return nil, nil
+	}
+	run = run.copyRange(run.lower, run.upper)
+	changes.mu.Unlock()
+	for _, key := range writtenKeys {
+		value, err := reader.getValue(key)
+		if err != nil {
+			return nil, err
+		}
+		run.applyChange(change{key: key, value: value, isDeleted: value == nil})
+	}
+	return run, nil
+}
+
+func getHashPrefix(keyIndexID string) []byte {
+	return []byte(keyIndexID[:len(keyIndexID)-rowcodec.IndexIDLength])
+}
+
 // addRun caches run, which may be nil. A scan has read it from the state of snapshot.
 func (k *cachedKeys) addRun(snapshot *snapshotRows, id string, run *keyRun) {
 	if run == nil {
@@ -106,9 +148,9 @@ func (k *cachedKeys) addRun(snapshot *snapshotRows, id string, run *keyRun) {
 	changes, c := snapshot.changes, &snapshot.rows.cache.keys
 	changes.mu.Lock()
 	defer changes.mu.Unlock()
-	prefix, isValid := []byte(id[:len(id)-rowcodec.IndexIDLength]), true
+	prefix, isValid := getHashPrefix(id), true
 	isKnown := changes.visitChangesLocked(snapshot.cursor.LogId, snapshot.cursor.Position, func(changed change) {
-		if len(changed.key) >= run.vectorLength && bytes.HasPrefix(changed.key, prefix) {
+		if run.coversKey(prefix, changed.key) {
 			isValid = isValid && run.applyChange(changed)
 		}
 	})

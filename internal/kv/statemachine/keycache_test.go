@@ -139,6 +139,38 @@ func TestOrderedPagesFollowWrites(t *testing.T) {
 	}
 }
 
+func TestScanTakesKeysThatALaterScanCached(t *testing.T) {
+	f, random := newFixture(t, 4<<20, amountIndex), rand.New(rand.NewPCG(2, 2))
+	f.state.UseRowCache(NewRowCache(8 << 20))
+	const orderCount = 300
+	f.insertOrders(orderCount)
+	earlierKeyCount, laterKeyCount := 0, 0
+	for step := range 100 {
+		f.state.restartChangeLog()
+		request := f.drawOrderedScan(random, orderCount)
+		request.Scan.Selection.Filter, request.Scan.FiltersFirst = nil, false
+		expected := f.readSortedRows(request)
+		iterator, err := f.db.NewIter(nil)
+		require.NoError(t, err)
+		plan, page := f.state.PlanRead(f.partition, request)
+		for range 10 {
+			deletion := newInsert(f.orders, listedSeller, random.Int64N(orderCount), 0)
+			deletion.Kind, deletion.Row = protocol.MutationKind_MUTATION_DELETE, nil
+			f.write(newRequest(deletion))
+			f.write(newRequest(newInsert(f.orders, listedSeller, random.Int64N(orderCount), 0)))
+			f.write(newRequest(f.newIncrement(listedSeller, random.Int64N(orderCount))))
+		}
+		if laterKeyCount += f.countVisitedKeys(request); page == nil {
+			plan.OnScannedKey = func() { earlierKeyCount++ }
+			page, err = plan.Execute(iterator)
+			require.NoError(t, err)
+		}
+		require.NoError(t, iterator.Close())
+		require.Equal(t, expected[:min(len(expected), int(request.Scan.RowLimit))], f.decodeRows(page), "step %d", step)
+	}
+	require.Less(t, earlierKeyCount, laterKeyCount/3)
+}
+
 // countVisitedKeys returns the keys that request visits in the tables.
 func (f *fixture) countVisitedKeys(request *protocol.ReadRequest) (visitedCount int) {
 	for request = request.CloneVT(); bytes.Compare(request.Key, request.Scan.Selection.End) < 0; {

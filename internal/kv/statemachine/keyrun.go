@@ -79,11 +79,11 @@ type keySlice struct {
 	isDescending bool
 }
 
-func (s *keySlice) getFirst() (key, value []byte) {
+func (s *keySlice) get(index int) (key, value []byte) {
 	if s.isDescending {
-		return s.entries[len(s.entries)-1].decode(s.data)
+		index = len(s.entries) - 1 - index
 	}
-	return s.entries[0].decode(s.data)
+	return s.entries[index].decode(s.data)
 }
 
 func (s *keySlice) dropFirst() {
@@ -130,11 +130,20 @@ func (r *keyRun) getSizeBytes() int {
 	return keyRunOverheadBytes + len(r.lower) + len(r.upper) + cap(r.data) + runEntryBytes*cap(r.entries)
 }
 
+func (r *keyRun) coversSuffix(suffix []byte) bool {
+	return bytes.Compare(r.lower, suffix) <= 0 && bytes.Compare(suffix, r.upper) < 0
+}
+
+// coversKey takes the run's hash prefix.
+func (r *keyRun) coversKey(prefix, key []byte) bool {
+	return len(key) >= r.vectorLength && bytes.HasPrefix(key, prefix) && r.coversSuffix(key[r.vectorLength:])
+}
+
 // applyChange takes a write under the run's hash prefix. It returns false if the write
 // lacks a value that the run needs, which makes the run invalid.
 func (r *keyRun) applyChange(changed change) (isValid bool) {
 	suffix := changed.key[r.vectorLength:]
-	if bytes.Compare(suffix, r.lower) < 0 || bytes.Compare(suffix, r.upper) >= 0 {
+	if !r.coversSuffix(suffix) {
 		return true
 	}
 	switch index, found := r.search(suffix); {

@@ -141,6 +141,11 @@ func (p *listPlan) checkKeys(s *State, changes []change) {
 	slices.Sort(hashes)
 	result := p.response.List
 	result.KeyStates = make([]byte, len(p.step.Keys))
+	toucher := rowToucher{rows: &s.rows}
+	for _, key := range p.step.Keys[min(int(p.step.KnownKeyCount), len(p.step.Keys)):] {
+		toucher.addKey(key)
+	}
+	toucher.flush()
 	for index, key := range p.step.Keys {
 		if holder := s.findWriteLock(key); holder != nil {
 			result.KeyStates[index] |= protocol.KeyIsLocked

@@ -42,6 +42,17 @@ func NewPrefetcher(seeker *Seeker, scheduler *workerpool.Scheduler) *Prefetcher 
 // Close waits for the prefetches that have started.
 func (p *Prefetcher) Close() { p.workers.Close() }
 
+// TouchRows makes the following lookups of the rows that requests write cheaper. It may be called at any time.
+func (s *State) TouchRows(requests []*protocol.WriteRequest) {
+	toucher := rowToucher{rows: &s.rows}
+	for _, request := range requests {
+		for _, encoded := range request.Mutations {
+			toucher.addKey(encoded.Key)
+		}
+	}
+	toucher.flush()
+}
+
 // AppendCacheMisses appends the keys that request names and the row cache lacks. They alias
 // request. It needs no access to the State, so it may be called at any time.
 func (s *State) AppendCacheMisses(misses []CacheMiss, request *protocol.WriteRequest, checksDuplicates bool) []CacheMiss {

@@ -15,8 +15,9 @@ import (
 
 const (
 	rowCacheShardCount = 64
+	cacheLineBytes     = 64
 	// A bucket is one processor cache line. It indexes about four entries of 160 bytes.
-	slotsPerBucket     = 8
+	slotsPerBucket     = cacheLineBytes / 8
 	ringBytesPerBucket = 640
 	// A slot is 16 bits of the key's hash above the entry's position. Zero is an empty slot.
 	positionBits = 48
@@ -53,9 +54,10 @@ type RowCache struct {
 // rowCacheShard is a ring of entries, which overwrites the oldest, and a
 // set-associative index. Both are allocated by the first insertion.
 type rowCacheShard struct {
-	mu      sync.Mutex
-	buckets [][slotsPerBucket]uint64
-	ring    []byte
+	mu          sync.Mutex
+	isAllocated atomic.Bool
+	buckets     [][slotsPerBucket]uint64
+	ring        []byte
 	// head is the position of the next entry, which is stored at head%len(ring).
 	head       uint64
 	hasWrapped bool
@@ -248,6 +250,12 @@ func (s *rowCacheShard) getBucket(hash uint64) *[slotsPerBucket]uint64 {
 	return &s.buckets[uint64(uint32(hash/rowCacheShardCount))*uint64(len(s.buckets))>>32]
 }
 
+func hasTag(slot, hash uint64) bool { return (slot^hash)>>positionBits == 0 }
+
+func (s *rowCacheShard) getEntry(slot uint64) []byte {
+	return s.ring[slot&positionMask%uint64(len(s.ring)):]
+}
+
 // getAge returns the distance of a slot's entry from head. The entry is overwritten
 // if that exceeds the length of the ring.
 func (s *rowCacheShard) getAge(slot uint64) uint64 { return s.head - slot&positionMask }
@@ -259,10 +267,10 @@ func (s *rowCacheShard) find(hash, epoch uint64, key []byte) (slot *uint64, valu
 	}
 	bucket := s.getBucket(hash)
 	for index, candidate := range bucket {
-		if (candidate^hash)>>positionBits != 0 || s.getAge(candidate) > uint64(len(s.ring)) {
+		if !hasTag(candidate, hash) || s.getAge(candidate) > uint64(len(s.ring)) {
 			continue
 		}
-		entry := s.ring[candidate&positionMask%uint64(len(s.ring)):]
+		entry := s.getEntry(candidate)
 		keyEnd := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[8:]))
 		if binary.LittleEndian.Uint64(entry) == epoch && bytes.Equal(entry[entryHeaderBytes:keyEnd], key) {
 			if length := binary.LittleEndian.Uint16(entry[10:]); length != absentLength {
@@ -281,7 +289,10 @@ func (s *rowCacheShard) insert(hash, epoch uint64, key, value []byte, ringBytes 
 		return
 	}
 	if s.ring == nil || s.head+2*size > positionMask {
-		s.ring, s.buckets = make([]byte, ringBytes), make([][slotsPerBucket]uint64, ringBytes/ringBytesPerBucket)
+		if clear(s.buckets); s.ring == nil {
+			s.ring, s.buckets = make([]byte, ringBytes), make([][slotsPerBucket]uint64, ringBytes/ringBytesPerBucket)
+			s.isAllocated.Store(true)
+		}
 		s.head = 2 * capacity // Position zero, that of an empty slot, counts as overwritten.
 	}
 	if remaining := capacity - s.head%capacity; remaining <= size {

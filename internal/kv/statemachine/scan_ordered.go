@@ -125,8 +125,12 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 		o.reserveRows(row, len(keys.entries))
 		err = o.addRow(row)
 	}
-	for needsValues := o.needsValues(); len(keys.entries) > 0 && !o.isEnded; keys.dropFirst() {
-		key, indexValue := keys.getFirst()
+	for needsValues, keyCount := o.needsValues(), 0; len(keys.entries) > 0 && !o.isEnded; keys.dropFirst() {
+		if needsValues && keyCount%touchBatchSize == 0 {
+			o.touchRows(keys)
+		}
+		keyCount++
+		key, indexValue := keys.get(0)
 		if row = o.locateRow(key, indexValue); !needsValues {
 			addValue(nil)
 		} else if o.rowReader.source == nil && o.response.ExaminedCount == maxInlineRows {
@@ -150,6 +154,14 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 	return nil
 }
 
+func (o *orderedScan) touchRows(keys *keySlice) {
+	toucher := rowToucher{rows: o.rows.rows}
+	for index := range min(len(keys.entries), touchBatchSize) {
+		toucher.addKey(o.locateRow(keys.get(index)).Key)
+	}
+	toucher.flush()
+}
+
 // reserveRows sizes an empty page for at most keyCount rows like first.
 func (o *orderedScan) reserveRows(first protocol.PackedRow, keyCount int) {
 	if o.response.Rows != nil {
@@ -170,8 +182,34 @@ func (o *orderedScan) readStorage(iterator *pebble.Iterator, onKey func()) (err 
 		if len(o.cached) > 0 {
 			err, o.cached = o.addCachedKeys(&o.cached[0], onKey), o.cached[1:]
 		} else {
+			err = o.findKeys(onKey)
+		}
+	}
+	return err
+}
+
+// findKeys takes the next keys from the cache if another scan has added them since this one was planned, or is
+// about to. Otherwise each list that arrives before the first has ended would scan the same keys.
+func (o *orderedScan) findKeys(onKey func()) (err error) {
+	if o.keys == nil {
+		return o.scanKeys(onKey)
+	}
+	isFound := false
+	find := func() {
+		var run *keyRun
+		if run, err = o.keys.copyRun(&o.rows, &o.rowReader, o.indexID, o.scan.Order, o.selection); run != nil {
+			o.cached = append(o.cached, run.takeKeys(o.scan.Order, o.selection))
+		} else if err == nil {
 			err = o.scanKeys(onKey)
 		}
+		isFound = true
+	}
+	_, _, _ = o.keys.scans.Do(o.indexID+string(getScanStart(o.scan.Order, o.selection)), func() (any, error) {
+		find()
+		return nil, nil
+	})
+	if !isFound {
+		find()
 	}
 	return err
 }

@@ -188,3 +188,19 @@ func FuzzRead(fuzzer *testing.F) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRangeCheckIsSkippedOnlyIfItsFailureIsReported(t *testing.T) {
+	f := newFixture(t, 4<<20)
+	f.insertOrders(3)
+	commit := func(id int64, lockOwner uint64) *protocol.Failure {
+		request := newRequest(newInsert(f.orders, listedSeller+1, id, 0))
+		selection := f.newSellerScan(listedSeller, protocol.ScanOrder_ORDER_STORAGE, 0).Scan.Selection
+		request.RangeChecks, request.LockOwner = []*protocol.RangeCheck{{Selection: selection}}, lockOwner
+		return f.write(request).Failure
+	}
+	require.Equal(t, protocol.FailureCode_CONFLICT, commit(1, 1).GetCode())
+	require.True(t, f.applier.HasFailedCheck)
+	f.applier.SkipsChecks = true
+	require.Equal(t, protocol.FailureCode_CONFLICT, commit(2, 0).GetCode(), "its leader may be of cluster version 1")
+	require.Nil(t, commit(3, 1))
+}

@@ -38,6 +38,16 @@ func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol
 			return newRefusal(protocol.FailureCode_CONFLICT, "row %x changed after it was read; not applied", check.Key)
 		}
 	}
+	// Only a router at cluster version 2 sets LockOwner. A leader of version 1 does not report a changed range.
+	if a.SkipsChecks && !a.current.isPreparing && request.LockOwner != 0 {
+		return nil
+	}
+	err := a.verifyRanges(request, response)
+	a.HasFailedCheck = a.HasFailedCheck || err != nil
+	return err
+}
+
+func (a *Applier) verifyRanges(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
 	keyBudget := maxValidatedKeys
 	for _, check := range request.RangeChecks {
 		if a.current.isPreparing && request.GetStep().OnlyLocksRanges {

@@ -26,6 +26,7 @@ var (
 type gates struct {
 	writes, reads, scans, locks *admission.Gate
 	partitionScanLimit          admission.Usage
+	throttle                    *admission.Throttle
 }
 
 // queues holds a replica's state in the gates.
@@ -48,7 +49,7 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
-		locks: newLockGate(limits.Waiting),
+		locks: newLockGate(limits.Waiting), throttle: &admission.Throttle{},
 	}
 }
 
@@ -60,7 +61,8 @@ func (g *gates) countRequests() (runningCount, waitingCount uint64) {
 	runningWrites, waitingWrites := g.writes.CountRequests()
 	runningReads, waitingReads := g.reads.CountRequests()
 	_, waitingScans := g.scans.CountRequests()
-	return uint64(runningWrites + runningReads), uint64(waitingWrites + waitingReads + waitingScans)
+	_, waitingLocks := g.locks.CountRequests()
+	return uint64(runningWrites + runningReads), uint64(waitingWrites + waitingReads + waitingScans + waitingLocks)
 }
 
 // countOverload counts a refusal and returns its failure, which must not be modified.
@@ -74,6 +76,11 @@ func (s *Store) countOverload(isSustained bool) *protocol.Failure {
 
 func (w *write) submit() {
 	r, limit := w.replica, partitionLimit
+	// A transaction with locks has passed the throttle with its first one.
+	if w.request.LockOwner == 0 && !w.store.gates.canStartWrite(&r.queues) {
+		w.Shed(true)
+		return
+	}
 	if until := r.throttledUntil.Load(); until != 0 && int64(time.Since(w.store.start)) < until {
 		percent := int(r.throttlePercent.Load())
 		limit = admission.Usage{Count: limit.Count * percent / 100, ByteCount: limit.ByteCount * percent / 100}
@@ -103,6 +110,10 @@ func (w *write) release() {
 }
 
 func (q *read) submit() {
+	if !q.store.gates.canStartRead(&q.replica.queues) {
+		q.Shed(true)
+		return
+	}
 	q.store.gates.reads.Submit(&q.replica.queues.reads, partitionLimit, admission.Request{Owner: q})
 }
 

@@ -103,7 +103,7 @@ func (r *replica) commitEntries(applier *statemachine.Applier, evaluate func() (
 	r.appliedIndex.Store(entry.Index)
 	r.appliedTerm = entry.Term
 	r.readWaiters = slices.DeleteFunc(r.readWaiters, func(waiter *read) bool {
-		return waiter.readIndex <= entry.Index && r.store.spawn(waiter.execute)
+		return waiter.readIndex <= entry.Index && r.store.spawn(waiter.waitForApply)
 	})
 	return nil
 }

@@ -7,33 +7,29 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
 
-// duplicateTracker lets a follower skip the lookups with which inserts detect duplicate
-// keys, in the entries that the leader has applied without finding one.
-type duplicateTracker struct {
-	// Invariant: no applied entry above duplicateIndex found a duplicate key. Otherwise a
-	// follower would overwrite a row with an insert that the leader refused.
-	duplicateIndex atomic.Uint64
-	isWarmingUp    bool // Owned by the applier; see canSkipChecks.
+// checkTracker lets a follower skip the reads that only check a request, in the entries whose checks
+// all passed on the leader: the lookups for duplicate keys, and the scans of validated ranges.
+type checkTracker struct {
+	// Invariant: no such check failed in an applied entry above failedIndex. Otherwise a
+	// follower would apply a request that the leader refused.
+	failedIndex atomic.Uint64
+	isWarmingUp bool // Owned by the applier; see canSkipChecks.
 }
 
 // start sets the state of a replica that does not know what its applied entries found.
-func (d *duplicateTracker) start(appliedIndex uint64) { d.duplicateIndex.Store(appliedIndex) }
+func (t *checkTracker) start(appliedIndex uint64) { t.failedIndex.Store(appliedIndex) }
 
-func (d *duplicateTracker) recordDuplicate(index uint64) { d.duplicateIndex.Store(index) }
+func (t *checkTracker) recordFailure(index uint64) { t.failedIndex.Store(index) }
 
-// canSkipChecks reports whether a replica with role need not look for duplicates in entry.
-// A new member looks for them from the time that it has caught up until it is a full voter.
-// That loads the filters which a leader reads, and it stays caught up only if it is fast
-// enough to lead.
-func (d *duplicateTracker) canSkipChecks(entry *multiraft.Entry, role protocol.ReplicaRole) bool {
+// canSkipChecks reports whether r need not make the checks of entry. A new member makes them
+// from the time that it has caught up until it is a full voter. That loads the filters which
+// a leader reads, and it stays caught up only if it is fast enough to lead.
+func (r *replica) canSkipChecks(entry *multiraft.Entry) bool {
+	t, role := &r.checks, r.getPartition().FindReplica(r.replicaID).GetRole()
 	isJoining := role == protocol.ReplicaRole_ROLE_LEARNER || role == protocol.ReplicaRole_ROLE_INCOMING
-	d.isWarmingUp = isJoining && (d.isWarmingUp || entry.Index >= entry.Hint.AppliedIndex)
-	return !d.isWarmingUp && entry.Hint.Value < entry.Index && entry.Index <= entry.Hint.AppliedIndex
-}
-
-func (r *replica) canSkipDuplicateChecks(entry *multiraft.Entry) bool {
-	return r.duplicates.canSkipChecks(entry, r.getPartition().FindReplica(r.replicaID).GetRole())
+	t.isWarmingUp = isJoining && (t.isWarmingUp || entry.Index >= entry.Hint.AppliedIndex)
+	return !t.isWarmingUp && entry.Hint.Value < entry.Index && entry.Index <= entry.Hint.AppliedIndex
 }
 
 // GetHint implements multiraft.StateMachine.
-func (r *replica) GetHint() uint64 { return r.duplicates.duplicateIndex.Load() }
+func (r *replica) GetHint() uint64 { return r.checks.failedIndex.Load() }

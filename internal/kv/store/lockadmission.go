@@ -25,21 +25,23 @@ func newLockGate(waiting admission.Usage) *admission.Gate {
 }
 
 func (c *lockCall) submit() {
-	if c.request.Action != protocol.LockRequest_ACQUIRE || len(c.request.Keys) == 1 {
-		c.start()
-		return
-	}
 	r, failure := c.store.findLeader(c.request.Keys[0])
-	if failure != nil {
+	g, byteCount := &c.store.gates, lockBytes*len(c.request.Keys)
+	switch {
+	case failure != nil:
 		c.refuse(failure)
-		return
-	}
-	gate, byteCount := c.store.gates.locks, lockBytes*len(c.request.Keys)
-	if c.queue = &r.queues.locks; c.request.HasOtherLocks {
-		gate.AddRunning(c.queue, byteCount)
-		c.start()
-	} else {
-		gate.Submit(c.queue, partitionLockLimit, admission.Request{Owner: c, ByteCount: byteCount})
+	case c.request.IsFirstOfTransaction() && !g.canStartWrite(&r.queues):
+		r.getTracker().Record(c.request.Keys[0], true, 0) // The planner must see the write that does not follow.
+		c.Shed(true)
+	case c.request.Action != protocol.LockRequest_ACQUIRE || len(c.request.Keys) == 1:
+		c.startOn(r)
+	case c.request.HasOtherLocks:
+		c.queue = &r.queues.locks
+		g.locks.AddRunning(c.queue, byteCount)
+		c.startOn(r)
+	default:
+		c.queue = &r.queues.locks
+		g.locks.Submit(c.queue, partitionLockLimit, admission.Request{Owner: c, ByteCount: byteCount})
 	}
 }
 

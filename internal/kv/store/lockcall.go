@@ -43,11 +43,17 @@ func (s *Store) handleLock(call transport.Call) {
 	}
 }
 
+// start follows a wait, during which the partition may have split or lost its leader.
 func (c *lockCall) start() {
-	r, failure := c.store.findLeader(c.request.Keys[0])
-	switch c.replica, c.confirmation.Owner = r, c; {
-	case failure != nil:
+	if r, failure := c.store.findLeader(c.request.Keys[0]); failure != nil {
 		c.refuse(failure)
+	} else {
+		c.startOn(r)
+	}
+}
+
+func (c *lockCall) startOn(r *replica) {
+	switch c.replica, c.confirmation.Owner = r, c; {
 	case !r.hasRowLocks():
 		r.fetchRowLocks(c.start)
 	case !c.request.ConfirmsLeadership:

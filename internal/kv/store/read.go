@@ -20,8 +20,14 @@ const (
 	pointReadCost    = 80 * time.Microsecond
 )
 
-// errReplicaBusy reports that planning a read must wait for the replica's run of entries.
-var errReplicaBusy = errors.New("the replica is applying entries")
+// plannedRead is a response, or a plan and an iterator at the applied state against which the plan was
+// checked, or an error. With none of them, the read must wait for the commit of the replica's run.
+type plannedRead struct {
+	plan     statemachine.ReadPlan
+	iterator *pebble.Iterator
+	response *protocol.ReadResponse
+	err      error
+}
 
 // read is a ReadRequest in progress.
 type read struct {
@@ -90,44 +96,29 @@ func (q *read) Confirm(readIndex uint64) {
 		return
 	}
 	defer s.tasks.Done()
-	if r.appliedIndex.Load() < readIndex || !r.mu.TryRLock() {
-		s.tasks.Go(q.execute)
-		return
+	switch {
+	case r.appliedIndex.Load() < readIndex:
+		s.tasks.Go(q.waitForApply)
+	case !r.mu.TryRLock():
+		q.enqueue(&r.readsAfterEvaluation)
+	default:
+		planned := q.plan()
+		r.mu.RUnlock()
+		q.dispatch(&planned)
 	}
-	plan, iterator, response, err := q.planAndUnlock()
-	if errors.Is(err, errReplicaBusy) {
-		s.tasks.Go(q.execute)
-		return
-	}
-	q.dispatch(plan, iterator, response, err)
-}
-
-// execute is the part of Confirm that may block.
-func (q *read) execute() {
-	r := q.replica
-	if r.appliedIndex.Load() < q.readIndex && q.waitForApply() {
-		return
-	}
-	r.mu.RLock()
-	plan, iterator, response, err := q.planAndUnlock()
-	if errors.Is(err, errReplicaBusy) {
-		r.commitMu.RLock()
-		r.mu.RLock()
-		plan, iterator, response, err = q.planAndUnlock()
-		r.commitMu.RUnlock()
-	}
-	q.dispatch(plan, iterator, response, err)
 }
 
 // dispatch completes the read, on another goroutine if it needs the tables. The caller has entered the store.
-func (q *read) dispatch(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+func (q *read) dispatch(p *plannedRead) {
 	switch {
-	case iterator == nil:
-		q.complete(plan, nil, response, err)
+	case p.response != nil || p.err != nil:
+		q.complete(p.plan, nil, p.response, p.err)
+	case p.iterator == nil:
+		q.enqueue(&q.replica.readsAfterCommit)
 	case statemachine.IsPointRead(&q.request):
-		q.submitPointRead(plan, iterator)
+		q.submitPointRead(p.plan, p.iterator)
 	default:
-		q.submitScan(plan, iterator)
+		q.submitScan(p.plan, p.iterator)
 	}
 }
 
@@ -136,19 +127,19 @@ func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *pebble.Iter
 	q.store.pointReaders.Submit(pointReadCost, func() { q.complete(plan, iterator, nil, nil) })
 }
 
-// waitForApply queues the read unless the replica has reached its index or stopped.
-func (q *read) waitForApply() bool {
+// waitForApply runs again once the replica has reached the read's index, unless it has or is stopped.
+func (q *read) waitForApply() {
 	r := q.replica
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped.Load() || r.appliedIndex.Load() >= q.readIndex {
-		return false
+		q.enqueue(&r.readsAfterEvaluation)
+	} else {
+		r.readWaiters = append(r.readWaiters, q)
 	}
-	r.readWaiters = append(r.readWaiters, q)
-	return true
 }
 
-// complete answers the request with the results of planAndUnlock.
+// complete answers the request with the fields of a plannedRead.
 func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
 		if q.deferIfBacklogged(iterator) {
@@ -176,27 +167,21 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 	q.finish(response)
 }
 
-// planAndUnlock returns either a response, or a plan and an iterator at the applied state
-// against which the plan was checked. It sets changeIndex to that of the state.
-// The caller holds a read lock on replica.mu.
-func (q *read) planAndUnlock() (plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+// plan sets changeIndex to that of the applied state. The caller holds a read lock on replica.mu.
+func (q *read) plan() (p plannedRead) {
 	r := q.replica
-	defer r.mu.RUnlock()
 	if r.stopped.Load() {
-		return plan, nil, &protocol.ReadResponse{Failure: r.newRefusal(false)}, nil
+		return plannedRead{response: &protocol.ReadResponse{Failure: r.newRefusal(false)}}
 	}
 	if failure := r.checkServing(q.request.Key); failure != nil {
-		return plan, nil, &protocol.ReadResponse{Failure: failure}, nil
+		return plannedRead{response: &protocol.ReadResponse{Failure: failure}}
 	}
 	q.changeIndex = r.changeIndex
-	if plan, response = r.machine.PlanRead(r.getPartition(), &q.request); response != nil {
-		return plan, nil, response, nil
+	p.plan, p.response = r.machine.PlanRead(r.getPartition(), &q.request)
+	if p.response == nil && (r.committingIndex == 0 || !r.machine.MayReadLastRun(&q.request)) {
+		p.iterator, p.err = r.store.seeker.NewIterator(&p.plan)
 	}
-	if r.committingIndex != 0 && r.machine.MayReadLastRun(&q.request) {
-		return plan, nil, nil, errReplicaBusy
-	}
-	iterator, err = r.store.seeker.NewIterator(&plan)
-	return plan, iterator, nil, err
+	return p
 }
 
 func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadResponse{Failure: failure}) }

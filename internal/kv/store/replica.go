@@ -68,11 +68,13 @@ type replica struct {
 	// Reads report it as the partition's version, so an election does not invalidate a
 	// query. A change that did not raise it could let a query show part of a transaction.
 	changeIndex uint64 // Guarded by mu.
-	duplicates  duplicateTracker
+	checks      checkTracker
 	// partialWriteCount writes of the next entry were applied before the process started. That entry is
 	// committed, and no read or view sees the replica before the rest is applied: a leader first applies
 	// an entry of its own term, and openView refuses. Guarded by mu.
 	partialWriteCount int
+
+	readsAfterEvaluation, readsAfterCommit readQueue // They wait for mu, and for commitMu.
 
 	tracker  atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues   queues
@@ -151,7 +153,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r.replayIndex = stored.LastIndex
 	r.state.Store(state)
 	r.appliedIndex.Store(applied.Index)
-	r.duplicates.start(applied.Index)
+	r.checks.start(applied.Index)
 	r.sizeBytes.Store(applied.SizeBytes)
 	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
 	r.applyMu.Lock() // The group may have entries to apply before AddGroup returns.

@@ -18,8 +18,9 @@ type runRequests struct {
 	decoded, spare []*protocol.WriteRequest
 }
 
-// add appends and returns the request of the write at index in entry.
-func (r *runRequests) add(entry *multiraft.Entry, index int) (request *protocol.WriteRequest, err error) {
+// add appends the request of the write at index in entry.
+func (r *runRequests) add(entry *multiraft.Entry, index int) (err error) {
+	var request *protocol.WriteRequest
 	if entry.Proposals != nil {
 		request = &entry.Proposals[index].Owner.(*write).request
 	} else {
@@ -34,7 +35,7 @@ func (r *runRequests) add(entry *multiraft.Entry, index int) (request *protocol.
 		}
 	}
 	r.all = append(r.all, request)
-	return request, err
+	return err
 }
 
 // resetRequest prepares request for reuse, and drops the references that ResetVT keeps to its payload.

@@ -48,12 +48,15 @@ func (run *writeRun) prepare(entries []multiraft.Entry) (count int, err error) {
 		if err := entry.CheckKnown(); err != nil {
 			return 0, err
 		}
-		checksDuplicates := !r.canSkipDuplicateChecks(entry)
 		for index := range entry.Writes {
-			request, err := run.requests.add(entry, index)
-			if err != nil {
+			if err := run.requests.add(entry, index); err != nil {
 				return 0, err
 			}
+		}
+		requests := run.requests.all[len(run.requests.all)-len(entry.Writes):]
+		r.machine.TouchRows(requests)
+		checksDuplicates := !r.canSkipChecks(entry)
+		for _, request := range requests {
 			misses = r.machine.AppendCacheMisses(misses, request, checksDuplicates)
 		}
 	}
@@ -81,9 +84,9 @@ func (run *writeRun) commit(entries []multiraft.Entry) (count int, err error) {
 
 func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.WriteRequest) error {
 	r, applier := run.replica, run.applier
-	// The writes that were applied before a restart have no proposals, and may have found a duplicate.
+	// The writes that were applied before a restart have no proposals, and may have failed a check.
 	firstIndex := r.partialWriteCount
-	applier.SkipsDuplicateChecks, applier.FoundDuplicate = r.canSkipDuplicateChecks(entry), firstIndex > 0
+	applier.SkipsChecks, applier.HasFailedCheck = r.canSkipChecks(entry), firstIndex > 0
 	for index := firstIndex; index < len(requests); index++ {
 		if applier.IsRunFull() {
 			if err := run.commitPart(entry, index); err != nil {
@@ -98,8 +101,8 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 			run.responses = append(run.responses, response)
 		}
 	}
-	if applier.FoundDuplicate {
-		r.duplicates.recordDuplicate(entry.Index)
+	if applier.HasFailedCheck {
+		r.checks.recordFailure(entry.Index)
 	}
 	r.partialWriteCount, r.appliedTerm = 0, entry.Term
 	return nil

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"sync"
+)
+
+// readQueue holds the confirmed reads that wait for a lock of their replica. One goroutine plans them
+// together, because a goroutine for each would cost more than the read. It is safe for concurrent use.
+type readQueue struct {
+	mu        sync.Mutex
+	reads     []*read // Guarded by mu.
+	isServing bool    // Guarded by mu.
+}
+
+// enqueue adds q to queue, which belongs to its replica. The caller has entered the store.
+func (q *read) enqueue(queue *readQueue) {
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
+	if queue.reads = append(queue.reads, q); !queue.isServing {
+		queue.isServing = true
+		r := q.replica
+		r.store.tasks.Go(func() {
+			for reads := queue.takeReads(); reads != nil; reads = queue.takeReads() {
+				r.executeReads(reads, queue == &r.readsAfterCommit)
+			}
+		})
+	}
+}
+
+func (queue *readQueue) takeReads() (reads []*read) {
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
+	reads, queue.reads, queue.isServing = queue.reads, nil, queue.reads != nil
+	return reads
+}
+
+func (r *replica) executeReads(reads []*read, waitsForCommit bool) {
+	if waitsForCommit {
+		r.commitMu.RLock()
+	}
+	r.mu.RLock()
+	plans := make([]plannedRead, len(reads))
+	for index, q := range reads {
+		plans[index] = q.plan()
+	}
+	if r.mu.RUnlock(); waitsForCommit {
+		r.commitMu.RUnlock()
+	}
+	for index, q := range reads {
+		q.dispatch(&plans[index])
+	}
+}
