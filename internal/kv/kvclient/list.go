@@ -43,6 +43,7 @@ type list struct {
 	scan                      *keyScan // Of the current round, if needsScan.
 	scanCount, shortScanCount int
 	isRarelyMatched           bool
+	isOversized               bool         // The rows exceed byteLimit.
 	spare                     []scannedRow // Keys that the scan found below the watched ones, in order.
 	frontier                  []byte       // The scan is complete down to this suffix; nil for its whole range.
 	watched                   []listEntry
@@ -222,6 +223,7 @@ func (l *list) checkSize() error {
 		byteCount += len(entry.row.Value)
 	}
 	if byteCount > cmp.Or(l.byteLimit, maxQueryBytes) {
+		l.isOversized = true
 		return errNeedsPages
 	}
 	return nil

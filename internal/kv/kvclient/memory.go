@@ -41,9 +41,10 @@ const maxFetchBytes = maxQueryBytes + 2*maxRoundBytes
 
 // scanMemory is a Scanner's part of its connection's memory account, which may be nil.
 type scanMemory struct {
-	mu      sync.Mutex // The pieces of an ordered scan are read in parallel.
-	account *memorybudget.Account
-	charge  memorybudget.Charge
+	mu        sync.Mutex // The pieces of an ordered scan are read in parallel.
+	account   *memorybudget.Account
+	charge    memorybudget.Charge
+	pageBytes int // Of the fetch in progress.
 }
 
 func (m *scanMemory) setCharge(byteCount int) error {
@@ -53,6 +54,12 @@ func (m *scanMemory) setCharge(byteCount int) error {
 	return m.account.Set(&m.charge, byteCount)
 }
 
+// startFetch releases the rows of an ordered scan's previous fetch, which have been returned.
+func (m *scanMemory) startFetch() {
+	m.pageBytes = 0
+	_ = m.setCharge(0) // A release cannot fail.
+}
+
 // chargePage counts a page of a fetch in progress, for which the account's owner waits. m may be nil.
 func (m *scanMemory) chargePage(byteCount int) error {
 	if m == nil {
@@ -60,7 +67,8 @@ func (m *scanMemory) chargePage(byteCount int) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.setCharge(min(int(m.charge)+byteCount, maxFetchBytes))
+	m.pageBytes = min(m.pageBytes+byteCount, maxFetchBytes)
+	return m.setCharge(max(int(m.charge), m.pageBytes))
 }
 
 // estimateMemoryBytes assumes that each batch which is read ahead will be as large as the latest.

@@ -313,7 +313,7 @@ func (s *Scanner) fetchRows() {
 		neededCount = min(s.limit-s.returnedCount, math.MaxInt32/2) + len(s.writtenKeys)
 	}
 	if s.order != Unordered {
-		_ = s.memory.setCharge(0) // The previous rows have been returned, and a release cannot fail.
+		s.memory.startFetch()
 	}
 	var isLast bool
 	if s.stored, isLast, s.err = s.source.fetchRows(neededCount); isLast {

@@ -87,6 +87,12 @@ func (s *listSource) runList() (*list, error) {
 		if err = s.runSharedList(l); !errors.Is(err, errNeedsPages) {
 			return l, err
 		}
+		// All lists of the round are about to read their own copies of the rows, from every piece at once.
+		if l.isOversized {
+			if err := s.memory.setCharge(maxQueryBytes); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for isFirst := true; ; isFirst = false {
 		g, err := s.readPages(l)
