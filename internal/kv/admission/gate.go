@@ -60,6 +60,8 @@ type Request struct {
 	ByteCount int
 	// Timeout replaces MaxDelay if it is positive and shorter.
 	Timeout time.Duration
+	// IsContinuation marks the later step of work that has passed RefusesNewWork. It waits even in a shedding queue.
+	IsContinuation bool
 }
 
 type waiter struct {
@@ -90,11 +92,12 @@ type Gate struct {
 	isStopped        bool
 	released         recentCount   // Over targetDelay.
 	sheddingUntil    time.Duration // The latest of its queues'.
+	limitFraction    float64
 }
 
 // NewGate returns a Gate. The caller must call Run.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, start: time.Now(), wakeup: make(chan struct{}, 1)}
+	return &Gate{limits: limits, start: time.Now(), wakeup: make(chan struct{}, 1), limitFraction: 1}
 }
 
 // Submit admits, queues or sheds request. limit becomes the limit on the running requests of queue.
@@ -112,6 +115,14 @@ func (g *Gate) Submit(queue *Queue, limit Usage, request Request) {
 	if !isQueued {
 		request.Owner.Shed(isSustained)
 	}
+}
+
+// RefusesNewWork reports whether Submit would shed a request as sustained overload. The caller then
+// refuses the first step of work that would end in such a request.
+func (g *Gate) RefusesNewWork(queue *Queue) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(queue.waiters) > 0 && g.checkShedding(queue, time.Since(g.start))
 }
 
 // AddRunning counts a request against the limits without making it wait. The caller must call Release.
@@ -151,18 +162,11 @@ func (g *Gate) IsCongested() bool {
 		g.running.Count+g.waiting.Count > g.limits.UnshedCount+g.released.get(now, targetDelay)
 }
 
-// IsShedding reports whether a queue has lately refused a request as sustained overload.
-func (g *Gate) IsShedding() bool {
+// ScaleQueueLimits sets the fraction of its limit on running requests that each queue may use.
+func (g *Gate) ScaleQueueLimits(fraction float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.Since(g.start) < g.sheddingUntil
-}
-
-// GetThroughput returns the requests that have lately ended in a second.
-func (g *Gate) GetThroughput() float64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return float64(g.released.get(time.Since(g.start), targetDelay)) / targetDelay.Seconds()
+	g.limitFraction = fraction
 }
 
 // CountRequests returns the numbers of admitted and of waiting requests.
@@ -170,12 +174,6 @@ func (g *Gate) CountRequests() (runningCount, waitingCount int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.running.Count, g.waiting.Count
-}
-
-func (g *Gate) countQueueRequests(queue *Queue) int {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return queue.running.Count + queue.waiting.Count
 }
 
 // Run serves the queues until ctx ends. From then on the Gate admits every request,
@@ -213,6 +211,9 @@ func (g *Gate) hasCapacity(queue *Queue) bool {
 		}
 		queue.heldUntil, queue.standing = 0, standingDetector{} // The backlog of a hold is no overload.
 	}
+	if float64(queue.running.Count) > g.limitFraction*float64(queue.limit.Count) {
+		return false
+	}
 	isReserved := queue.running.Count < g.limits.ReservedCount && g.running.ByteCount <= g.limits.Running.ByteCount
 	return queue.running.isBelow(queue.limit) && (isReserved || g.running.isBelow(g.limits.Running))
 }
@@ -227,10 +228,18 @@ func (g *Gate) addWaiting(queue *Queue, count, byteCount int) {
 	g.waiting.add(count, byteCount)
 }
 
+// checkShedding reports whether a new request is refused, which extends that state.
+func (g *Gate) checkShedding(queue *Queue, now time.Duration) bool {
+	isRefused := now < queue.sheddingUntil && g.waiting.Count >= g.limits.UnshedCount
+	if isRefused {
+		queue.sheddingUntil, g.sheddingUntil = now+sheddingPeriod, now+sheddingPeriod
+	}
+	return isRefused
+}
+
 func (g *Gate) enqueue(queue *Queue, request Request) (isQueued, isSustained bool) {
 	now, limit := time.Since(g.start), g.limits.Waiting
-	if now < queue.sheddingUntil && g.waiting.Count >= g.limits.UnshedCount {
-		queue.sheddingUntil, g.sheddingUntil = now+sheddingPeriod, now+sheddingPeriod
+	if !request.IsContinuation && g.checkShedding(queue, now) {
 		return false, true
 	}
 	if !g.waiting.isBelow(limit) || !queue.waiting.isBelow(Usage{limit.Count / 2, limit.ByteCount / 2}) {
@@ -284,7 +293,7 @@ func (g *Gate) shedWaiters() {
 		isOverloaded := queue.heldUntil == 0 &&
 			queue.standing.checkOverload(now, queue.waiters[0].arrival, len(queue.waiters)) && isBacklogged
 		if isOverloaded {
-			queue.sheddingUntil, g.sheddingUntil = now+sheddingPeriod, now+sheddingPeriod
+			queue.sheddingUntil = now + sheddingPeriod
 		}
 		queue.waiters = slices.DeleteFunc(queue.waiters, func(w waiter) bool {
 			switch {

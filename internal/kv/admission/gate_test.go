@@ -216,49 +216,28 @@ func TestHeldQueueWaitsWhileOthersAreServed(t *testing.T) {
 	})
 }
 
-func TestThrottleShortensTheWaitOfOtherQueues(t *testing.T) {
+func TestSheddingQueueRefusesOnlyNewWork(t *testing.T) {
 	runServer(t, serviceTime, func(t *testing.T, s *server) {
-		const usualLatency, targetDelay = 10 * serviceTime, 16 * serviceTime
-		queues := make([]admission.Queue, 2)
-		require.False(t, s.gate.IsCongested())
-		backlog := s.offerLoad(queues[:1], 4*capacity, 1200*time.Millisecond)
-		require.True(t, s.gate.IsCongested() && s.gate.IsShedding())
-		var throttle admission.Throttle
-		throttle.Start(s.gate.GetThroughput())
-		var hot []*request
-		for index := range 8 * capacity {
-			if time.Sleep(serviceTime / 4); throttle.Admit(s.gate, &queues[0], usualLatency) {
-				hot = append(hot, s.submit(&queues[0], admission.Request{}))
-			}
-			if runningCount, _ := s.gate.CountRequests(); index%40 == 0 {
-				require.True(t, throttle.Adjust(float64(runningCount)*float64(serviceTime)/float64(targetDelay)))
-			}
-		}
-		require.Greater(t, len(hot), 2*capacity*9/10)
-		require.True(t, throttle.Admit(s.gate, &queues[1], usualLatency))
-		_, maxLatencies := waitForOutcomes([]*request{s.submit(&queues[1], admission.Request{})})
-		require.LessOrEqual(t, maxLatencies[served], targetDelay+2*serviceTime)
-		waitForOutcomes(append(backlog, hot...))
-		time.Sleep(time.Second)
-		require.False(t, s.gate.IsCongested() || throttle.Adjust(0))
+		queues := make([]admission.Queue, 1)
+		requests := s.offerLoad(queues, 4*capacity, 2*time.Second)
+		continuation := s.submit(&queues[0], admission.Request{IsContinuation: true})
+		require.True(t, s.gate.RefusesNewWork(&queues[0]))
+		require.False(t, s.gate.RefusesNewWork(&admission.Queue{}))
+		waitForOutcomes(append(requests, continuation))
+		require.Equal(t, served, continuation.outcome)
+		require.False(t, s.gate.RefusesNewWork(&queues[0]))
 	})
 }
 
-func TestThrottleKeepsThroughputIfTheDelayHasAnotherCause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const latency = 32 * serviceTime
-		gate, throttle, queue, admittedCount := admission.NewGate(gateLimits), &admission.Throttle{}, &admission.Queue{}, 0
-		throttle.Start(capacity)
-		for index := range 5 * capacity {
-			if time.Sleep(serviceTime); throttle.Admit(gate, queue, latency) {
-				admittedCount++
-				gate.AddRunning(queue, 0)
-				time.AfterFunc(latency, func() { gate.Release(queue, 0) })
-			}
-			if index%10 == 0 {
-				throttle.Adjust(10)
-			}
-		}
-		require.InDelta(t, 0.85, float64(admittedCount)/(5*capacity), 0.1)
+func TestScaledLimitShortensTheWaitOfOtherQueues(t *testing.T) {
+	runServer(t, serviceTime, func(t *testing.T, s *server) {
+		s.gate.ScaleQueueLimits(1.0 / 8)
+		require.False(t, s.gate.IsCongested())
+		hot := s.offerLoad(make([]admission.Queue, 1), 4*capacity, 200*time.Millisecond)
+		require.True(t, s.gate.IsCongested())
+		_, maxLatencies := waitForOutcomes([]*request{s.submit(&admission.Queue{}, admission.Request{})})
+		require.LessOrEqual(t, maxLatencies[served], 6*serviceTime)
+		waitForOutcomes(hot)
+		require.False(t, s.gate.IsCongested())
 	})
 }

@@ -106,8 +106,11 @@ func (k *cachedKeys) findRun(id string, order protocol.ScanOrder, selection *pro
 	return run
 }
 
+// maxRevertedKeys is about the number of seeks in a scan of a seller's hash vectors.
+const maxRevertedKeys = 256
+
 // copyRun is findRun for a caller that has released the State. The copy has the keys as of
-// snapshot, from whose reader it takes those that were written since.
+// snapshot, from whose reader it takes those that were written since. It is nil if they are many.
 func (k *cachedKeys) copyRun(
 	snapshot *snapshotRows, reader *keyReader, id string, order protocol.ScanOrder, selection *protocol.Selection,
 ) (*keyRun, error) {
@@ -120,7 +123,8 @@ func (k *cachedKeys) copyRun(
 			writtenKeys = append(writtenKeys, changed.key)
 		}
 	}
-	if run == nil || !changes.visitChangesLocked(snapshot.cursor.LogId, snapshot.cursor.Position, addKey) {
+	if run == nil || !changes.visitChangesLocked(snapshot.cursor.LogId, snapshot.cursor.Position, addKey) ||
+		len(writtenKeys) > maxRevertedKeys {
 		changes.mu.Unlock()
 		return nil, nil
 	}

@@ -26,7 +26,6 @@ var (
 type gates struct {
 	writes, reads, scans, locks *admission.Gate
 	partitionScanLimit          admission.Usage
-	throttle                    *admission.Throttle
 }
 
 // queues holds a replica's state in the gates.
@@ -49,7 +48,7 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
-		locks: newLockGate(limits.Waiting), throttle: &admission.Throttle{},
+		locks: newLockGate(limits.Waiting),
 	}
 }
 
@@ -76,18 +75,15 @@ func (s *Store) countOverload(isSustained bool) *protocol.Failure {
 
 func (w *write) submit() {
 	r, limit := w.replica, partitionLimit
-	// A transaction with locks has passed the throttle with its first one.
-	if w.request.LockOwner == 0 && !w.store.gates.canStartWrite(&r.queues) {
-		w.Shed(true)
-		return
-	}
 	if until := r.throttledUntil.Load(); until != 0 && int64(time.Since(w.store.start)) < until {
 		percent := int(r.throttlePercent.Load())
 		limit = admission.Usage{Count: limit.Count * percent / 100, ByteCount: limit.ByteCount * percent / 100}
 	}
 	w.enterLockGate()
 	timeout := time.Duration(w.request.QueueTimeoutMs) * time.Millisecond
-	w.store.gates.writes.Submit(&r.queues.writes, limit, admission.Request{Owner: w, ByteCount: len(w.proposal.Write), Timeout: timeout})
+	w.store.gates.writes.Submit(&r.queues.writes, limit, admission.Request{
+		Owner: w, ByteCount: len(w.proposal.Write), Timeout: timeout, IsContinuation: w.request.LockOwner != 0,
+	})
 }
 
 // Admit implements admission.Owner.
@@ -110,10 +106,6 @@ func (w *write) release() {
 }
 
 func (q *read) submit() {
-	if !q.store.gates.canStartRead(&q.replica.queues) {
-		q.Shed(true)
-		return
-	}
 	q.store.gates.reads.Submit(&q.replica.queues.reads, partitionLimit, admission.Request{Owner: q})
 }
 

@@ -30,7 +30,7 @@ func (c *lockCall) submit() {
 	switch {
 	case failure != nil:
 		c.refuse(failure)
-	case c.request.IsFirstOfTransaction() && !g.canStartWrite(&r.queues):
+	case c.request.IsFirstOfTransaction() && g.writes.RefusesNewWork(&r.queues.writes):
 		r.getTracker().Record(c.request.Keys[0], true, 0) // The planner must see the write that does not follow.
 		c.Shed(true)
 	case c.request.Action != protocol.LockRequest_ACQUIRE || len(c.request.Keys) == 1:

@@ -7,67 +7,59 @@ import (
 )
 
 const (
-	sheddingCheckInterval = 200 * time.Millisecond
+	// Saturation control starts after congestionCheckCount successive checks find congestion.
+	congestionCheckInterval = 250 * time.Millisecond
+	congestionCheckCount    = 6
 	// A read waits for a CPU three times, so maxSchedulingDelay keeps it inside 10 ms.
-	maxSchedulingDelay      = 3 * time.Millisecond
+	maxSchedulingDelay      = 2 * time.Millisecond
 	schedulingProbeInterval = 5 * time.Millisecond
-	// Below saturatedUtilization, a disk or another process is the cause of a backlog, and a throttle does not help.
-	saturatedUtilization     = 0.75
-	utilizationAveragingTime = 100 * time.Millisecond
-	// These are the times in a busy store that has no backlog. A write waits for two paced log writes.
-	usualReadLatency, usualWriteLatency = 6 * time.Millisecond, 20 * time.Millisecond
+	// Smaller batches cost more CPU time for each request. Below this they no longer lower the delay.
+	minLimitFraction = 1.0 / 8
 )
 
-// saturationControl keeps an overloaded partition from delaying the others. A CPU that is never idle
-// cannot be prompt. So once a queue sheds, and requests fail anyway, it throttles the busiest
-// partitions until goroutines are scheduled promptly. See journal/overload.md.
-type saturationControl struct {
-	*lifecycle
-	gates       *gates
-	sampleTime  time.Time
-	cpuTime     time.Duration
-	utilization float64 // Of the store's CPUs, by its own process.
-}
-
+// runSaturationControl keeps an overloaded partition from delaying the others. Its batches grow with
+// its admitted requests, and everything else waits for a CPU behind them. So under lasting congestion
+// the limit of each partition shrinks until goroutines are scheduled promptly. Only the busiest
+// partitions reach that limit, and their queues then shed. See journal/overload.md.
 func (s *Store) runSaturationControl() {
-	c := saturationControl{lifecycle: s.lifecycle, gates: &s.gates}
-	for g, throughput := c.gates, 0.0; wait.Sleep(s.ctx, sheddingCheckInterval) == nil; {
-		throughput += (g.writes.GetThroughput() + g.reads.GetThroughput() - throughput) / 2
-		if c.sampleUtilization(); (g.writes.IsShedding() || g.reads.IsShedding()) && c.utilization > saturatedUtilization {
-			g.throttle.Start(throughput)
-			c.adjustThrottle()
-			g.throttle.Stop()
+	ticker := time.NewTicker(congestionCheckInterval)
+	defer ticker.Stop()
+	for congestedCount := 0; wait.ForTick(s.ctx, ticker) == nil; {
+		if congestedCount++; !s.gates.isCongested() {
+			congestedCount = 0
+		} else if congestedCount >= congestionCheckCount {
+			s.limitSchedulingDelay()
 		}
 	}
 }
 
-// adjustThrottle returns once the overload has ended.
-func (c *saturationControl) adjustThrottle() {
-	for isNeeded := true; isNeeded && wait.Sleep(c.ctx, schedulingProbeInterval) == nil; {
-		c.config.Yield()
-		delay := c.sampleUtilization() - schedulingProbeInterval
-		if c.utilization < saturatedUtilization {
-			delay = 0
+// limitSchedulingDelay returns once the congestion has ended.
+func (s *Store) limitSchedulingDelay() {
+	defer s.gates.scaleLimits(1)
+	fraction, startTime, startCPUTime := 1.0, time.Now(), s.config.GetCPUTime()
+	for lastCongested := startTime; time.Since(lastCongested) < congestionCheckInterval; {
+		probeTime := time.Now()
+		if wait.Sleep(s.ctx, schedulingProbeInterval) != nil {
+			return
 		}
-		isNeeded = c.gates.throttle.Adjust(float64(delay) / float64(maxSchedulingDelay))
+		s.config.Yield()
+		isDelayed := time.Since(probeTime) > schedulingProbeInterval+maxSchedulingDelay
+		// A lower limit would not help if other processes keep the CPUs busy.
+		usedCPUs := float64(s.config.GetCPUTime()-startCPUTime) / float64(time.Since(startTime))
+		if isDelayed && usedCPUs > float64(s.config.CPUCount)/2 {
+			fraction = max(fraction*0.9, minLimitFraction)
+		} else {
+			fraction = min(fraction*1.02, 1)
+		}
+		if s.gates.scaleLimits(fraction); s.gates.isCongested() {
+			lastCongested = time.Now()
+		}
 	}
-}
-
-// sampleUtilization returns the time since its previous call.
-func (c *saturationControl) sampleUtilization() (elapsed time.Duration) {
-	elapsed, cpuTime := time.Since(c.sampleTime), c.config.GetCPUTime()
-	sample := float64(cpuTime-c.cpuTime) / float64(elapsed) / float64(c.config.CPUCount)
-	c.utilization += (sample - c.utilization) * min(1, float64(elapsed)/float64(utilizationAveragingTime))
-	c.sampleTime, c.cpuTime = time.Now(), cpuTime
-	return elapsed
-}
-
-func (g *gates) canStartWrite(q *queues) bool {
-	return g.throttle.Admit(g.writes, &q.writes, usualWriteLatency)
-}
-
-func (g *gates) canStartRead(q *queues) bool {
-	return g.throttle.Admit(g.reads, &q.reads, usualReadLatency)
 }
 
 func (g *gates) isCongested() bool { return g.writes.IsCongested() || g.reads.IsCongested() }
+
+func (g *gates) scaleLimits(fraction float64) {
+	g.writes.ScaleQueueLimits(min(2*fraction, 1)) // Half of them wait for the log, not for a CPU.
+	g.reads.ScaleQueueLimits(fraction)
+}
