@@ -70,3 +70,17 @@ Three stores, 600 partitions, 8 CPUs, tmpfs, one run each. No request failed. Ot
 So no run held the read gate, and most were outside it before the return. In the 10-minute run the backlog ended after about 8 s, with 3 snapshots among 636 replicas,
 and the generator's own lag rose meanwhile, which points at the shared CPUs. The promotions take 20 s anyway, so the share was halved. That gain is not measured.
 On a quiet machine, three outages of one minute then held the gates; see docs/operations.md.
+
+## Ten minutes
+
+Two of the first three runs had a p99 of 420 ms, with nearly the same figures. That was chaos itself: it copied its slice of 2.4 million requests under a mutex.
+Neither the benchmark nor the corrected chaos showed it. Each return that was counted took 3 snapshots, and the rest came from the log.
+
+On separate machines, the read p99 of the 10 s after a return was 28 to 180 ms in six of six runs, while writes were unaffected. A router asks a follower for its term
+with each read. Once the dead store was a learner, the leader needed no report, so the router recorded no failure and kept choosing it. Each read then waited for
+a store that accepted connections but was still opening its files. A report that the leader declines now counts as a slow one, and a single read measures a slow follower again.
+The same machines then had 6 to 32 ms in nine runs. The two changes were not measured apart.
+
+The catch-up still often doubles the p99, by an amount that follows the host's load: from 1.5 to 1.9 ms on a quiet one, and from 8.7 to 19 ms on a busy one. A peer spends a
+tenth of its CPU time on the reads. Reading for a thirty-sixth of the time took 73 and 84 s instead of about 55, and gave a worst read p99 of 8, 11, 23, 23 and 70 ms.
+That is no gain above the noise, so the twelfth stays.

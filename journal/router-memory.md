@@ -64,4 +64,12 @@ Three stores with `--memory 256MiB` and a router with 2 GiB shared 8 CPUs. Six s
 | 300 lists of 50 rows, or 200 reads of 60, also through six routers | Store: 255 | 228 | The reads in progress grew with the CPU count. Large ones now reserve their expected size, and the scan limit follows the memory too |
 | 2,000 lists of 50 rows | Router: 3,301 | 1,749 | A fetch of 8 MB was charged only at its end. Each page is now charged |
 
-The first two changes were measured together. The 357 above did not recur on 8 CPUs.
+The first two changes were measured together. The 357 above did not recur on 8 CPUs. The price of the third is that a router now refuses
+40 to 80% of the 300 lists with error 3170, where it had served nearly all.
+
+The lists of one round find together that their rows are too large, and each then reads every piece. Reserving 8 MiB before that cut a router with 256 MiB from
+up to 589 to 303, and one with 1 GiB from 1,055 to 789.
+
+Two overshoots remain, both under the 1,000 lists. A router with 256 MiB reaches about 420, probably as garbage of refused statements. And one store reached 253, 261 and 296
+in three of about 40 bursts. The guess was the first replies of many partitions, whose size is not yet known. But the 261 was with every read deferred behind a backlog of
+4% of the memory, so that change was dropped.
