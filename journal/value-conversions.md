@@ -71,6 +71,10 @@ Seeds 201 and 202, of 189,728 cases each, had three and two differences. `CASE` 
 `COALESCE` of text and a binary constant is refused as JSON. The computed `TIME` above, and `BETWEEN` on a `BIGINT` with one string bound, now have exclusions,
 because MySQL contradicts its own `=` and `<=` there.
 
+Seed 203 had three in as many cases, and two more in 52,544 cases of `IN`, `BETWEEN` and `CASE` alone. Four compared a time with a string or
+JSON, and one used `DAYNAME` as a number in a list. Four are fixed and one is refused. Seed 204 then had none in 142,768 cases, but at
+that rate a larger sweep will find more.
+
 Manual queries on MySQL showed two related rules that are not implemented:
 
 - Without an index, `BETWEEN` compares doubles even if a string bound is a valid number, for a `DECIMAL` column or beside an integer

@@ -119,9 +119,12 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 	}
 }
 
-// readTimeCandidate converts a string that is no time to a value that equals no time.
+// readTimeCandidate converts a string that is no time, or that has a date, to a value that equals no time.
 func (e *Environment) readTimeCandidate(value Value) (Value, error) {
 	converted, err := e.readTime(value)
+	if parsed, status := value.ReadDateTime(e.Location); status.HasValue() && parsed.Kind() == rowcodec.KindDateTime {
+		converted = Value{}
+	}
 	return cmp.Or(converted, rowcodec.NewTime(2*temporal.MaxTime, 0)), err
 }
 
@@ -175,7 +178,7 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() &&
 		operands[2].IsConstant()
 	switch {
-	case types.hasJSON && (keepsColumn || types.hasDate):
+	case types.hasJSON && (keepsColumn || types.hasTemporal()):
 		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))
 	case types.hasNumber && (types.hasTemporal() && types.hasString || types.hasDate && types.hasTime),
 		types.hasNumber && subject.isTemporal() && newTypeSet(operands[1:]).hasTemporal() && !keepsColumn:
@@ -185,13 +188,16 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	}
 	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind) &&
 		!c.hasNonNumericBound(operands)
+	comparesTimes := subject.isColumn() && !slices.ContainsFunc(operands, func(operand *Expression) bool {
+		return operand.Kind != rowcodec.KindTime && !operand.IsConstant()
+	})
 	for index, operand := range operands {
 		switch {
 		case types.hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):
 			operands[index] = c.toDouble(operand)
 		case types.hasDate && !types.hasNumber:
 			operands[index] = c.toDateComparand(operand)
-		case operand.IsJSON || operand.Kind == rowcodec.KindTime && types.hasString && !keepsColumn:
+		case operand.IsJSON || operand.Kind == rowcodec.KindTime && types.hasString && !keepsColumn && !comparesTimes:
 			operands[index] = c.toText(operand)
 		}
 	}

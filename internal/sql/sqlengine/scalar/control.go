@@ -174,13 +174,9 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 		subject, candidate = c.toText(subject), c.toText(candidate)
 	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.HasDate() {
 		return c.Fail(syntax.NewUnsupportedError("CASE on a time with a date among its candidates"))
-	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.IsString() && !candidate.IsConstant() {
-		candidate = newUnaryFunction(fullTimeType, candidate.getBranchValue(), func(value Value) (Value, error) {
-			if parsed, status := value.ReadDateTime(c.Location); status.HasValue() && parsed.Kind() == rowcodec.KindDateTime {
-				return Value{}, nil // MySQL keeps the date, so no time is equal.
-			}
-			return c.readTime(value)
-		})
+	} else if subject.Kind == rowcodec.KindTime && candidate.Kind.IsString() &&
+		(!candidate.IsConstant() || !subject.isColumn()) {
+		candidate = newUnaryFunction(fullTimeType, candidate.getBranchValue(), c.readTimeCandidate)
 	} else if subject.Kind == rowcodec.KindTime {
 		candidate = c.toTime(candidate)
 	}

@@ -1,5 +1,7 @@
 package scalar
 
+import "github.com/hotsplit/hotsplit/internal/data/rowcodec"
+
 // sharedOperands are evaluated once by refresh and then read several times through references.
 type sharedOperands struct {
 	references []*Expression
@@ -15,6 +17,9 @@ func shareOperands(operands []*Expression) sharedOperands {
 			value := &shared.values[len(shared.computed)]
 			shared.computed = append(shared.computed, operand.GetUnrounded())
 			reference := newOperation(operand.Type, []*Expression{operand}, func() (Value, error) { return *value, nil })
+			if operand.uncast != nil && operand.uncast.Kind == rowcodec.KindInt && !operand.IsVolatile {
+				reference.uncast = operand.uncast // The number of a DAYNAME.
+			}
 			operand = newRoundedIf(operand.unrounded != nil, reference)
 		}
 		shared.references = append(shared.references, operand)
