@@ -113,7 +113,7 @@ func (r *operatorRunner) endOperator(running *operator, pieceCount int, err erro
 	r.state.mu.Unlock()
 	running.err = err
 	close(running.done)
-	if record.Urgent && err == nil {
+	if record.Urgent && err == nil || errors.Is(err, errCancelledByPlanner) {
 		r.state.planRequests.notify()
 	}
 

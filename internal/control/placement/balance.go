@@ -52,7 +52,11 @@ func (r *round) recordLoadChange() {
 	}
 }
 
+// canBalance excludes a partition whose load is rising: its move would delay the split that it may need.
 func (r *round) canBalance(p *partition) bool {
+	if p.currentLoad.getTotal() > overloadFactor*p.history.averageLoad.getTotal()+minHotCost {
+		return false
+	}
 	return r.now >= p.history.cooldownEndTime && r.isSettled(p) && p.isStable && p.leader != nil &&
 		r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p)
 }
