@@ -34,6 +34,10 @@ text of a syntax error. go-mysql-server was linked for two lists and the account
 | 46 default expressions, formatted by one parser and read by the other, both ways | All parse, to equivalent text |
 | 500 random sets of accounts, encoded by one codec and decoded by the other, both ways | Equal |
 
+That comparison saw only whether a statement parses, and its reading missed `TABLE t` and the types `LONG`, `MIDDLEINT` and `FLOAT8`, which had
+worked. A later comparison of results found those, and three wrong answers: `ORDER BY +1` was no position, `_binary'a' 'b'` read `'b'` as an alias,
+and an `ORDER BY` after a parenthesized block saw the block's tables. All are in `testdata/syntax.txt` now.
+
 The new parser accepts a few invalid statements, such as `DEFAULT RAND()` without parentheses, and more names without quotes than MySQL.
 
 ## Measurements

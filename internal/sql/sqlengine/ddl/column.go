@@ -26,6 +26,8 @@ var largeObjectSizes = []struct {
 var typeSynonyms = map[string]string{
 	"bool": "tinyint", "boolean": "tinyint", "integer": "int", "int1": "tinyint", "int2": "smallint", "int3": "mediumint",
 	"int4": "int", "int8": "bigint", "numeric": "decimal", "dec": "decimal", "fixed": "decimal",
+	"middleint": "mediumint", "float4": "float", "float8": "double",
+	"long": "mediumtext", "long varchar": "mediumtext", "long varbinary": "mediumblob",
 	"real": "double", "double precision": "double", "character": "char", "nchar": "char", "national char": "char",
 	"national character": "char", "char varying": "varchar", "character varying": "varchar", "nvarchar": "varchar",
 	"nchar varchar": "varchar", "nchar varying": "varchar", "national varchar": "varchar",

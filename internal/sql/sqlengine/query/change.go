@@ -132,7 +132,7 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 		return nil, false, nil
 	}
 	path, err := only.planAccess(only.localConditions, false)
-	if err != nil || !path.isLookup || len(path.ranges) > c.matches.limit || c.matches.offset > 0 {
+	if err != nil || !path.isLookup || len(path.ranges) > c.matches.limit {
 		return nil, false, err
 	}
 	mutation := kvclient.Mutation{Kind: kvclient.Delete, Schema: only.schema}

@@ -155,9 +155,10 @@ func (p *parser) readColumnDefinition() *ColumnDefinition {
 }
 
 var columnTypes = newWordSet(`bigint binary bit blob bool boolean char character date datetime dec decimal double enum
-	fixed float geometry geometrycollection int int1 int2 int3 int4 int8 integer json linestring long longblob longtext
-	mediumblob mediumint mediumtext multilinestring multipoint multipolygon nchar numeric nvarchar point polygon real
-	serial set smallint text time timestamp tinyblob tinyint tinytext varbinary varchar vector year`)
+	fixed float float4 float8 geometry geometrycollection int int1 int2 int3 int4 int8 integer json linestring long
+	longblob longtext mediumblob mediumint mediumtext middleint multilinestring multipoint multipolygon nchar numeric
+	nvarchar point polygon real serial set smallint text time timestamp tinyblob tinyint tinytext
+	varbinary varchar vector year`)
 
 func (p *parser) readTypeAttribute(column *ColumnDefinition) (isFound bool) {
 	switch {

@@ -23,9 +23,9 @@ var statementParsers = map[string]func(*parser) any{
 }
 
 var (
-	queryOrWriteKeywords = newWordSet("select with insert replace update delete")
+	queryOrWriteKeywords = newWordSet("select table with insert replace update delete")
 	unsupportedKeywords  = newWordSet(`binlog cache call change check checksum clone get handler help import install
-		optimize purge repair reset resignal restart shutdown signal stop table uninstall values xa`)
+		optimize purge repair reset resignal restart shutdown signal stop uninstall values xa`)
 )
 
 func (p *parser) isAtQueryOrWrite() bool { return p.Is("(") || p.isWordIn(queryOrWriteKeywords) }

@@ -72,7 +72,9 @@ func (p *parser) readOperand(minPrecedence precedence) ast.Expr {
 		left = &ast.Unary{Operator: "not", Operand: p.readOperand(precedenceNot)}
 	} else if p.Kind.IsLiteral() {
 		left = p.readLiteral()
-	} else if operator := p.readChoice("-", "+", "~", "!", "BINARY"); operator != "" {
+	} else if p.accept("+") {
+		left = p.readOperand(precedenceUnary) // As in MySQL, ORDER BY +1 is a position.
+	} else if operator := p.readChoice("-", "~", "!", "BINARY"); operator != "" {
 		left = &ast.Unary{Operator: operator, Operand: p.readOperand(precedenceUnary)}
 	} else {
 		left = p.readPrimary()

@@ -64,12 +64,16 @@ func (p *parser) readPrimary() ast.Expr {
 // readLiteral reads a literal token, a placeholder, or adjacent strings.
 func (p *parser) readLiteral() ast.Expr {
 	switch {
-	case p.Kind == lexer.String && p.peekSecond().Kind == lexer.String:
-		var text strings.Builder
-		for p.Kind == lexer.String {
-			text.WriteString(p.readString())
+	case (p.Kind == lexer.String || p.Kind == lexer.BinaryString) && p.peekSecond().Kind == lexer.String:
+		first := p.decodeLiteral()
+		text := []byte(first.Text())
+		for p.skipToken(); p.Kind == lexer.String; {
+			text = append(text, p.readString()...)
 		}
-		return newStringLiteral(text.String())
+		if first.Kind() == rowcodec.KindBytes {
+			return &ast.Literal{Value: rowcodec.NewBytes(text)}
+		}
+		return newStringLiteral(string(text))
 	case p.Kind == lexer.Placeholder || p.isExtracted():
 		return p.readParameter()
 	}
@@ -118,6 +122,9 @@ func (p *parser) readVariable() *ast.Variable {
 	name, isSystem := strings.CutPrefix(text, "@@")
 	if !isSystem {
 		return &ast.Variable{Name: lexer.DecodeName(strings.TrimPrefix(text, "@")), Scope: ast.ScopeUser}
+	}
+	if variableScopes[name] != ast.ScopeDefault && p.accept(".") {
+		name += "." + strings.ToLower(p.readName())
 	}
 	if prefix, rest, found := strings.Cut(name, "."); found && variableScopes[prefix] != ast.ScopeDefault {
 		return &ast.Variable{Name: lexer.DecodeName(rest), Scope: variableScopes[prefix]}

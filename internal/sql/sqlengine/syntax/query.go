@@ -19,7 +19,7 @@ func (p *parser) isAtSubquery() bool {
 	for ; next.Is("("); scanPastHints(&next) {
 		depth++
 	}
-	if depth == 0 || !next.Is("SELECT") && !next.Is("WITH") {
+	if depth == 0 || !next.Is("SELECT") && !next.Is("WITH") && !next.Is("TABLE") {
 		return false
 	}
 	// At each level, only a clause of a query may follow the query in the inner parentheses.
@@ -68,6 +68,7 @@ func (p *parser) readOptionalColumns() []string {
 
 // readQuery reads what follows the WITH clause, which may be nil.
 func (p *parser) readQuery(with []ast.CommonTable) ast.Query {
+	startsWithParenthesis := p.Is("(")
 	query := p.readSetOperations(func() ast.Query { return p.readSetOperations(p.readQueryBlock, "INTERSECT") },
 		"UNION", "EXCEPT")
 	outer := p.readOrderAndLimit(with)
@@ -78,7 +79,10 @@ func (p *parser) readQuery(with []ast.CommonTable) ast.Query {
 		p.readInto()
 	}
 	inner := query.GetClauses()
-	if inner.Limit != nil && (outer.OrderBy != nil || outer.Limit != nil) || inner.With != nil && with != nil {
+	// An ORDER BY outside the parentheses of a block sees only the columns of its result.
+	_, isBlock := query.(*ast.Select)
+	if outer.OrderBy != nil && (inner.Limit != nil || isBlock && startsWithParenthesis) ||
+		outer.Limit != nil && inner.Limit != nil || inner.With != nil && with != nil {
 		return &ast.SetOperation{QueryClauses: outer, Left: query}
 	}
 	if inner.With = append(inner.With, with...); outer.OrderBy != nil {
@@ -115,6 +119,9 @@ func (p *parser) readSetOperations(readOperand func() ast.Query, operators ...st
 func (p *parser) readQueryBlock() ast.Query {
 	if p.Is("(") {
 		return p.readSubquery().Query
+	} else if p.accept("TABLE") {
+		p.statement.ReadsAllColumns = true
+		return &ast.Select{Items: make([]ast.SelectItem, 1), From: ast.TableList{p.readNamedTable(p.readTableName())}}
 	}
 	p.expect("SELECT")
 	block := &ast.Select{}
@@ -213,7 +220,7 @@ func (p *parser) isAtAlias() bool {
 // readSortKey keeps a lone literal in the tree, because it can be the position of a select item.
 func (p *parser) readSortKey() ast.Expr {
 	first := p.ShapeLexer
-	for first.Is("(") {
+	for first.Is("(") || first.Is("+") {
 		scanPastHints(&first)
 	}
 	key := p.readExpression()

@@ -229,13 +229,18 @@ func (p *parser) readAlterClause() any {
 		p.acceptAny("TO", "AS")
 		return p.readIdentifier()
 	}
-	p.refuse("this change of an index or constraint", "ALTER INDEX", "ALTER CHECK", "ALTER CONSTRAINT")
+	p.refuse("this change of a constraint", "ALTER CHECK", "ALTER CONSTRAINT")
 	switch {
 	case p.acceptAny("MODIFY COLUMN", "MODIFY"):
 		column := p.readColumnDefinition()
 		return &ChangeColumn{column.Name, AddColumn{column, p.readColumnPosition()}}
 	case p.acceptAny("CHANGE COLUMN", "CHANGE"):
 		return &ChangeColumn{p.readIdentifier(), AddColumn{p.readColumnDefinition(), p.readColumnPosition()}}
+	case p.accept("ALTER INDEX"): // Visibility affects only plans, and is ignored.
+		if p.readIdentifier(); !p.accept("INVISIBLE") {
+			p.expect("VISIBLE")
+		}
+		return &ObjectOptions{}
 	case p.acceptAny("ALTER COLUMN", "ALTER"):
 		return p.readSetDefault()
 	case p.accept("DROP PRIMARY KEY"):

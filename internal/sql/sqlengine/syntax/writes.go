@@ -130,7 +130,11 @@ func (p *parser) readDelete(with []ast.CommonTable) *ast.Delete {
 }
 
 func (p *parser) readMatches(with []ast.CommonTable, tables ast.TableList) ast.Matches {
-	return ast.Matches{From: tables, Where: p.readExpressionAfter("WHERE"), Clauses: p.readOrderAndLimit(with)}
+	matches := ast.Matches{From: tables, Where: p.readExpressionAfter("WHERE"), Clauses: p.readOrderAndLimit(with)}
+	if matches.Clauses.Offset != nil {
+		p.failAtToken("a LIMIT without an offset in UPDATE or DELETE")
+	}
+	return matches
 }
 
 func parseLoad(p *parser) any {
