@@ -35,7 +35,7 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (c
 	for index, group := range groups {
 		requests[index] = newChangeCheck(group)
 	}
-	responses, err := c.readAll(ctx, requests, func(op operation, index int) (*protocol.ReadResponse, error) {
+	responses, err := c.readAll(ctx, requests, nil, func(op operation, index int) (*protocol.ReadResponse, error) {
 		return c.readInto(op, groups[index][0].schema, requests[index], &protocol.ReadResponse{})
 	})
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
@@ -82,6 +83,12 @@ type Directory interface {
 
 // Config configures a Client. Only Pool and Directory are required.
 type Config struct {
+	// Memory, if not nil, is charged for the pages that scans read ahead and the rows that lists share.
+	Memory *memorybudget.Budget
+	// ListMemory, if not nil, is charged before Memory for the rows that lists share. Otherwise
+	// single large statements could end a round that serves hundreds of lists.
+	ListMemory *memorybudget.Budget
+
 	Pool      *transport.Pool
 	Directory Directory
 	Now       func() time.Time

@@ -23,13 +23,25 @@ func (c *Client) newRetryOperation(ctx context.Context, spent time.Duration) ope
 }
 
 // readAll returns a response to each request. It calls retry for each whose first attempt fails.
+// It charges the rows of ListResults to memory, which may be nil, as they arrive.
 func (c *Client) readAll(
 	ctx context.Context,
 	requests []*protocol.ReadRequest,
+	memory *backgroundMemory,
 	retry func(op operation, index int) (*protocol.ReadResponse, error),
 ) ([]*protocol.ReadResponse, error) {
 	start := time.Now()
-	responses := c.tryReads(ctx, requests)
+	responses := make([]*protocol.ReadResponse, len(requests))
+	addResponse := func(index int, response *protocol.ReadResponse) error {
+		if err := memory.addBytes(len(response.List.GetRows())); err != nil {
+			return err
+		}
+		responses[index] = response
+		return nil
+	}
+	if err := c.tryReads(ctx, requests, addResponse); err != nil {
+		return nil, err
+	}
 	spent := time.Since(start)
 	var failedIndexes []int
 	for index, response := range responses {
@@ -37,42 +49,57 @@ func (c *Client) readAll(
 			failedIndexes = append(failedIndexes, index)
 		}
 	}
-	return responses, runUntilError(len(failedIndexes), func(position int) (err error) {
+	return responses, runUntilError(len(failedIndexes), func(position int) error {
 		index := failedIndexes[position]
-		responses[index], err = retry(c.newRetryOperation(ctx, spent), index)
-		return err
+		response, err := retry(c.newRetryOperation(ctx, spent), index)
+		if err != nil {
+			return err
+		}
+		return addResponse(index, response)
 	})
 }
 
 // tryReads makes one attempt at each request, at its presumed leader unless that is silent.
-// It needs no goroutines, and the requests for one store share a write. A response is nil
-// unless it succeeded; the caller repeats such a request under newRetryOperation.
-func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest) []*protocol.ReadResponse {
+// It needs no goroutines, and the requests for one store share a write. It passes each successful
+// response to handle on arrival, and returns only an error of handle. The caller repeats the
+// other requests under newRetryOperation.
+func (c *Client) tryReads(
+	ctx context.Context,
+	requests []*protocol.ReadRequest,
+	handle func(index int, response *protocol.ReadResponse) error,
+) error {
 	findFirstRead(ctx).disprove()
 	type indexedReply struct {
 		index int
 		reply
 	}
-	responses := make([]*protocol.ReadResponse, len(requests))
 	if len(requests) <= 1 {
-		return responses
+		return nil
 	}
 	replies := make(chan indexedReply, maxRequestsAtOnce)
 	op, timer := c.newOperation(ctx), time.NewTimer(fanOutTimeout)
 	defer timer.Stop()
-	for sentCount, answeredCount := 0, 0; answeredCount < len(requests); answeredCount++ {
+	calls, answeredCount := make([]transport.AsyncCall, 0, maxRequestsAtOnce), 0
+	defer func() {
+		if answeredCount < len(requests) { // A pending call would keep all late replies in memory.
+			for index := range calls {
+				calls[index].Cancel()
+			}
+		}
+	}()
+	for sentCount := 0; answeredCount < len(requests); answeredCount++ {
 		for ; sentCount < min(len(requests), answeredCount+maxRequestsAtOnce); sentCount++ {
 			index := sentCount
 			entry, err := c.findRoute(&op, requests[index].Key)
 			if err != nil {
-				return responses
+				return nil //nolint:nilerr // The caller's retry reports it.
 			}
 			leader, _ := entry.GetLeader()
 			if leader.IsSilent() {
 				replies <- indexedReply{index, reply{err: transport.ErrNotSent}}
 				continue
 			}
-			c.config.Pool.CallAsync(
+			call := c.config.Pool.CallAsync(
 				leader.Address,
 				protocol.MethodRead,
 				requests[index],
@@ -80,7 +107,7 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 					replies <- indexedReply{index, reply{payload: payload, err: err}}
 				},
 			)
-			if sentCount > maxRequestsAtOnce {
+			if calls = append(calls, call); sentCount > maxRequestsAtOnce {
 				timer.Reset(fanOutTimeout)
 			}
 		}
@@ -90,15 +117,17 @@ func (c *Client) tryReads(ctx context.Context, requests []*protocol.ReadRequest)
 			switch {
 			case received.err != nil || response.UnmarshalVTUnsafe(received.payload) != nil:
 			case response.Failure == nil:
-				responses[received.index] = response
+				if err := handle(received.index, response); err != nil {
+					return err
+				}
 			case len(response.Failure.Routes) > 0:
 				c.routes.Insert(response.Failure.Routes)
 			}
 		case <-timer.C:
-			return responses
+			return nil
 		case <-ctx.Done():
-			return responses
+			return nil
 		}
 	}
-	return responses
+	return nil
 }

@@ -21,6 +21,7 @@ type globalIndexSource struct {
 	index       *rowcodec.Index
 	entries     *Scanner
 	batchSize   int
+	memory      *scanMemory
 	expressions expression.Evaluator
 }
 
@@ -40,6 +41,7 @@ func (c *Client) newGlobalIndexScanner(
 	entryScan.Filter, entryScan.Limit = nil, 0
 	scanner := &Scanner{order: scan.Order, limit: scan.Limit, memory: scanMemory{account: scan.Memory}}
 	source := globalIndexSource{ctx: ctx, client: c, transaction: transaction, scan: scan, index: index}
+	source.memory = &scanner.memory
 	if selectsOneEntry(index, scan.Range) {
 		scanner.source = newUniqueEntrySource(source, entryScan)
 	} else {
@@ -92,7 +94,12 @@ func (s *globalIndexSource) selectsRow(entryKey, row []byte) (bool, error) {
 // readRows records a transaction's reads as ranges, which a locking scan can forget before it repeats.
 func (s *globalIndexSource) readRows(keys [][]byte) ([][]byte, error) {
 	t, schema := s.transaction, s.scan.Schema
-	rows, err := s.client.GetMany(s.ctx, schema, keys)
+	ctx := s.ctx
+	if len(keys) > 1 {
+		s.memory.startFetch()
+		ctx = WithRowMeter(ctx, func(byteCount int) error { return s.memory.setCharge(int(s.memory.charge) + byteCount) })
+	}
+	rows, err := s.client.GetMany(ctx, schema, keys)
 	for position := 0; t != nil && position < len(rows) && err == nil; position++ {
 		key := keys[position]
 		if t.writes.Find(key) >= 0 || t.locks.findLock(key).isProposed {

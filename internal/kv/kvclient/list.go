@@ -43,7 +43,7 @@ type list struct {
 	scan                      *keyScan // Of the current round, if needsScan.
 	scanCount, shortScanCount int
 	isRarelyMatched           bool
-	isOversized               bool         // The rows exceed byteLimit.
+	expectedPageBytes         int          // Set with errNeedsPages if the rows were too large for the group.
 	spare                     []scannedRow // Keys that the scan found below the watched ones, in order.
 	frontier                  []byte       // The scan is complete down to this suffix; nil for its whole range.
 	watched                   []listEntry
@@ -223,7 +223,7 @@ func (l *list) checkSize() error {
 		byteCount += len(entry.row.Value)
 	}
 	if byteCount > cmp.Or(l.byteLimit, maxQueryBytes) {
-		l.isOversized = true
+		l.expectedPageBytes = maxQueryBytes
 		return errNeedsPages
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -82,6 +83,7 @@ type listGroup struct {
 	spanEnd string
 	waiting []*list // Guarded by listScheduler.mu.
 
+	memory    backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
 	lists     []*list
 	pieces    []*listPiece
 	scans     []*keyScan           // Of the current round.
@@ -107,6 +109,9 @@ func (c *Client) submitList(schema *rowcodec.Schema, l *list) {
 	if g == nil {
 		g = c.newListGroup(schema, l.selection)
 		g.id, c.lists.groups[id] = id, g
+		if g.memory.initialize(c.config.Memory); c.config.ListMemory != nil {
+			g.memory.allowance = c.config.ListMemory.NewAccount()
+		}
 		go g.run()
 	}
 	g.waiting = append(g.waiting, l)
@@ -131,6 +136,7 @@ func (g *listGroup) hasWaitingLists() bool {
 
 // run returns once no list is left. Every request has a timeout, and so has every list's caller.
 func (g *listGroup) run() {
+	defer g.memory.releaseAll()
 	for g.admitLists() {
 		start, listCount := time.Now(), len(g.lists)
 		g.runCycle()
@@ -147,11 +153,26 @@ func (g *listGroup) run() {
 func (g *listGroup) runCycle() {
 	for roundCount := 0; roundCount < roundsPerCycle && len(g.lists) > 0; roundCount++ {
 		if err := g.runRound(); err != nil && !errors.Is(err, errStalePieces) {
-			for _, l := range g.lists {
-				l.done <- err
-			}
-			g.lists = nil
+			g.failLists(err)
 		}
+	}
+}
+
+// failLists ends all lists. If the group's rows exceed the memory budget, each list goes on
+// under its connection's account, so that a small one is not refused with the large ones.
+func (g *listGroup) failLists(err error) {
+	meanRowBytes := g.memory.releaseAll() / max(len(g.rows), 1)
+	if sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
+		err = errNeedsPages
+	}
+	for _, l := range g.lists {
+		l.expectedPageBytes = min(meanRowBytes*len(l.watched), maxQueryBytes)
+		l.done <- err
+	}
+	g.lists = nil
+	clear(g.rows) // They are no longer charged.
+	for _, piece := range g.pieces {
+		piece.knownRows, piece.newRows = nil, nil
 	}
 }
 

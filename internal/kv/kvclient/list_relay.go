@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -50,9 +51,11 @@ func (emptyDirectory) GetCatalog(context.Context) (*protocol.Catalog, error) {
 	return nil, errNoDirectory
 }
 
-// NewListRelay returns a relay that the caller must close before pool.
-func NewListRelay(pool *transport.Pool, now func() time.Time) *ListRelay {
-	client := New(Config{Pool: pool, Directory: emptyDirectory{}, Now: now, Timeout: fanOutTimeout})
+// NewListRelay returns a relay that the caller must close before pool. Its lists hold at most memoryBytes of rows.
+func NewListRelay(pool *transport.Pool, now func() time.Time, memoryBytes int64) *ListRelay {
+	client := New(Config{
+		Pool: pool, Directory: emptyDirectory{}, Now: now, Timeout: fanOutTimeout, Memory: memorybudget.New(memoryBytes),
+	})
 	return &ListRelay{client: client, schemas: map[listGroupID]*rowcodec.Schema{}}
 }
 

@@ -118,7 +118,9 @@ func (g *listGroup) runRound() error {
 	if err := g.updatePieces(); err != nil {
 		return err
 	}
-	g.assignRows()
+	if err := g.memory.setBytes(g.assignRows()); err != nil {
+		return err
+	}
 	g.planScans()
 	var pieces []*listPiece
 	var requests []*protocol.ReadRequest
@@ -130,7 +132,7 @@ func (g *listGroup) runRound() error {
 	retry := func(op operation, index int) (*protocol.ReadResponse, error) {
 		return g.readPiece(op, pieces[index], requests[index])
 	}
-	responses, err := g.client.readAll(g.client.background, requests, retry)
+	responses, err := g.client.readAll(g.client.background, requests, &g.memory, retry)
 	if err != nil {
 		return err
 	}
@@ -149,8 +151,8 @@ func (g *listGroup) runRound() error {
 	return g.resolveExpiredLocks(holders)
 }
 
-// assignRows gives each watched row to its piece, and drops the others.
-func (g *listGroup) assignRows() {
+// assignRows gives each watched row to its piece, and drops the others. It returns the size of the values.
+func (g *listGroup) assignRows() (byteCount int) {
 	g.round++
 	for _, piece := range g.pieces {
 		piece.knownRows, piece.newRows = piece.knownRows[:0], piece.newRows[:0]
@@ -161,6 +163,7 @@ func (g *listGroup) assignRows() {
 			if row.sentRound == g.round {
 				continue
 			}
+			byteCount += len(row.Value)
 			piece := g.pieces[g.findPiece(row.Key)]
 			if row.sentRound, row.piece = g.round, piece; row.valueRound != 0 {
 				piece.knownRows = append(piece.knownRows, row)
@@ -171,6 +174,7 @@ func (g *listGroup) assignRows() {
 		l.phantoms, l.mayLackPhantoms = nil, false
 	}
 	maps.DeleteFunc(g.rows, func(_ string, row *watchedRow) bool { return row.sentRound != g.round })
+	return byteCount
 }
 
 // listRequest holds the messages of one request in one allocation.

@@ -39,6 +39,10 @@ func meterRows(ctx context.Context, byteCount int) error {
 // maxFetchBytes is about the most that one fetch of an ordered scan keeps of its pages.
 const maxFetchBytes = maxQueryBytes + 2*maxRoundBytes
 
+// maxAliasedPageBytes is the largest page that a key or a recordedRead may keep in memory, uncharged,
+// after its rows are dropped. Smaller ones save the copy and the digest.
+const maxAliasedPageBytes = 64 << 10
+
 // scanMemory is a Scanner's part of its connection's memory account, which may be nil.
 type scanMemory struct {
 	mu        sync.Mutex // The pieces of an ordered scan are read in parallel.
@@ -54,7 +58,7 @@ func (m *scanMemory) setCharge(byteCount int) error {
 	return m.account.Set(&m.charge, byteCount)
 }
 
-// startFetch releases the rows of an ordered scan's previous fetch, which have been returned.
+// startFetch releases the rows of the previous fetch, which have been returned.
 func (m *scanMemory) startFetch() {
 	m.pageBytes = 0
 	_ = m.setCharge(0) // A release cannot fail.
@@ -71,13 +75,74 @@ func (m *scanMemory) chargePage(byteCount int) error {
 	return m.setCharge(max(int(m.charge), m.pageBytes))
 }
 
-// estimateMemoryBytes assumes that each batch which is read ahead will be as large as the latest.
-func (s *Scanner) estimateMemoryBytes() (byteCount int) {
+// chargeRows assumes that each batch which is read ahead will be as large as the latest.
+func (s *Scanner) chargeRows() error {
+	byteCount := 0
 	for _, row := range s.stored {
 		byteCount += int(unsafe.Sizeof(row)) + len(row.Key) + len(row.Value)
 	}
-	if source, readsAhead := s.source.(*storageOrderSource); readsAhead {
-		byteCount = (byteCount + source.groupBytes) * (1 + len(source.batches))
+	source, readsAhead := s.source.(*storageOrderSource)
+	if !readsAhead {
+		return s.memory.setCharge(byteCount)
 	}
+	byteCount += source.groupBytes
+	source.readAhead.setPrepaidBytes(byteCount * len(source.batches))
+	return s.memory.setCharge(byteCount * (1 + len(source.batches)))
+}
+
+// backgroundMemory charges rows that arrive on goroutines which cannot use a connection's
+// account. It is safe for concurrent use, and has no limit until initialize.
+type backgroundMemory struct {
+	mu           sync.Mutex // Guards the fields below.
+	account      memorybudget.Account
+	charge       memorybudget.Charge
+	byteCount    int
+	prepaidBytes int // The part of byteCount that a connection's account covers.
+	// allowance, if not nil, is charged as far as its budget permits, and account for the rest.
+	allowance       *memorybudget.Account
+	allowanceCharge memorybudget.Charge
+}
+
+func (m *backgroundMemory) initialize(budget *memorybudget.Budget) { m.account = *budget.NewAccount() }
+
+// addBytes has the outcome of memorybudget.Account.Add. m may be nil.
+func (m *backgroundMemory) addBytes(byteCount int) error {
+	if m == nil || byteCount == 0 {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.byteCount += byteCount
+	return m.updateChargeLocked()
+}
+
+func (m *backgroundMemory) setBytes(byteCount int) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.byteCount = byteCount
+	return m.updateChargeLocked()
+}
+
+func (m *backgroundMemory) setPrepaidBytes(byteCount int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.prepaidBytes = byteCount
+	_ = m.updateChargeLocked() // The next increase repeats a refusal.
+}
+
+// releaseAll returns the number of bytes that were counted.
+func (m *backgroundMemory) releaseAll() (byteCount int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	byteCount, m.byteCount = m.byteCount, 0
+	_ = m.updateChargeLocked() // A release cannot fail.
 	return byteCount
+}
+
+func (m *backgroundMemory) updateChargeLocked() error {
+	byteCount := max(m.byteCount-m.prepaidBytes, 0)
+	if m.allowance != nil {
+		_ = m.allowance.TrySet(&m.allowanceCharge, byteCount) // After a refusal, account gets the increase.
+	}
+	return m.account.Set(&m.charge, byteCount-int(m.allowanceCharge))
 }

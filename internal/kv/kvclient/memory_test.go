@@ -1,6 +1,8 @@
 package kvclient
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +33,7 @@ func TestRelayRefusesLargeList(t *testing.T) {
 	client := store.newClient(Config{})
 	listedTable.insertOrders(t, client, orderCount, func(id int64) order { return order{0, id, 1 << 60, 1 << 60, 1 << 60} })
 	store.splitSeller(16)
-	relay := NewListRelay(client.config.Pool, time.Now)
+	relay := NewListRelay(client.config.Pool, time.Now, 1<<30)
 	defer relay.Close()
 	relay.client.config.Timeout = client.config.Timeout
 	base, _ := client.newScanContext(t.Context(), nil, newList(listedTable.Primary, 0))
@@ -41,5 +43,66 @@ func TestRelayRefusesLargeList(t *testing.T) {
 			Selection: base.selection, RowLimit: rowLimit, Table: listedTable.Table, Routes: routes,
 		})
 		require.ErrorIs(t, err, expected, "row limit %d", rowLimit)
+	}
+}
+
+func TestFanOutEndsAtFirstRefusedResponse(t *testing.T) {
+	_, client := newListFixture(t, 1, 1)
+	request := &protocol.ReadRequest{
+		Key: listedTable.getKey(order{}), TableId: listedTable.Table.Id, TableVersion: listedTable.Table.Version,
+	}
+	responseCount, refusal := 0, errors.New("refused")
+	requests := slices.Repeat([]*protocol.ReadRequest{request}, maxRequestsAtOnce)
+	err := client.tryReads(t.Context(), requests, func(int, *protocol.ReadResponse) error {
+		responseCount++
+		return refusal
+	})
+	require.ErrorIs(t, err, refusal)
+	require.Equal(t, 1, responseCount)
+}
+
+func TestPagesThatAreReadAheadAreCharged(t *testing.T) {
+	const orderCount = 8000
+	store, client := newListFixture(t, orderCount, 8)
+	store.split(append(getSellerPrefix(0), 1)) // The first batch is too small to predict the others.
+	budget := memorybudget.New(1 << 30)
+	client.config.Memory = budget
+	scan := listedTable.newScan(listedTable.Primary, 0)
+	scan.Memory = budget.NewAccount()
+	scanner := client.Scan(t.Context(), scan)
+	row, hasRow := scanner.Next()
+	require.True(t, hasRow)
+	waitUntil(t, "the pages are charged", func() bool {
+		return budget.GetReservedBytes() > int64(orderCount*(len(row.Key)+len(row.Value))*3/4)
+	})
+	scanner.Close()
+	require.Zero(t, budget.GetReservedBytes())
+}
+
+func TestSharedRoundsAreCharged(t *testing.T) {
+	const limit = 9000
+	for name, test := range map[string]struct {
+		memoryBytes, listMemoryBytes int64
+		expectsPages                 bool
+	}{
+		"within ListMemory": {0, 1 << 30, false},
+		"within Memory":     {1 << 30, 0, false},
+		"above both":        {0, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, client := newListFixture(t, limit, 8)
+			memory, listMemory := memorybudget.New(test.memoryBytes), memorybudget.New(test.listMemoryBytes)
+			client.config.Memory, client.config.ListMemory = memory, listMemory
+			hasReadPages := false
+			store.setReadHook(func(request *protocol.ReadRequest) {
+				hasReadPages = hasReadPages || request.Scan.GetOrder() == Descending
+			})
+			require.Len(t, runList(t, client, newList(listedTable.Primary, limit)), limit)
+			store.setReadHook(nil)
+			require.Equal(t, test.expectsPages, hasReadPages)
+			waitUntil(t, "the rows are released", func() bool {
+				return memory.GetReservedBytes()+listMemory.GetReservedBytes() == 0
+			})
+		})
 	}
 }

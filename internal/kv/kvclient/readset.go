@@ -137,10 +137,14 @@ func (s *scanContext) newPageRead(request *protocol.ReadRequest, response *proto
 	if len(response.LastSuffix) > 0 {
 		selection.EndAtSuffix(request.Scan.Order, response.LastSuffix)
 	}
-	return recordedRead{
+	read := recordedRead{
 		schema: s.schema, selection: selection, version: getVersion(request, response), cursor: response.ChangeCursor,
 		digest: response.Digest, packedRows: response.Rows, list: s.list,
 	}
+	if len(response.Rows) > maxAliasedPageBytes {
+		read.digest, read.packedRows = read.getDigest(), nil
+	}
+	return read
 }
 
 // countSkippedKeys returns the keys that a page has visited beyond its rows and its overhead.

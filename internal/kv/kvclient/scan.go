@@ -150,6 +150,9 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
 	case scan.Order == Unordered:
 		source := &storageOrderSource{scanContext: base}
+		if scan.Memory != nil {
+			source.readAhead.initialize(c.config.Memory)
+		}
 		if scan.Aggregation != nil && len(s.writtenKeys) == 0 && c.GetClusterVersion() >= clusterversion.V2 {
 			source.countsOnly, source.aggregation, source.onGroup = true, scan.Aggregation, scan.OnGroup
 		}
@@ -264,6 +267,9 @@ func (s *scanContext) decodePage(rows []scannedRow, pages *pageReads, request *p
 	if err := s.memory.chargePage(len(response.Rows)); err != nil {
 		return nil, err
 	}
+	if len(response.Rows) > maxAliasedPageBytes {
+		response.ResumeKey, response.LastSuffix = bytes.Clone(response.ResumeKey), bytes.Clone(response.LastSuffix)
+	}
 	findFirstRead(s.ctx).checkResponse(request, response) // A page that was not tracked has no cursor.
 	rows = slices.Grow(rows, int(min(response.RowCount, uint64(len(response.Rows)))))
 	addRow := func(row protocol.PackedRow) { rows = append(rows, newScannedRow(s.selection, s.order, row)) }
@@ -321,7 +327,7 @@ func (s *Scanner) fetchRows() {
 		s.source = nil
 	}
 	if s.err == nil && s.memory.account != nil {
-		s.err = s.memory.setCharge(s.estimateMemoryBytes())
+		s.err = s.chargeRows()
 	}
 }
 

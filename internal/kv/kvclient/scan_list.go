@@ -88,10 +88,8 @@ func (s *listSource) runList() (*list, error) {
 			return l, err
 		}
 		// All lists of the round are about to read their own copies of the rows, from every piece at once.
-		if l.isOversized {
-			if err := s.memory.setCharge(maxQueryBytes); err != nil {
-				return nil, err
-			}
+		if err := s.memory.setCharge(l.expectedPageBytes); err != nil {
+			return nil, err
 		}
 	}
 	for isFirst := true; ; isFirst = false {
@@ -120,6 +118,7 @@ func (s *listSource) waitForList(l *list, start func()) error {
 // readPages finds the rows of l with an ordered scan. Unless they are the result, it returns a
 // group of its own that watches them.
 func (s *listSource) readPages(l *list) (*listGroup, error) {
+	l.watched = nil // No account covers the rows of a group that l has left.
 	pages := &ReadSet{client: s.client}
 	source := &suffixOrderSource{scanContext: s.scanContext, isRarelyMatched: l.isRarelyMatched}
 	source.ctx, source.transaction, source.list = pages.Attach(s.ctx), nil, nil

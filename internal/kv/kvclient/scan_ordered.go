@@ -161,16 +161,16 @@ func (s *suffixOrderSource) readFirstPages(r *round, scans []*protocol.ScanReque
 	}
 	var rows []scannedRow
 	pages := pageReads{reads: make([]recordedRead, 0, len(scans))}
-	for index, response := range s.client.tryReads(s.ctx, requests) {
-		if response == nil {
-			continue
-		}
-		var err error
+	err := s.client.tryReads(s.ctx, requests, func(index int, response *protocol.ReadResponse) (err error) {
 		if rows, err = s.decodePage(rows[:0], &pages, requests[index], response); err != nil {
-			return nil, err
+			return err
 		}
 		r.addPage(rows, response)
 		scans[index].Selection.Start = response.ResumeKey
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	s.recordPages(&pages, 0, nil)
 	return slices.DeleteFunc(scans, isFinished), nil
@@ -194,6 +194,7 @@ func (s *suffixOrderSource) readPiece(r *round, scan *protocol.ScanRequest, spen
 		}
 		s.recordPages(&pages, 0, nil)
 		r.addPage(rows, response)
+		clear(rows) // The round may drop them during the next request.
 		scan.Selection.Start = response.ResumeKey
 	}
 	return nil
@@ -236,6 +237,9 @@ func (r *round) trimRows() {
 		if r.byteCount += len(row.Value); index+1 == r.rowLimit || r.byteCount > r.byteLimit {
 			clear(r.rows[index+1:])
 			r.rows, r.frontier = r.rows[:index+1], row.sortKey
+			if r.byteCount > maxAliasedPageBytes {
+				r.frontier = bytes.Clone(r.frontier)
+			}
 			return
 		}
 	}

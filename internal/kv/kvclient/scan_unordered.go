@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -37,7 +38,8 @@ type storageOrderSource struct {
 	countsCost     bool
 	validationCost uint64
 
-	batches     []*batch // In key order, all before selection.Start.
+	batches     []*batch         // In key order, all before selection.Start.
+	readAhead   backgroundMemory // Counts the pages of batches.
 	windowSize  int
 	isSparse    bool                 // The last batch read its whole span, which had few keys.
 	cancel      context.CancelFunc   // Nil until a goroutine is started.
@@ -50,6 +52,7 @@ type batch struct {
 	done      chan struct{} // Nil until the batch is started in a goroutine.
 
 	rows           []scannedRow
+	pageBytes      int // Its part of storageOrderSource.readAhead.
 	groups         []*protocol.RowGroup
 	rowCount       uint64
 	examinedCount  uint64
@@ -83,10 +86,11 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	}
 	if s.transaction != nil && neededCount > 0 && len(head.rows) > neededCount {
 		// The rows that were read ahead depend on the boundaries, so the commit must not check them.
+		s.releasePages(head)
 		*head = batch{selection: head.selection}
 		s.readBatch(head, neededCount, s.countsOnly)
 	}
-	if head.err != nil {
+	if s.releasePages(head); head.err != nil {
 		return nil, false, head.err
 	}
 	s.rowCount, s.validationCost = s.rowCount+head.rowCount, s.validationCost+head.validationCost
@@ -106,11 +110,15 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	}
 	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
 	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
-		s.batches = s.batches[1:]
+		s.batches = slices.Delete(s.batches, 0, 1) // Reslicing would keep the rows of head in memory.
 	} else if s.batches[0] = (&batch{selection: head.selection.WithSpan(head.resumeKey, head.selection.End)}); neededCount == 0 {
 		s.startBatches(neededCount)
 	}
 	return head.rows, len(s.batches) == 0 && bytes.Equal(s.selection.Start, s.selection.End), nil
+}
+
+func (s *storageOrderSource) releasePages(b *batch) {
+	_ = s.readAhead.addBytes(-b.pageBytes) // A release cannot fail.
 }
 
 // addBatches fills the window with one batch for each cached partition.
@@ -161,6 +169,12 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 		if b.rows, response, b.err = s.readPage(b.rows, &b.pages, scan, 0); b.err != nil {
 			return
 		}
+		b.pageBytes += len(response.Rows)
+		if b.err = s.readAhead.addBytes(len(response.Rows)); b.err != nil {
+			s.releasePages(b)
+			b.rows, b.pages, b.pageBytes = nil, pageReads{}, 0
+			return
+		}
 		b.resumeKey = response.ResumeKey
 		b.rowCount += response.RowCount
 		b.examinedCount += response.ExaminedCount
@@ -188,6 +202,7 @@ func (s *storageOrderSource) recordBatch(b *batch) error {
 }
 
 func (s *storageOrderSource) close() {
+	defer s.readAhead.releaseAll()
 	if s.cancel == nil {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 )
 
@@ -49,14 +50,37 @@ func (q *read) deferIfBacklogged(iterator *pebble.Iterator) bool {
 	} else if q.reservedBytes == 0 && s.largeReplies.TryAcquire(byteCount) {
 		q.reservedBytes = byteCount
 	}
-	if q.reservedBytes != 0 {
+	return q.reservedBytes == 0 && q.deferRead(iterator, drained, byteCount)
+}
+
+// discardIfBacklogged defers a read whose response is unexpectedly large and would join a backlog, and
+// reports whether it did. Otherwise a burst would queue the first replies of every partition at once.
+func (q *read) discardIfBacklogged(response *protocol.ReadResponse) bool {
+	byteCount := response.SizeVT()
+	neededBytes := min(int64(byteCount), q.store.config.getLargeRepliesBytes())
+	if byteCount < largeReplyBytes || neededBytes <= 2*q.reservedBytes {
 		return false
 	}
+	drained := q.call.GetBacklogSignal()
+	if drained == nil {
+		return false
+	}
+	q.recordReplySize(byteCount)
+	q.releaseReplyMemory()
+	return q.deferRead(nil, drained, neededBytes)
+}
+
+// deferRead closes iterator, unless that is nil, and restarts the read after waitForCapacity.
+// It returns false, without any effect on iterator, if the store is closing.
+func (q *read) deferRead(iterator *pebble.Iterator, drained <-chan struct{}, byteCount int64) bool {
+	s := q.store
 	if q.backlogDeadline == 0 {
 		q.backlogDeadline = time.Since(s.start) + admission.MaxDelay
 	}
 	return s.spawn(func() {
-		_ = iterator.Close() // An iterator that has read nothing has no error.
+		if iterator != nil {
+			_ = iterator.Close() // An iterator that has read nothing has no error.
+		}
 		if q.waitForCapacity(drained, byteCount) {
 			q.Confirm(q.readIndex)
 		} else {

@@ -153,7 +153,9 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 			}
 		}
 		response, err = plan.Execute(iterator)
-		err = errors.Join(err, iterator.Close())
+		if err = errors.Join(err, iterator.Close()); err == nil && q.discardIfBacklogged(response) {
+			return
+		}
 	}
 	if err != nil {
 		err = fmt.Errorf("read partition %d: %w", q.replica.id, err)

@@ -101,7 +101,7 @@ func Open(config Config) (*Store, error) {
 	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine = &s.engine
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
-	s.listRelay = kvclient.NewListRelay(s.pool, config.Now)
+	s.listRelay = kvclient.NewListRelay(s.pool, config.Now, config.getLargeRepliesBytes())
 	s.largeReplies = semaphore.NewWeighted(config.getLargeRepliesBytes())
 	s.replicas.initialize()
 	s.rowLocks.initialize()

@@ -76,6 +76,8 @@ func (e *execution) release() {
 	}
 	e.values, e.shape, e.buffer, e.mutations = e.values[:0], e.shape[:0], e.buffer[:0], e.mutations[:0]
 	e.decoded, e.now, e.skippedRowCount = e.decoded[:0], time.Time{}, 0
+	clear(e.row) // The values alias a store's response, which no account covers any more.
+	clear(e.fields)
 	e.executions.Put(e)
 }
 

@@ -85,7 +85,12 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	pool := transport.NewPool(config.Network)
 	r.closers = append(r.closers, pool.Close)
 	controller := controlclient.New(pool, config.Controllers)
-	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(controller), Logger: logger, Metrics: config.Metrics})
+	memoryBytes := cmp.Or(config.MemoryBytes, 1<<30)
+	memory := memorybudget.New(memoryBytes)
+	kv := kvclient.New(kvclient.Config{
+		Pool: pool, Directory: controlclient.NewDirectory(controller), Logger: logger, Metrics: config.Metrics,
+		Memory: memory, ListMemory: memorybudget.New(memoryBytes / 4),
+	})
 	r.closers = append(r.closers, kv.Close)
 	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{
 		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion, Logger: logger,
@@ -111,7 +116,6 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	// A report that times out must not make the other calls look for a new leader.
 	sendReport := controlclient.New(pool, controller.GetAddresses()).ReportRouter
 	r.closers = append(r.closers, startReporter(r.metrics, getReportedAddress(config.Listener), sendReport))
-	memory := memorybudget.New(cmp.Or(config.MemoryBytes, 1<<30))
 	stopRefusing()
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
 		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},
