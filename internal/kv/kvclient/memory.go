@@ -143,6 +143,9 @@ func (m *backgroundMemory) updateChargeLocked() error {
 	byteCount := max(m.byteCount-m.prepaidBytes, 0)
 	if m.allowance != nil {
 		_ = m.allowance.TrySet(&m.allowanceCharge, byteCount) // After a refusal, account gets the increase.
+		// The rest counts twice, as it will for a list that gets the rows: in its Scanner and in its
+		// result. Otherwise many rounds would fill the heap with rows that no list can return.
+		byteCount = 2 * (byteCount - int(m.allowanceCharge))
 	}
-	return m.account.Set(&m.charge, byteCount-int(m.allowanceCharge))
+	return m.account.Set(&m.charge, byteCount)
 }
