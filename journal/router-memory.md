@@ -70,6 +70,52 @@ The first two changes were measured together. The 357 above did not recur on 8 C
 The lists of one round find together that their rows are too large, and each then reads every piece. Reserving 8 MiB before that cut a router with 256 MiB from
 up to 589 to 303, and one with 1 GiB from 1,055 to 789.
 
-Two overshoots remain, both under the 1,000 lists. A router with 256 MiB reaches about 420, probably as garbage of refused statements. And one store reached 253, 261 and 296
+Two overshoots remained, both under the 1,000 lists. A router with 256 MiB reached about 420, probably as garbage of refused statements. And one store reached 253, 261 and 296
 in three of about 40 bursts. The guess was the first replies of many partitions, whose size is not yet known. But the 261 was with every read deferred behind a backlog of
 4% of the memory, so that change was dropped.
+
+## Replies that no account covered
+
+A heap profile, taken after a forced collection whenever resident memory passed a threshold, showed that the guess of garbage was wrong: 140 to 310 MB of the
+router's reply frames were live. The guess about the store was right, but six sellers have too few partitions to show it. With 40 sellers of four pieces and
+eight rows of 1 MB each, two bursts in five exceeded the budget, with 40 to 77 MB in send queues. Deferring reads earlier had not helped, because they all
+start before the first reply is queued.
+
+| Holder | Change |
+|---|---|
+| A fan-out collected up to 64 pages before any was charged, and kept late replies after its timeout | Charge each page on arrival, and cancel the pending calls |
+| An unordered scan read 16 batches ahead before its first charge, and its slice kept delivered batches | Charge them on arrival, to an account of the scan |
+| Read sets, resume keys and frontiers aliased pages whose rows were dropped | Above 64 KiB, compute the digest at once and copy the keys |
+| The rows of shared list rounds, also in a relay, belonged to no connection | Charge the group. After a refusal each list reads pages under its own account |
+| A pooled execution aliased its last row | Clear it |
+| A global index scan charged up to 512 rows after reading them all (read, not measured) | Charge each response |
+| A store queued the first large reply of every partition | Discard such a reply if its connection has a backlog, and defer the read |
+
+Three stores and a router, each with 256 MiB, shared 8 CPUs. Figures are peak resident MiB (`VmHWM`, reset before each burst). The changes were measured
+together, and the ranges after them include versions that differ only in the charge of shared rounds.
+
+| Load, with 1 MB rows unless stated | Router before | After | Fullest store before | After |
+|---|---|---|---|---|
+| 1,000 lists of 3 rows, six sellers | 178 to 216 | 171 to 192 | 214 | 214 |
+| 1,000 lists of 50 rows | 267 | 184 to 207 | 207 | 215 |
+| 1,000 lists of 3 to 7 rows, 40 sellers | 188 to 306 | 182 to 202, final version | 286 | 233 |
+| 1,000 ascending scans of 3 rows | 491 | 186 to 203 | 217 | 215 |
+| 1,000 unordered scans of a seller | 593 | 187 to 206 | 227 | 215 |
+| 1,000 reads of 10 rows by key | 249 | 227 to 234 | 209 | 211 |
+| 2,000 point reads | 180 to 251 | 183 to 190 | 267 | 231 |
+| 100 KB rows: 1,000 ascending scans of 50 rows | 430 | 189 to 205 | 214 | 212 |
+| 100 KB rows: 1,000 unordered scans | 307 | 186 to 187 | 214 | 216 |
+
+The three loads under "Problem" now peak at 138, 167 and 183, and both loads of updates of a 1 MB row at 212 in the stores. The reads by key together with the lists of
+40 sellers reached 249. 20,000 lists of small rows took 1.2 s before and after, in three alternating runs each. No small read beside a burst failed after
+the changes, but one waited 1.3 s.
+
+Three ways to charge the shared rounds were tried:
+
+| Option | Result |
+|---|---|
+| The connections' budget | Lists of unsplit sellers filled it and ended the rounds: 61 to 799 of the 1,000 lists of 3 rows were served, against 745 to 846 before |
+| First an allowance of a quarter of that budget, then the budget | 441 to 994 served, but 40 sellers took the router to 280 |
+| The same, with the part above the allowance counted twice | Chosen: at most 202. Of the lists of 3 rows of 40 sellers it serves 269 to 504, against 250 to 938 before, and of those of 5 rows 10 to 17, against 274 |
+
+The first runs used a plain `go build` by mistake. With cgo, Pebble allocates its cache outside the Go heap, and stores reached 405 with 20 to 77 MB of live heap. That is not fixed.
