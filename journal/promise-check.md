@@ -1,6 +1,6 @@
 # The promise check
 
-The [latest check](#the-changes-since-f897b38) is at the end.
+The [latest check](#the-changes-since-0ed710c) is at the end.
 
 A model that wrote none of the system read the changes since `a6a5007`, recorded what clients sent and received under faults, and checked
 those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`, and two shorter runs
@@ -366,3 +366,56 @@ Four backups in all runs failed with an error under faults. Their messages were 
 | After 4 of 6,237 seeds failed, the simulated operator also acts [where a marker does not suffice](restart-marker.md#where-the-marker-does-not-suffice) | **Weaker**: the product was not fixed, and promise 6 now states those limits. Still stricter than `f897b38`, where any restart allowed `forget`. Its snapshot condition is for each store, which is wider than the limit. With markers disabled, three restart tests still fail |
 
 Each of the first four bugs of [safety-scripts.md](safety-scripts.md), planted alone, still fails the tests named there.
+
+## The changes since `0ed710c`
+
+A model that wrote no product code repeated the recorded check, last on `dd53fca`. No run had a lost write or a wrong answer. The [method](#method) and its gaps
+are the same, with three additions:
+
+- Transactions read a small range and then write into it under a row lock. `hotsplit check` compares the replicas after each fault.
+- From `f4e127e` on, a third of the clients are outside UTC, so they run reused plans instead of templates.
+- A "forced" build reaches the rare paths. It has log segments of 128 KiB, and delays scans after their planning. From `099e651` on it also discards a quarter of the
+  reads of the tables, and refuses some list rounds. Its first run opened 139 summaries, replaced 70 learners in combined changes and reverted 1,966 copies of cached keys.
+
+| Planted bug | Reported as |
+|---|---|
+| A leader's hint omits failed range checks | Differing replicas after the first fault; 229 lost writes |
+| A scan takes cached keys without reverting later writes | Only error 1105, for an index entry without a row; no wrong list in 20 s |
+
+| Commit | Setup | Faults | Operations |
+|---|---|---|---|
+| `d7b6115` | 25 kinds of fault, without the additions; with range transactions and delayed scans | 28; 15 | 185,874; 132,745 |
+| `f4e127e` | Forced: 25 kinds; 3 stores; steps in load; `-race` | 30; 8; 5; 7 | 212,306; 123,883; 175,162; 25,332 |
+| | Upgrade from `f897b38` | 5 and the upgrade | 71,883 |
+| `ec876fe` | One fault at a time; forced with 5 replicas; forced lists | 14; 16; 18 | 171,066; 73,792; 62,437 |
+| | A store cut from the other stores: with merges and moves; without | 16; 12 | 118,184; 48,416 |
+| `099e651` | Forced: 25 kinds; lists | 13; 10 | 82,693; 44,161 |
+| `dd53fca` | 25 kinds | 25 | 166,395 |
+| | One fault at a time. No read, write or list failed; the longest took 1.01, 1.32 and 1.18 s | 18 | 122,963 |
+| | Forced: 25 kinds; 3 stores; `-race` | 14; 4; 5 | 102,019; 80,454; 18,363 |
+| | Upgrade from `f897b38` | 4 and the upgrade | 77,812 |
+
+| SQL comparison | Result |
+|---|---|
+| Reused plans against uncached sessions, while values, accounts, databases and settings change | No difference in 37,610 random statements, of which a fifth were errors on both sides |
+| Key equalities without a filter, for 18 column types, against `0ed710c` | No difference in 3,924 queries |
+| Accounts and 103 default expressions stored by `f897b38`, with old and new routers and after the upgrade | The same, except that an insert now gets 1292 from a default that truncates, `CAST(12345 AS CHAR(2))` |
+| 121 edge cases of the grammar against MySQL 8.4, and 110 more against `0ed710c` | The first three findings below |
+
+| Finding | Fix |
+|---|---|
+| **The new parser gave wrong results** for `ORDER BY +1` and `GROUP BY +1`, for `_binary'a' 'b'`, and for an `ORDER BY` expression after a parenthesized `SELECT` | `ec876fe` |
+| It refused `TABLE t`, three type names and `ALTER INDEX`, which had worked | `ec876fe` |
+| `DELETE ... LIMIT 1, 2` deleted rows, also before; MySQL refuses it | `ec876fe` |
+| `hotsplit check` reports keys without a partition if a global index is dropped while it runs. `0679c1e` does too | None |
+| If a store loses only its links to the other stores during merges and moves, lists in progress get 1213 after 1.9 s: 22 in 16 cuts, and 24 in 13 at `0679c1e` | None; promise 5 excludes such cuts |
+
+Reading found nothing in skipped range checks, copied key runs, read queues, repeated large reads, learner changes, segment summaries, plan guards or the account codec.
+
+| Changed test | Verdict |
+|---|---|
+| Chaos records its requests in chunks | As strict: the same requests and limits |
+| Two more exclusions of the value sweep | Justified: MySQL contradicts itself in both, and hotsplit gives the consistent result |
+| `EXPLAIN` no longer shows a filter for key equalities, and the fixture masks partition ids | As strict; the partition count is still compared |
+| The differential test repeats a fifth of its statements with other values | Stricter |
+| `FuzzShape` replaces `FuzzNormalizeStatement` | It has no second tokenizer to compare with. The old property, that two lexers agree, no longer applies |
