@@ -96,3 +96,11 @@ Seconds from the start after SIGKILL until a query of all partitions answers. Th
 With 1,700 MiB the log opened in 0.6 s instead of 3.5, and the sale's longest request fell from 4.1 to 1.3 s. The first query was a count over all hash vectors,
 which ended over a second after the sale had recovered; "by key" is a second run with 5,000 point reads in its place. The rest of a start is the replay of
 the unflushed entries, which the flushes bound.
+
+## A start that fails between the log and the marker
+
+Simulation seed 9104537 failed, one of 5,557. A controller's start wrote its new incarnation to the log, and the sync returned an error before the
+marker had it. The next start took the disk for an old copy. Another controller had lost its disk meanwhile, so the group waited for `forget`.
+
+A start on a current disk now derives its incarnation from the marker's incarnation and lineage id, and the marker accepts that one too. Such a log has sent
+nothing. Writing a pending incarnation to the marker first would do the same, with one more field. The seed takes the same faults and recovers.

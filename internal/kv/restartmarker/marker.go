@@ -10,7 +10,8 @@
 // left. The marker cannot know of a start on another machine, so a replica also needs its
 // peers to confirm that they have seen no other lineage. See journal/restart-marker.md.
 //
-// All methods are safe for concurrent use. A change is in the file when its method returns.
+// From Begin on, all methods but ChooseIncarnation are safe for concurrent use.
+// A change is in the file when its method returns.
 package restartmarker
 
 import (
@@ -32,7 +33,7 @@ import (
 
 // LogPosition identifies a state of the Raft log.
 type LogPosition struct {
-	// Incarnation is random for each start. Without it, an old copy of the log could grow
+	// Incarnation differs for each start. Without it, an old copy of the log could grow
 	// past RecordNumber and pass as current.
 	Incarnation  uint64
 	RecordNumber uint64
@@ -111,15 +112,38 @@ func (m *Marker) Close() error {
 // GetPath returns the path of the file, which is empty for a volatile marker.
 func (m *Marker) GetPath() string { return m.path }
 
+// getNextIncarnation is as unpredictable as the lineage id to a start that lacks this marker.
+func (h *header) getNextIncarnation() uint64 {
+	return rand.NewPCG(h.position.Incarnation, h.lineageID).Uint64() | 1
+}
+
+// isCurrent reports whether a log at found has every record of the lineage. A crash between a sync and
+// SetRecordNumber leaves it ahead of the marker, and one before Begin leaves it with the next incarnation.
+//
+// Invariant: a process sends nothing before Begin, which replaces the next incarnation. So
+// no vote or acknowledgement depends on a log that has it, and a later start may use it again.
+func (h *header) isCurrent(found LogPosition) bool {
+	marked := h.position
+	return marked.Incarnation != 0 && found.RecordNumber >= marked.RecordNumber &&
+		(found.Incarnation == marked.Incarnation || found.Incarnation == h.getNextIncarnation())
+}
+
+// ChooseIncarnation returns the nonzero incarnation of a start that found the log at found.
+func (m *Marker) ChooseIncarnation(found LogPosition) uint64 {
+	incarnation := rand.Uint64() | 1
+	if m.header.isCurrent(found) { // The header does not change before Begin.
+		incarnation = m.header.getNextIncarnation()
+	}
+	return incarnation
+}
+
 // Begin records a start that found the log at found, and has since saved started.Incarnation in
 // it. It reports whether the lineage continues. Otherwise it forgets all replicas and peers.
 func (m *Marker) Begin(found, started LogPosition) (isCurrent bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	marked := m.header.position
-	isSameStart := marked.Incarnation != 0 && marked.Incarnation == found.Incarnation
-	// A crash between a sync and SetRecordNumber leaves the log ahead of the marker.
-	if isCurrent = isSameStart && found.RecordNumber >= marked.RecordNumber; !isCurrent {
+	if isCurrent = m.header.isCurrent(found); !isCurrent {
 		m.writeAt(make([]byte, slotBytes*(1+m.slots.count)), 0)
 		// Record numbers continue across starts, so a shorter log is an old copy whichever start wrote it.
 		syncedNumber := max(marked.RecordNumber, m.header.lostRecordNumber)

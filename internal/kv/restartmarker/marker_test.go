@@ -122,3 +122,18 @@ func FuzzDecodeContent(f *testing.F) {
 		require.Positive(t, marker.slots.allocateIndex(slotKey{id: 2}), "no slot overwrites the header")
 	})
 }
+
+func TestStartThatFailsBeforeBeginKeepsTheLineage(t *testing.T) {
+	location, original := newTestLocation(), LogPosition{5, 20}
+	openMarker(t, location, testIdentity).Begin(LogPosition{}, original)
+	failed := LogPosition{openMarker(t, location, testIdentity).ChooseIncarnation(original), 21}
+	require.NotEqual(t, failed.Incarnation, NewVolatile().ChooseIncarnation(original), "a clone has no marker")
+
+	marker := openMarker(t, location, testIdentity)
+	started := LogPosition{marker.ChooseIncarnation(failed), 22}
+	require.True(t, marker.Begin(failed, started))
+
+	marker, original.RecordNumber = openMarker(t, location, testIdentity), 99
+	require.NotEqual(t, started.Incarnation, marker.ChooseIncarnation(original))
+	require.False(t, marker.Begin(original, LogPosition{7, 99}), "an old copy has grown")
+}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math/rand/v2"
 
 	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
@@ -33,7 +32,7 @@ func (f *raftFiles) beginIncarnation() error {
 	found := restartmarker.LogPosition{
 		Incarnation: f.log.GetIncarnation(), RecordNumber: f.log.GetRecoveredRecordNumber(),
 	}
-	started := restartmarker.LogPosition{Incarnation: rand.Uint64() | 1, RecordNumber: found.RecordNumber}
+	started := restartmarker.LogPosition{Incarnation: f.marker.ChooseIncarnation(found), RecordNumber: found.RecordNumber}
 	if err := f.log.SaveIncarnation(started.Incarnation); errors.Is(err, raftlog.ErrDiskFull) {
 		started.Incarnation = 0 // The store must start to free space. The next start proves nothing.
 	} else if err != nil {
