@@ -127,3 +127,18 @@ On the quiet machine that load takes 208 and 123 µs, 2.8 times the roofline. Mo
 Alternating with f897b38 at 46,000 requests/s, the mix takes 152, 153 and 151 µs against 133, 133 and 134, and the median held rate is 39,400 against 53,600. The lock request and the seeks of each order's first
 `INSERT` are new since then; the 14% were not divided among the changes. Four times MariaDB's rate is 72,000 requests/s, or 111 µs on eight full CPUs. At its held rate the mix takes 168 µs,
 2.7 times its [roofline](router-cpu.md#what-is-left) of 63.
+
+## Go processors that wait for the disk
+
+An execution trace with random ids showed 4.5 of a store's 6 processors inside `pread` on average. Each kept its processor until the runtime's monitor took it.
+One run changed the method every 3 s, on a contended host:
+
+| After the read has missed the page cache | Read p50, ms | p99 |
+|---|---|---|
+| Yield, then an ordinary read | 2.8 | 17.7 |
+| A read that releases its processor at once | 3.0 | 15.9 |
+| Both (chosen) | 2.3 | 11.0 |
+
+Two runs that compared 14 processors, and a larger heap, collapsed while the host's disk or CPUs were slow, and showed nothing. The trace also had the collector marking for a
+quarter of the time: 25 ms, 8.5 times a second, because a 256 MiB store has about 20 MB for garbage. That remains. Random ids then held in three runs of three on a quiet machine.
+The planner now starts at most four merges on a store at a time.

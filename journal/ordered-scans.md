@@ -110,3 +110,32 @@ Twelve one-CPU stores at 30,000 requests/s.
 | Three random ones, with `--hot-preload` 50000 | bcbb4f6 | 3.3, 3.3, 2.4 |
 
 In the last three the host withheld 3.7, 1.3 and 0.4 CPUs on average. They were not profiled, so it is unknown whether the host, the seeds or the code made them worse.
+
+## Concurrent scans of uncached keys
+
+In a step with 10% lists, the hot seller's leader spent 42% of its CPU time collecting keys from the tables. A list took the cached keys when it was planned, so every
+list that arrived before the first scan had ended repeated it. A scan now looks at the cache again when it needs more keys, and waits for one in progress at the same
+suffix. The cache is newer than its snapshot, so it reads the keys that were written since from the snapshot. Over 256 of those cost more than the scan.
+
+Three more delays showed in the events:
+
+| Delay | Change |
+|---|---|
+| Balancing began to move the seller's partition 0.2 to 0.3 s into the step. The split waited for the cancellation and one more round | Balancing leaves a rising partition alone, and a cancellation starts a round |
+| The pieces inherited that move's learners, and removed them in a step of their own, about 150 ms | One membership change removes and adds learners |
+| A list waited 1 s for the moves, and then needed nine slow rounds to count as starved | Two rounds suffice from an age of 750 ms |
+
+Longest request in s, for a step after 3 s of load. The changes were not measured apart, because the CPU time that the host withheld mattered more.
+
+| Build | Withheld | Seed 1 | 2 | 3 | 4 | Others |
+|---|---|---|---|---|---|---|
+| 0ed710c | Up to 1% | 3.0 | 3.0 | 1.7 | | |
+| With [overlapped misses and fewer checks](store-cpu.md#cache-misses-and-followers-checks) | Under 1% | 2.2 | 2.4 | 1.1 | | |
+| With shared scans | Up to 1% | 3.0 | 2.3 | 0.9 | 2.7 | 1.5, 1.7 |
+| With the last two changes of the table | 2 to 5% | 3.0 | 2.8 | | 2.7 | |
+| The same after 8 s of load | 2 to 5% | 1.1 | 1.9 | | 1.3 | |
+| The same after 3 s and 8 s | 12 to 23% | 4.0, 3.6 | 3.5, 2.5 | | 2.3, 2.3 | Up to 31,000 failed |
+| After 3 s; with balancing postponed | 7 to 29% | 2.8; 4.4 | 4.0; 2.1 | | 2.9; 2.2 | Up to 153,000 failed |
+| With all changes, after 3 s; 8 s | 8% | | | | | 0.98, 2.6, 0.85; 0.97, 0.79, 0.89 |
+
+Seeds 1, 2 and 4 were the hardest, and were not repeated with all changes.

@@ -136,3 +136,24 @@ passed no gate, so every transaction started, took 4 s or more, timed out in its
 
 First statements still time out with 1213, but before they cost anything. A locked insert takes about 4 µs in the lock table and two memtable seeks instead of one;
 `hotsplit_check_inserts = OFF` avoids both.
+
+## A throttle instead of smaller limits
+
+With 96 partitions, 1% of the other sellers shared the hot one, so their p99 was partly its own. The script now uses 600. A profile of the saturated leader showed a goroutine for each read
+that met the replica's lock (about 10%), and that two of five locks were released without a commit. Reads of refused orders, which need a seek to be proven absent, took 12 to 18%.
+
+One run each, in thousands a second, with the others' read p99 by second. The machines differed, and their hosts withheld up to 2% of the CPU time, or 5% in the last row.
+
+| Control | Offered | Writes; reads served | Others' read p99, ms |
+|---|---|---|---|
+| None | 25; 40 | 12.5; 12.5 and 19.9; 20 | 5 to 12; 6 to 71 |
+| None | 60; 90 | 13.8; 28.4 and 8.6; 45 | 37 to 221; over 1,000 |
+| None, with entries of 32 writes and a yield between them | 40; 60 | 19.9; 20 and 12.5; 30 | 6 to 42; 10 to 104 |
+| Limits of 128 (0ed710c) | 40; 60; 80 | 10.2; 20 and 10.9; 30 and 8.4; 29.1 | 10 to 42; 7 to 88; 13 to 55 |
+| A token bucket for each partition, aiming at a scheduling delay of 3 or 4 ms | 50; 60; 90 | 11.9; 14 and 17.2; 19.9 and 13.5; 21.7 | 7 to 32; 8 to 44; 21 to 266 |
+| The same rate enforced as requests in progress (d7b6115) | 40; 60; 80 | 7.9; 8.9 and 15.8; 13.9 and 10.2; 10.7 | 8 to 188; 22 to 124; 16 to 44 |
+
+The throttles kept the mix, but served less and met the gate no better. Shrinking the read limit further than the write limit bought no writes, because those are bound by
+their limit and the log's latency. So the limits stay, with twice the floor for writes, and a transaction is refused at its first lock. The yields were removed.
+
+No variant kept a one-CPU leader both at its peak and under 10 ms. With four CPUs a store, the host was too contended to judge.

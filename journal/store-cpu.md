@@ -69,3 +69,14 @@ this small. A first attempt at this measurement showed nothing, because the prel
 A sparse request costs four messages and their TCP acknowledgements. Raft uses one connection in each direction, so a response
 cannot carry the acknowledgement. Sharing one connection between two stores, and sending to the second follower less often, are
 the next things to try.
+
+## Cache misses and followers' checks
+
+With 10% lists, finding rows in the row cache took 11% of the stores' CPU time. A random memory access took 400 to 690 ns on that virtual machine, and a lookup has two in
+sequence. Lists and apply now touch the buckets and entries of 16 keys first, so their misses overlap. In later profiles of a step, lookups and touches took under 3%.
+
+Validating a transaction's ranges took 5.5%, on all three replicas. The leader's hint about duplicate keys now covers them, for commits that hold row locks: only those prove
+that the leader is new enough to report a changed range. Reads that meet a locked replica share one goroutine.
+
+Together, alternating with 0ed710c on three seeds: 334, 322 and 317 µs of store CPU for a request, against 343, 322 and 329. Batches shrink as CPU time is freed,
+so that figure hides most of a gain. The same runs' read p99 in the step fell from 1.8, 2.4 and 1.0 s to 1.3, 1.5 and 0.6 s.
