@@ -102,5 +102,7 @@ the unflushed entries, which the flushes bound.
 Simulation seed 9104537 failed, one of 5,557. A controller's start wrote its new incarnation to the log, and the sync returned an error before the
 marker had it. The next start took the disk for an old copy. Another controller had lost its disk meanwhile, so the group waited for `forget`.
 
-A start on a current disk now derives its incarnation from the marker's incarnation and lineage id, and the marker accepts that one too. Such a log has sent
-nothing. Writing a pending incarnation to the marker first would do the same, with one more field. The seed takes the same faults and recovers.
+A start on a current disk now writes its new incarnation to the marker first, as pending, and the marker accepts both. The seed takes the same faults and recovers.
+
+The first fix (8fc7735) derived the new incarnation from the marker instead, and was unsafe. Several starts then shared it, so a copy that failed starts had
+lengthened could pass as current after another copy had voted. The independent check found that; `TestCopyLeftByFailedStartsIsOldAfterAnotherCopyRuns` covers it.

@@ -21,6 +21,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -112,27 +113,27 @@ func (m *Marker) Close() error {
 // GetPath returns the path of the file, which is empty for a volatile marker.
 func (m *Marker) GetPath() string { return m.path }
 
-// getNextIncarnation is as unpredictable as the lineage id to a start that lacks this marker.
-func (h *header) getNextIncarnation() uint64 {
-	return rand.NewPCG(h.position.Incarnation, h.lineageID).Uint64() | 1
-}
+// pendingStoreID is reserved. Its peer slot holds the last result of ChooseIncarnation for a current log.
+const pendingStoreID = math.MaxUint64
 
 // isCurrent reports whether a log at found has every record of the lineage. A crash between a sync and
-// SetRecordNumber leaves it ahead of the marker, and one before Begin leaves it with the next incarnation.
+// SetRecordNumber leaves it ahead of the marker, and one before Begin leaves it with the pending incarnation.
 //
-// Invariant: a process sends nothing before Begin, which replaces the next incarnation. So
-// no vote or acknowledgement depends on a log that has it, and a later start may use it again.
-func (h *header) isCurrent(found LogPosition) bool {
-	marked := h.position
-	return marked.Incarnation != 0 && found.RecordNumber >= marked.RecordNumber &&
-		(found.Incarnation == marked.Incarnation || found.Incarnation == h.getNextIncarnation())
+// Invariant: no two starts share an incarnation, and a process sends nothing before Begin.
+func (m *Marker) isCurrent(found LogPosition) bool {
+	marked := m.header.position
+	return marked.Incarnation != 0 && found.Incarnation != 0 && found.RecordNumber >= marked.RecordNumber &&
+		(found.Incarnation == marked.Incarnation || found.Incarnation == m.peers[pendingStoreID])
 }
 
 // ChooseIncarnation returns the nonzero incarnation of a start that found the log at found.
+// If that log is current, the marker accepts both its incarnation and the result until Begin.
 func (m *Marker) ChooseIncarnation(found LogPosition) uint64 {
 	incarnation := rand.Uint64() | 1
-	if m.header.isCurrent(found) { // The header does not change before Begin.
-		incarnation = m.header.getNextIncarnation()
+	if m.isCurrent(found) {
+		m.header.position.Incarnation = found.Incarnation
+		m.writeHeader()
+		m.SetPeerLineage(pendingStoreID, incarnation)
 	}
 	return incarnation
 }
@@ -143,7 +144,7 @@ func (m *Marker) Begin(found, started LogPosition) (isCurrent bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	marked := m.header.position
-	if isCurrent = m.header.isCurrent(found); !isCurrent {
+	if isCurrent = m.isCurrent(found); !isCurrent {
 		m.writeAt(make([]byte, slotBytes*(1+m.slots.count)), 0)
 		// Record numbers continue across starts, so a shorter log is an old copy whichever start wrote it.
 		syncedNumber := max(marked.RecordNumber, m.header.lostRecordNumber)
