@@ -419,3 +419,7 @@ Reading found nothing in skipped range checks, copied key runs, read queues, rep
 | `EXPLAIN` no longer shows a filter for key equalities, and the fixture masks partition ids | As strict; the partition count is still compared |
 | The differential test repeats a fifth of its statements with other values | Stricter |
 | `FuzzShape` replaces `FuzzNormalizeStatement` | It has no second tokenizer to compare with. The old property, that two lexers agree, no longer applies |
+
+Reading `8fc7735` found that [an old disk could pass as current](restart-marker.md#a-start-that-fails-between-the-log-and-the-marker) after failed starts, and a unit test confirmed it.
+`ce22698` fixes that with the checking model's own patch. Recorded runs with restarts and old disks had no violation: 17 faults and 134,465 operations on `8fc7735`, 12 and 109,837
+on its forced build, and 12 and 96,017 on the code of `ce22698`. None of them injects a start that fails between the log and the marker.
