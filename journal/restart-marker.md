@@ -102,7 +102,8 @@ the unflushed entries, which the flushes bound.
 Simulation seed 9104537 failed, one of 5,557. A controller's start wrote its new incarnation to the log, and the sync returned an error before the
 marker had it. The next start took the disk for an old copy. Another controller had lost its disk meanwhile, so the group waited for `forget`.
 
-A start on a current disk now writes its new incarnation to the marker first, as pending, and the marker accepts both. The seed takes the same faults and recovers.
+A start on a current disk now writes its new incarnation to the marker first, as pending, and the marker accepts both.
+The seed took the same faults and recovered with the first fix below. With this one it takes other faults, so only `TestStartThatFailsBeforeBeginKeepsTheLineage` covers the case.
 
 The first fix (8fc7735) derived the new incarnation from the marker instead, and was unsafe. Several starts then shared it, so a copy that failed starts had
 lengthened could pass as current after another copy had voted. The independent check found that; `TestCopyLeftByFailedStartsIsOldAfterAnotherCopyRuns` covers it.
