@@ -20,9 +20,12 @@ const (
 	V1 Version = 1
 	// V2 is the first whose replicas halt on a command that they do not know.
 	V2 Version = 2
+	// V3 bounds the work of an entry, fences tables before their names change, and
+	// names the cluster in every connection.
+	V3 Version = 3
 
 	// Latest is the newest version that this binary supports. A new cluster starts at it.
-	Latest = V2
+	Latest = V3
 )
 
 // Decode converts a protobuf field, which V1 leaves at zero.
