@@ -948,6 +948,69 @@ func (x *IndexStep) GetIndexId() uint32 {
 	return 0
 }
 
+// WriteCost is the work of evaluating a request. Each written key counts KeyOverheadBytes more than its size.
+type WriteCost struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowBytes uint64                 `protobuf:"varint,1,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// The entries of local indexes that are written or deleted.
+	IndexBytes uint64 `protobuf:"varint,2,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// The stored values that the checks and mutations read.
+	ReadBytes     uint64 `protobuf:"varint,3,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteCost) Reset() {
+	*x = WriteCost{}
+	mi := &file_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteCost) ProtoMessage() {}
+
+func (x *WriteCost) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteCost.ProtoReflect.Descriptor instead.
+func (*WriteCost) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WriteCost) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *WriteCost) GetIndexBytes() uint64 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return 0
+}
+
+func (x *WriteCost) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
 // WriteRequest is a command that goes through one partition's Raft log. The
 // store reads only fields 1 and 2; package statemachine evaluates the rest.
 type WriteRequest struct {
@@ -981,6 +1044,9 @@ type WriteRequest struct {
 	//	*WriteRequest_Purge
 	//	*WriteRequest_Barrier
 	Command isWriteRequest_Command `protobuf_oneof:"command"`
+	// The checks and mutations are refused if they cost more. It also selects PreparedIncrement.is_applied_in_place.
+	// Requires cluster version 3.
+	Budget *WriteCost `protobuf:"bytes,30,opt,name=budget,proto3" json:"budget,omitempty"`
 	// If nonzero, shortens the wait for admission, so that the refusal arrives before the
 	// router's deadline. It has no effect on evaluation and can differ between attempts.
 	QueueTimeoutMs uint32 `protobuf:"varint,16,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
@@ -999,7 +1065,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1077,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1090,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteRequest) GetKey() []byte {
@@ -1151,6 +1217,13 @@ func (x *WriteRequest) GetBarrier() *BarrierStep {
 	return nil
 }
 
+func (x *WriteRequest) GetBudget() *WriteCost {
+	if x != nil {
+		return x.Budget
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetQueueTimeoutMs() uint32 {
 	if x != nil {
 		return x.QueueTimeoutMs
@@ -1242,7 +1315,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1327,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1340,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockHolder) GetTransaction() *TransactionRef {
@@ -1304,7 +1377,7 @@ type LockHorizon struct {
 
 func (x *LockHorizon) Reset() {
 	*x = LockHorizon{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1389,7 @@ func (x *LockHorizon) String() string {
 func (*LockHorizon) ProtoMessage() {}
 
 func (x *LockHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1402,7 @@ func (x *LockHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHorizon.ProtoReflect.Descriptor instead.
 func (*LockHorizon) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockHorizon) GetGeneration() uint64 {
@@ -1359,13 +1432,15 @@ type FailureDetail struct {
 	Horizon *LockHorizon  `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// For EXPIRED: a timestamp that the partition accepts.
 	PartitionTime int64 `protobuf:"fixed64,5,opt,name=partition_time,json=partitionTime,proto3" json:"partition_time,omitempty"`
+	// For SQL_ERROR: the request costs more than its budget.
+	ExceedsBudget bool `protobuf:"varint,15,opt,name=exceeds_budget,json=exceedsBudget,proto3" json:"exceeds_budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailureDetail) Reset() {
 	*x = FailureDetail{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1452,7 @@ func (x *FailureDetail) String() string {
 func (*FailureDetail) ProtoMessage() {}
 
 func (x *FailureDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1465,7 @@ func (x *FailureDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureDetail.ProtoReflect.Descriptor instead.
 func (*FailureDetail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FailureDetail) GetSqlCode() uint32 {
@@ -1435,6 +1510,13 @@ func (x *FailureDetail) GetPartitionTime() int64 {
 	return 0
 }
 
+func (x *FailureDetail) GetExceedsBudget() bool {
+	if x != nil {
+		return x.ExceedsBudget
+	}
+	return false
+}
+
 // TransactionRecord is the outcome of a two-phase commit.
 type TransactionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1447,7 +1529,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1541,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1554,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionRecord) GetTransaction() *TransactionRef {
@@ -1514,13 +1596,15 @@ type WriteResponse struct {
 	AbandonedRecords []*TransactionRecord `protobuf:"bytes,8,rep,name=abandoned_records,json=abandonedRecords,proto3" json:"abandoned_records,omitempty"`
 	AbandonedLocks   []*LockHolder        `protobuf:"bytes,9,rep,name=abandoned_locks,json=abandonedLocks,proto3" json:"abandoned_locks,omitempty"`
 	Barrier          *BarrierResult       `protobuf:"bytes,10,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For PREPARE with a budget: the part of it that was spent.
+	Cost          *WriteCost `protobuf:"bytes,15,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1616,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1629,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteResponse) GetFailure() *Failure {
@@ -1618,6 +1702,13 @@ func (x *WriteResponse) GetBarrier() *BarrierResult {
 	return nil
 }
 
+func (x *WriteResponse) GetCost() *WriteCost {
+	if x != nil {
+		return x.Cost
+	}
+	return nil
+}
+
 // ScanRequest reads one page of a selection, from its start to at most the end
 // of the partition.
 type ScanRequest struct {
@@ -1643,7 +1734,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1746,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1759,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1738,7 +1829,7 @@ type Aggregation struct {
 
 func (x *Aggregation) Reset() {
 	*x = Aggregation{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1841,7 @@ func (x *Aggregation) String() string {
 func (*Aggregation) ProtoMessage() {}
 
 func (x *Aggregation) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1854,7 @@ func (x *Aggregation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregation.ProtoReflect.Descriptor instead.
 func (*Aggregation) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Aggregation) GetGroupColumns() []uint32 {
@@ -1793,7 +1884,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1896,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1909,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Aggregate) GetFunction() AggregateFunction {
@@ -1855,7 +1946,7 @@ type RowGroup struct {
 
 func (x *RowGroup) Reset() {
 	*x = RowGroup{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1958,7 @@ func (x *RowGroup) String() string {
 func (*RowGroup) ProtoMessage() {}
 
 func (x *RowGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1971,7 @@ func (x *RowGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowGroup.ProtoReflect.Descriptor instead.
 func (*RowGroup) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RowGroup) GetFirstRow() []byte {
@@ -1916,7 +2007,7 @@ type PartialAggregate struct {
 
 func (x *PartialAggregate) Reset() {
 	*x = PartialAggregate{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2019,7 @@ func (x *PartialAggregate) String() string {
 func (*PartialAggregate) ProtoMessage() {}
 
 func (x *PartialAggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2032,7 @@ func (x *PartialAggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialAggregate.ProtoReflect.Descriptor instead.
 func (*PartialAggregate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartialAggregate) GetValueCount() uint64 {
@@ -1991,7 +2082,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2094,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2107,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadRequest) GetKey() []byte {
@@ -2123,7 +2214,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2226,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2239,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeCursor) GetLogId() uint64 {
@@ -2184,7 +2275,7 @@ type ChangeCheck struct {
 
 func (x *ChangeCheck) Reset() {
 	*x = ChangeCheck{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2287,7 @@ func (x *ChangeCheck) String() string {
 func (*ChangeCheck) ProtoMessage() {}
 
 func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2300,7 @@ func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCheck.ProtoReflect.Descriptor instead.
 func (*ChangeCheck) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeCheck) GetCursor() *ChangeCursor {
@@ -2264,7 +2355,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2367,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2380,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -2427,7 +2518,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2530,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2543,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -2498,14 +2589,17 @@ type PreparedIncrement struct {
 	// PreparedFragment.prepared_at of the member that started the batch.
 	BatchStartedAt int64 `protobuf:"fixed64,2,opt,name=batch_started_at,json=batchStartedAt,proto3" json:"batch_started_at,omitempty"`
 	// Set in at most one member: the row after the increments that have committed and left the batch.
-	CommittedRow  []byte `protobuf:"bytes,3,opt,name=committed_row,json=committedRow,proto3" json:"committed_row,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommittedRow []byte `protobuf:"bytes,3,opt,name=committed_row,json=committedRow,proto3" json:"committed_row,omitempty"`
+	// The commit replaces only the values of the changed columns, which cannot fail. Otherwise it encodes the
+	// whole row, as cluster version 2 does, and has no effect if the current schema refuses that row.
+	IsAppliedInPlace bool `protobuf:"varint,4,opt,name=is_applied_in_place,json=isAppliedInPlace,proto3" json:"is_applied_in_place,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PreparedIncrement) Reset() {
 	*x = PreparedIncrement{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2611,7 @@ func (x *PreparedIncrement) String() string {
 func (*PreparedIncrement) ProtoMessage() {}
 
 func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2624,7 @@ func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
 func (*PreparedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreparedIncrement) GetUpdate() *Mutation {
@@ -2554,6 +2648,13 @@ func (x *PreparedIncrement) GetCommittedRow() []byte {
 	return nil
 }
 
+func (x *PreparedIncrement) GetIsAppliedInPlace() bool {
+	if x != nil {
+		return x.IsAppliedInPlace
+	}
+	return false
+}
+
 // PreparedFragment is what a partition holds for a prepared transaction.
 type PreparedFragment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2569,7 +2670,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2682,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2695,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -2704,7 +2805,13 @@ const file_command_proto_rawDesc = "" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"\xb0\x06\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"h\n" +
+	"\tWriteCost\x12\x1b\n" +
+	"\trow_bytes\x18\x01 \x01(\x04R\browBytes\x12\x1f\n" +
+	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
+	"indexBytes\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xdd\x06\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -2723,7 +2830,8 @@ const file_command_proto_rawDesc = "" +
 	"\rdrop_table_id\x18\f \x01(\rH\x00R\vdropTableId\x121\n" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
-	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12(\n" +
+	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12+\n" +
+	"\x06budget\x18\x1e \x01(\v2\x13.hotsplit.WriteCostR\x06budget\x12(\n" +
 	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMs\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x14 \x01(\x06R\tlockOwner\x12&\n" +
@@ -2742,18 +2850,19 @@ const file_command_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
-	"preparedAt\"\xf4\x01\n" +
+	"preparedAt\"\x9b\x02\n" +
 	"\rFailureDetail\x12\x19\n" +
 	"\bsql_code\x18\x01 \x01(\rR\asqlCode\x12%\n" +
 	"\x0emutation_index\x18\x02 \x01(\rR\rmutationIndex\x12\x19\n" +
 	"\btable_id\x18\x03 \x01(\rR\atableId\x12.\n" +
 	"\aholders\x18\x04 \x03(\v2\x14.hotsplit.LockHolderR\aholders\x12/\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
-	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\"\xa7\x01\n" +
+	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\x12%\n" +
+	"\x0eexceeds_budget\x18\x0f \x01(\bR\rexceedsBudget\"\xa7\x01\n" +
 	"\x11TransactionRecord\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xe1\x03\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\x8a\x04\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -2767,7 +2876,8 @@ const file_command_proto_rawDesc = "" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
 	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
 	"\abarrier\x18\n" +
-	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\"\xc9\x02\n" +
+	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\x12'\n" +
+	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\"\xc9\x02\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -2845,11 +2955,12 @@ const file_command_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1d\n" +
 	"\n" +
 	"size_delta\x18\x04 \x01(\x12R\tsizeDelta\x129\n" +
-	"\tincrement\x18\x05 \x01(\v2\x1b.hotsplit.PreparedIncrementR\tincrement\"\x8e\x01\n" +
+	"\tincrement\x18\x05 \x01(\v2\x1b.hotsplit.PreparedIncrementR\tincrement\"\xbd\x01\n" +
 	"\x11PreparedIncrement\x12*\n" +
 	"\x06update\x18\x01 \x01(\v2\x12.hotsplit.MutationR\x06update\x12(\n" +
 	"\x10batch_started_at\x18\x02 \x01(\x10R\x0ebatchStartedAt\x12#\n" +
-	"\rcommitted_row\x18\x03 \x01(\fR\fcommittedRow\"\xf3\x01\n" +
+	"\rcommitted_row\x18\x03 \x01(\fR\fcommittedRow\x12-\n" +
+	"\x13is_applied_in_place\x18\x04 \x01(\bR\x10isAppliedInPlace\"\xf3\x01\n" +
 	"\x10PreparedFragment\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
@@ -2891,7 +3002,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -2906,36 +3017,37 @@ var file_command_proto_goTypes = []any{
 	(*TransactionRef)(nil),      // 10: hotsplit.TransactionRef
 	(*TransactionStep)(nil),     // 11: hotsplit.TransactionStep
 	(*IndexStep)(nil),           // 12: hotsplit.IndexStep
-	(*WriteRequest)(nil),        // 13: hotsplit.WriteRequest
-	(*LockHolder)(nil),          // 14: hotsplit.LockHolder
-	(*LockHorizon)(nil),         // 15: hotsplit.LockHorizon
-	(*FailureDetail)(nil),       // 16: hotsplit.FailureDetail
-	(*TransactionRecord)(nil),   // 17: hotsplit.TransactionRecord
-	(*WriteResponse)(nil),       // 18: hotsplit.WriteResponse
-	(*ScanRequest)(nil),         // 19: hotsplit.ScanRequest
-	(*Aggregation)(nil),         // 20: hotsplit.Aggregation
-	(*Aggregate)(nil),           // 21: hotsplit.Aggregate
-	(*RowGroup)(nil),            // 22: hotsplit.RowGroup
-	(*PartialAggregate)(nil),    // 23: hotsplit.PartialAggregate
-	(*ReadRequest)(nil),         // 24: hotsplit.ReadRequest
-	(*ChangeCursor)(nil),        // 25: hotsplit.ChangeCursor
-	(*ChangeCheck)(nil),         // 26: hotsplit.ChangeCheck
-	(*ReadResponse)(nil),        // 27: hotsplit.ReadResponse
-	(*PreparedWrite)(nil),       // 28: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 29: hotsplit.PreparedIncrement
-	(*PreparedFragment)(nil),    // 30: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 31: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 32: hotsplit.Table
-	(*BarrierStep)(nil),         // 33: hotsplit.BarrierStep
-	(*Failure)(nil),             // 34: hotsplit.Failure
-	(*BarrierResult)(nil),       // 35: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 36: hotsplit.ListStep
-	(*TermReport)(nil),          // 37: hotsplit.TermReport
-	(*ListResult)(nil),          // 38: hotsplit.ListResult
+	(*WriteCost)(nil),           // 13: hotsplit.WriteCost
+	(*WriteRequest)(nil),        // 14: hotsplit.WriteRequest
+	(*LockHolder)(nil),          // 15: hotsplit.LockHolder
+	(*LockHorizon)(nil),         // 16: hotsplit.LockHorizon
+	(*FailureDetail)(nil),       // 17: hotsplit.FailureDetail
+	(*TransactionRecord)(nil),   // 18: hotsplit.TransactionRecord
+	(*WriteResponse)(nil),       // 19: hotsplit.WriteResponse
+	(*ScanRequest)(nil),         // 20: hotsplit.ScanRequest
+	(*Aggregation)(nil),         // 21: hotsplit.Aggregation
+	(*Aggregate)(nil),           // 22: hotsplit.Aggregate
+	(*RowGroup)(nil),            // 23: hotsplit.RowGroup
+	(*PartialAggregate)(nil),    // 24: hotsplit.PartialAggregate
+	(*ReadRequest)(nil),         // 25: hotsplit.ReadRequest
+	(*ChangeCursor)(nil),        // 26: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 27: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 28: hotsplit.ReadResponse
+	(*PreparedWrite)(nil),       // 29: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 30: hotsplit.PreparedIncrement
+	(*PreparedFragment)(nil),    // 31: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 32: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 33: hotsplit.Table
+	(*BarrierStep)(nil),         // 34: hotsplit.BarrierStep
+	(*Failure)(nil),             // 35: hotsplit.Failure
+	(*BarrierResult)(nil),       // 36: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 37: hotsplit.ListStep
+	(*TermReport)(nil),          // 38: hotsplit.TermReport
+	(*ListResult)(nil),          // 39: hotsplit.ListResult
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	31, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	32, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -2946,51 +3058,53 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	32, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	33, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	33, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	10, // 16: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	14, // 17: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	15, // 18: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	10, // 19: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 20: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	34, // 21: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	16, // 22: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 23: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	17, // 24: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	14, // 25: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	35, // 26: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	6,  // 27: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 28: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	20, // 29: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	21, // 30: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 31: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	23, // 32: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	19, // 33: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	15, // 34: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	25, // 35: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	26, // 36: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	36, // 37: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	25, // 38: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 39: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	34, // 40: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	16, // 41: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 42: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	25, // 43: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	37, // 44: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	38, // 45: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	22, // 46: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	29, // 47: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 48: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	10, // 49: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	28, // 50: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 51: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	34, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	13, // 16: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
+	10, // 17: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	15, // 18: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	16, // 19: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	10, // 20: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 21: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	35, // 22: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	17, // 23: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 24: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	18, // 25: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	15, // 26: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	36, // 27: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	13, // 28: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	6,  // 29: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 30: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	21, // 31: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	22, // 32: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 33: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	24, // 34: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	20, // 35: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	16, // 36: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	26, // 37: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	27, // 38: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	37, // 39: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	26, // 40: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 41: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	35, // 42: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	17, // 43: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 44: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	26, // 45: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	38, // 46: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	39, // 47: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	23, // 48: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	30, // 49: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 50: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	10, // 51: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	29, // 52: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 53: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3003,7 +3117,7 @@ func file_command_proto_init() {
 	file_list_proto_init()
 	file_partition_proto_init()
 	file_rowlock_proto_init()
-	file_command_proto_msgTypes[9].OneofWrappers = []any{
+	file_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*WriteRequest_Step)(nil),
 		(*WriteRequest_SetSchema)(nil),
 		(*WriteRequest_DropTableId)(nil),
@@ -3017,7 +3131,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -469,11 +469,14 @@ type SnapshotRequest struct {
 	AcceptsCompression bool `protobuf:"varint,9,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
 	// A source that is itself copying the partition may send its table files. The
 	// chunks of such a session start at file_index and file_offset.
-	AcceptsFiles  bool   `protobuf:"varint,10,opt,name=accepts_files,json=acceptsFiles,proto3" json:"accepts_files,omitempty"`
-	FileIndex     uint32 `protobuf:"varint,11,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
-	FileOffset    uint64 `protobuf:"varint,12,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsFiles bool   `protobuf:"varint,10,opt,name=accepts_files,json=acceptsFiles,proto3" json:"accepts_files,omitempty"`
+	FileIndex    uint32 `protobuf:"varint,11,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	FileOffset   uint64 `protobuf:"varint,12,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
+	// A large value may be sent in parts. value_offset bytes of the value at resume_key have arrived.
+	AcceptsValueParts bool   `protobuf:"varint,20,opt,name=accepts_value_parts,json=acceptsValueParts,proto3" json:"accepts_value_parts,omitempty"`
+	ValueOffset       uint64 `protobuf:"varint,21,opt,name=value_offset,json=valueOffset,proto3" json:"value_offset,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
@@ -590,6 +593,20 @@ func (x *SnapshotRequest) GetFileOffset() uint64 {
 	return 0
 }
 
+func (x *SnapshotRequest) GetAcceptsValueParts() bool {
+	if x != nil {
+		return x.AcceptsValueParts
+	}
+	return false
+}
+
+func (x *SnapshotRequest) GetValueOffset() uint64 {
+	if x != nil {
+		return x.ValueOffset
+	}
+	return 0
+}
+
 type SnapshotResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Failure   *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -603,8 +620,10 @@ type SnapshotResponse struct {
 	// Replaces keys and values: packed rows in one S2 block.
 	CompressedRows []byte     `protobuf:"bytes,8,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
 	File           *FileChunk `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Replaces the rows: a part of the value at resume_key.
+	ValuePart     *ValuePart `protobuf:"bytes,20,opt,name=value_part,json=valuePart,proto3" json:"value_part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotResponse) Reset() {
@@ -700,6 +719,66 @@ func (x *SnapshotResponse) GetFile() *FileChunk {
 	return nil
 }
 
+func (x *SnapshotResponse) GetValuePart() *ValuePart {
+	if x != nil {
+		return x.ValuePart
+	}
+	return nil
+}
+
+// ValuePart is a part of a value that is too large for one chunk.
+type ValuePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValuePart) Reset() {
+	*x = ValuePart{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValuePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValuePart) ProtoMessage() {}
+
+func (x *ValuePart) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValuePart.ProtoReflect.Descriptor instead.
+func (*ValuePart) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ValuePart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ValuePart) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 // FileChunk is a part of a table file.
 type FileChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -712,7 +791,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +803,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +816,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -767,7 +846,7 @@ type FileEnd struct {
 
 func (x *FileEnd) Reset() {
 	*x = FileEnd{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +858,7 @@ func (x *FileEnd) String() string {
 func (*FileEnd) ProtoMessage() {}
 
 func (x *FileEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +871,7 @@ func (x *FileEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileEnd.ProtoReflect.Descriptor instead.
 func (*FileEnd) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileEnd) GetChecksum() uint32 {
@@ -829,7 +908,7 @@ type MergeStepRequest struct {
 
 func (x *MergeStepRequest) Reset() {
 	*x = MergeStepRequest{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +920,7 @@ func (x *MergeStepRequest) String() string {
 func (*MergeStepRequest) ProtoMessage() {}
 
 func (x *MergeStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +933,7 @@ func (x *MergeStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStepRequest.ProtoReflect.Descriptor instead.
 func (*MergeStepRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MergeStepRequest) GetClusterId() uint64 {
@@ -894,7 +973,7 @@ type MergeStepResponse struct {
 
 func (x *MergeStepResponse) Reset() {
 	*x = MergeStepResponse{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +985,7 @@ func (x *MergeStepResponse) String() string {
 func (*MergeStepResponse) ProtoMessage() {}
 
 func (x *MergeStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +998,7 @@ func (x *MergeStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStepResponse.ProtoReflect.Descriptor instead.
 func (*MergeStepResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MergeStepResponse) GetFailure() *Failure {
@@ -968,7 +1047,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12!\n" +
 	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
-	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\"\x9a\x03\n" +
+	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\"\xed\x03\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -989,7 +1068,9 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"file_index\x18\v \x01(\rR\tfileIndex\x12\x1f\n" +
 	"\vfile_offset\x18\f \x01(\x04R\n" +
-	"fileOffset\"\xdb\x02\n" +
+	"fileOffset\x12.\n" +
+	"\x13accepts_value_parts\x18\x14 \x01(\bR\x11acceptsValueParts\x12!\n" +
+	"\fvalue_offset\x18\x15 \x01(\x04R\vvalueOffset\"\x8f\x03\n" +
 	"\x10SnapshotResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12\x1d\n" +
 	"\n" +
@@ -1001,7 +1082,12 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\a \x01(\fR\tresumeKey\x12'\n" +
 	"\x0fcompressed_rows\x18\b \x01(\fR\x0ecompressedRows\x12'\n" +
-	"\x04file\x18\t \x01(\v2\x13.hotsplit.FileChunkR\x04file\"D\n" +
+	"\x04file\x18\t \x01(\v2\x13.hotsplit.FileChunkR\x04file\x122\n" +
+	"\n" +
+	"value_part\x18\x14 \x01(\v2\x13.hotsplit.ValuePartR\tvaluePart\"8\n" +
+	"\tValuePart\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"D\n" +
 	"\tFileChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
 	"\x03end\x18\x02 \x01(\v2\x11.hotsplit.FileEndR\x03end\"d\n" +
@@ -1038,7 +1124,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_replica_proto_goTypes = []any{
 	(MergeStep)(0),            // 0: hotsplit.MergeStep
 	(*ControlCommand)(nil),    // 1: hotsplit.ControlCommand
@@ -1046,33 +1132,35 @@ var file_replica_proto_goTypes = []any{
 	(*AppliedState)(nil),      // 3: hotsplit.AppliedState
 	(*SnapshotRequest)(nil),   // 4: hotsplit.SnapshotRequest
 	(*SnapshotResponse)(nil),  // 5: hotsplit.SnapshotResponse
-	(*FileChunk)(nil),         // 6: hotsplit.FileChunk
-	(*FileEnd)(nil),           // 7: hotsplit.FileEnd
-	(*MergeStepRequest)(nil),  // 8: hotsplit.MergeStepRequest
-	(*MergeStepResponse)(nil), // 9: hotsplit.MergeStepResponse
-	(*Split)(nil),             // 10: hotsplit.Split
-	(*Descriptor)(nil),        // 11: hotsplit.Descriptor
-	(*Failure)(nil),           // 12: hotsplit.Failure
+	(*ValuePart)(nil),         // 6: hotsplit.ValuePart
+	(*FileChunk)(nil),         // 7: hotsplit.FileChunk
+	(*FileEnd)(nil),           // 8: hotsplit.FileEnd
+	(*MergeStepRequest)(nil),  // 9: hotsplit.MergeStepRequest
+	(*MergeStepResponse)(nil), // 10: hotsplit.MergeStepResponse
+	(*Split)(nil),             // 11: hotsplit.Split
+	(*Descriptor)(nil),        // 12: hotsplit.Descriptor
+	(*Failure)(nil),           // 13: hotsplit.Failure
 }
 var file_replica_proto_depIdxs = []int32{
-	10, // 0: hotsplit.ControlCommand.split:type_name -> hotsplit.Split
-	11, // 1: hotsplit.ControlCommand.membership:type_name -> hotsplit.Descriptor
-	11, // 2: hotsplit.ControlCommand.begin_merge:type_name -> hotsplit.Descriptor
-	11, // 3: hotsplit.ReplicaState.partition:type_name -> hotsplit.Descriptor
-	11, // 4: hotsplit.ReplicaState.merge_right:type_name -> hotsplit.Descriptor
-	12, // 5: hotsplit.SnapshotResponse.failure:type_name -> hotsplit.Failure
+	11, // 0: hotsplit.ControlCommand.split:type_name -> hotsplit.Split
+	12, // 1: hotsplit.ControlCommand.membership:type_name -> hotsplit.Descriptor
+	12, // 2: hotsplit.ControlCommand.begin_merge:type_name -> hotsplit.Descriptor
+	12, // 3: hotsplit.ReplicaState.partition:type_name -> hotsplit.Descriptor
+	12, // 4: hotsplit.ReplicaState.merge_right:type_name -> hotsplit.Descriptor
+	13, // 5: hotsplit.SnapshotResponse.failure:type_name -> hotsplit.Failure
 	2,  // 6: hotsplit.SnapshotResponse.state:type_name -> hotsplit.ReplicaState
 	3,  // 7: hotsplit.SnapshotResponse.applied:type_name -> hotsplit.AppliedState
-	6,  // 8: hotsplit.SnapshotResponse.file:type_name -> hotsplit.FileChunk
-	7,  // 9: hotsplit.FileChunk.end:type_name -> hotsplit.FileEnd
-	0,  // 10: hotsplit.MergeStepRequest.step:type_name -> hotsplit.MergeStep
-	11, // 11: hotsplit.MergeStepRequest.right:type_name -> hotsplit.Descriptor
-	12, // 12: hotsplit.MergeStepResponse.failure:type_name -> hotsplit.Failure
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 8: hotsplit.SnapshotResponse.file:type_name -> hotsplit.FileChunk
+	6,  // 9: hotsplit.SnapshotResponse.value_part:type_name -> hotsplit.ValuePart
+	8,  // 10: hotsplit.FileChunk.end:type_name -> hotsplit.FileEnd
+	0,  // 11: hotsplit.MergeStepRequest.step:type_name -> hotsplit.MergeStep
+	12, // 12: hotsplit.MergeStepRequest.right:type_name -> hotsplit.Descriptor
+	13, // 13: hotsplit.MergeStepResponse.failure:type_name -> hotsplit.Failure
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1099,7 +1187,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
