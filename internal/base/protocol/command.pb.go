@@ -2076,8 +2076,11 @@ type ReadRequest struct {
 	IgnoresIncrements bool `protobuf:"varint,26,opt,name=ignores_increments,json=ignoresIncrements,proto3" json:"ignores_increments,omitempty"`
 	// The sender asks this store for a TermReport itself.
 	FollowerStoreId uint64 `protobuf:"varint,14,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replaces the scan, which remains for stores that do not know this field. Any prepared read or write
+	// of the selection's table refuses the request with LOCKED. Otherwise the response has only resume_key.
+	ChecksTableLocks bool `protobuf:"varint,40,opt,name=checks_table_locks,json=checksTableLocks,proto3" json:"checks_table_locks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2199,6 +2202,13 @@ func (x *ReadRequest) GetFollowerStoreId() uint64 {
 		return x.FollowerStoreId
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetChecksTableLocks() bool {
+	if x != nil {
+		return x.ChecksTableLocks
+	}
+	return false
 }
 
 // ChangeCursor is a position in one replica's log of recently written keys.
@@ -2904,7 +2914,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa0\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xce\x04\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2918,7 +2928,8 @@ const file_command_proto_rawDesc = "" +
 	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\x12#\n" +
 	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12-\n" +
 	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12*\n" +
-	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\"d\n" +
+	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
+	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\"d\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +

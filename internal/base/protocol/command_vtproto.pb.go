@@ -695,6 +695,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.List = m.List.CloneVT()
 	r.IgnoresIncrements = m.IgnoresIncrements
 	r.FollowerStoreId = m.FollowerStoreId
+	r.ChecksTableLocks = m.ChecksTableLocks
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1938,6 +1939,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if !this.EarlierCursor.EqualVT(that.EarlierCursor) {
+		return false
+	}
+	if this.ChecksTableLocks != that.ChecksTableLocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3883,6 +3887,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksTableLocks {
+		i--
+		if m.ChecksTableLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.EarlierCursor != nil {
 		size, err := m.EarlierCursor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5269,6 +5285,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.EarlierCursor != nil {
 		l = m.EarlierCursor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChecksTableLocks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9835,6 +9854,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksTableLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksTableLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15453,6 +15492,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksTableLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksTableLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

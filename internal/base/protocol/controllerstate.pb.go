@@ -569,8 +569,15 @@ type JobRecord struct {
 	ResumeKey []byte `protobuf:"bytes,18,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// A global index of table_id to remove once no router can read it.
 	RetiredIndexId uint32 `protobuf:"varint,30,opt,name=retired_index_id,json=retiredIndexId,proto3" json:"retired_index_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The change to apply to the catalog once dropped_tables and renamed_tables are fenced.
+	// Requires cluster version 3.
+	PendingChange *ChangeSchemaRequest `protobuf:"bytes,31,opt,name=pending_change,json=pendingChange,proto3" json:"pending_change,omitempty"`
+	// The new definitions of a renamed table and of its entry tables, until they are fenced.
+	RenamedTables []*Table `protobuf:"bytes,32,rep,name=renamed_tables,json=renamedTables,proto3" json:"renamed_tables,omitempty"`
+	// That table's previous name.
+	PreviousName  *RenameTable `protobuf:"bytes,33,opt,name=previous_name,json=previousName,proto3" json:"previous_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -736,6 +743,27 @@ func (x *JobRecord) GetRetiredIndexId() uint32 {
 	return 0
 }
 
+func (x *JobRecord) GetPendingChange() *ChangeSchemaRequest {
+	if x != nil {
+		return x.PendingChange
+	}
+	return nil
+}
+
+func (x *JobRecord) GetRenamedTables() []*Table {
+	if x != nil {
+		return x.RenamedTables
+	}
+	return nil
+}
+
+func (x *JobRecord) GetPreviousName() *RenameTable {
+	if x != nil {
+		return x.PreviousName
+	}
+	return nil
+}
+
 // PurgeRecord names rows or index entries to delete from a surviving group.
 type PurgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +875,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x05right\x18\r \x01(\v2\x14.hotsplit.DescriptorR\x05right\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x0e \x01(\x03R\x14startUnixNanoseconds\x12$\n" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x125\n" +
-	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xe9\x05\n" +
+	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xa3\a\n" +
 	"\tJobRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +
@@ -873,7 +901,10 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x0ftarget_store_id\x18\x11 \x01(\x04R\rtargetStoreId\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x12 \x01(\fR\tresumeKey\x12(\n" +
-	"\x10retired_index_id\x18\x1e \x01(\rR\x0eretiredIndexId\"O\n" +
+	"\x10retired_index_id\x18\x1e \x01(\rR\x0eretiredIndexId\x12D\n" +
+	"\x0epending_change\x18\x1f \x01(\v2\x1d.hotsplit.ChangeSchemaRequestR\rpendingChange\x126\n" +
+	"\x0erenamed_tables\x18  \x03(\v2\x0f.hotsplit.TableR\rrenamedTables\x12:\n" +
+	"\rprevious_name\x18! \x01(\v2\x15.hotsplit.RenameTableR\fpreviousName\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
 	"\bindex_id\x18\x02 \x01(\rR\aindexIdB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
@@ -903,6 +934,8 @@ var file_controllerstate_proto_goTypes = []any{
 	(*Descriptor)(nil),          // 8: hotsplit.Descriptor
 	(*Table)(nil),               // 9: hotsplit.Table
 	(*KeySpan)(nil),             // 10: hotsplit.KeySpan
+	(*ChangeSchemaRequest)(nil), // 11: hotsplit.ChangeSchemaRequest
+	(*RenameTable)(nil),         // 12: hotsplit.RenameTable
 }
 var file_controllerstate_proto_depIdxs = []int32{
 	7,  // 0: hotsplit.ClusterRecord.settings:type_name -> hotsplit.ClusterSettings
@@ -912,12 +945,15 @@ var file_controllerstate_proto_depIdxs = []int32{
 	6,  // 4: hotsplit.JobRecord.purges:type_name -> hotsplit.PurgeRecord
 	10, // 5: hotsplit.JobRecord.merge_span:type_name -> hotsplit.KeySpan
 	8,  // 6: hotsplit.JobRecord.moved_partitions:type_name -> hotsplit.Descriptor
-	9,  // 7: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 7: hotsplit.JobRecord.pending_change:type_name -> hotsplit.ChangeSchemaRequest
+	9,  // 8: hotsplit.JobRecord.renamed_tables:type_name -> hotsplit.Table
+	12, // 9: hotsplit.JobRecord.previous_name:type_name -> hotsplit.RenameTable
+	9,  // 10: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controllerstate_proto_init() }
