@@ -119,6 +119,9 @@ type Group struct {
 	hardState raftlog.HardState
 	leaderID  uint64
 	state     raft.StateType
+	// durableTerm is below hardState.Term while the log write of that term is in progress.
+	durableTerm    uint64
+	deferredProbes []deferredProbe
 	// lastAcknowledged is the leader's term and the index of the last acknowledgement.
 	lastAcknowledged entryID
 	readIndex        uint64
@@ -188,6 +191,8 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	if !isContinued {
 		n.logQueue.batch.Reset(g.id, g.replicaID, g.hardState, config.AppliedIndex, config.AppliedTerm)
 		g.queueLogWrite(nil)
+	} else {
+		g.durableTerm = g.hardState.Term // It is that of the log, or of an applied entry in the log.
 	}
 	g.raw, err = raft.NewRawNode(&raft.Config{
 		ID:                        g.replicaID,

@@ -29,11 +29,12 @@ type logQueue struct {
 type logWrite struct {
 	group   *Group
 	message *raftpb.Message // Nil for a reset.
+	term    uint64          // The group's term, which is durable after the write.
 }
 
 func (g *Group) queueLogWrite(m *raftpb.Message) {
 	queue := g.node.logQueue
-	queue.writes = append(queue.writes, logWrite{g, m})
+	queue.writes = append(queue.writes, logWrite{g, m, g.hardState.Term})
 	g.writeCount++
 	g.node.requestLogWrite()
 }
@@ -175,10 +176,14 @@ func (n *Node) finishLogWrites(queue *logQueue) {
 	for _, write := range queue.writes {
 		g := write.group
 		g.writeCount--
-		if write.message != nil && !g.removed {
+		if g.removed {
+			continue
+		}
+		if write.message != nil {
 			g.storage.append(write.message.Entries)
 			g.deliverResponses(write.message.Responses)
 		}
+		g.recordDurableTerm(write.term)
 	}
 	for _, waiter := range queue.waiters {
 		close(waiter)

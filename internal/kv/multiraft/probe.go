@@ -148,6 +148,11 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 	if g := n.groups[probe.PartitionId]; g != nil {
 		g.raiseTerm(probe.Term)
 		g.processReady()
+		// A reported term fences the prober's forgotten votes, which it must still do after a crash.
+		if g.durableTerm < g.hardState.Term {
+			g.deferProbe(p, probe)
+			return
+		}
 		// An idle leader believes that the prober is up to date, and an old descriptor
 		// may not name this replica, so that no ping of the prober reaches it.
 		g.sendHeartbeats()
@@ -166,6 +171,27 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		report.From = probe.To // The replica has never run.
 	}
 	n.sendNotice(p, report)
+}
+
+// deferredProbe waits for the log write of the term that its report would carry.
+type deferredProbe struct {
+	from  *peer
+	probe *protocol.RaftNotice
+}
+
+// deferProbe keeps only the last probe of each prober, since a log write can stall for any time.
+func (g *Group) deferProbe(p *peer, probe *protocol.RaftNotice) {
+	g.deferredProbes = slices.DeleteFunc(g.deferredProbes, func(earlier deferredProbe) bool { return earlier.from == p })
+	g.deferredProbes = append(g.deferredProbes, deferredProbe{p, probe})
+}
+
+// recordDurableTerm follows each log write of the group. term is the one that it has saved.
+func (g *Group) recordDurableTerm(term uint64) {
+	probes := g.deferredProbes
+	g.durableTerm, g.deferredProbes = term, nil
+	for _, deferred := range probes {
+		g.node.answerProbe(deferred.from, deferred.probe)
+	}
 }
 
 // isRemovedBy reports whether tombstone, which may be nil, ended the probed

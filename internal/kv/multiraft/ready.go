@@ -39,8 +39,11 @@ func (g *Group) processReady() {
 
 	sendEmptyAppends := g.sendEmptyAppends || previous.Commit < g.announceIndex || g.applied < g.announceIndex
 	g.sendEmptyAppends = false
+	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
+		case raftpb.MsgVote:
+			voteRequests = append(voteRequests, m)
 		case raftpb.MsgStorageAppend:
 			g.handleStorageAppend(m, previous)
 		case raftpb.MsgStorageApply:
@@ -55,6 +58,12 @@ func (g *Group) processReady() {
 		default:
 			g.sendMessage(m)
 		}
+	}
+	// Invariant: a vote request leaves only after the candidate's term and vote are durable. Raft
+	// delays just the vote for itself, and wins on the votes of its peers alone. After a crash it
+	// could win the same term again, and write other entries at the same indexes.
+	if len(voteRequests) > 0 {
+		g.handleStorageAppend(&raftpb.Message{Responses: voteRequests}, g.hardState)
 	}
 }
 

@@ -1,22 +1,39 @@
 package simulation
 
 import (
+	"hash/crc32"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// electionMonitor checks every Raft message on the network: a replica votes for
-// one candidate in a term, and a term has one leader.
+// electionMonitor checks every Raft message on the network: a replica votes for one candidate
+// in a term, a term is won once, and one index and term name one entry with one predecessor.
 type electionMonitor struct {
 	candidates map[ballot]uint64
-	leaders    map[ballot]uint64 // The keys have no voter.
+	leaders    map[ballot]leaderProcess // The keys have no voter.
+	entries    map[entryPosition]entryDigest
 }
 
 type ballot struct{ partitionID, term, voterID uint64 }
 
+// leaderProcess tells two elections of one replica apart, because no leadership survives a restart.
+type leaderProcess struct{ replicaID, bootID uint64 }
+
+type entryPosition struct{ partitionID, term, index uint64 }
+
+// entryDigest includes the previous term, so that equal digests imply equal logs up to the entry.
+type entryDigest struct {
+	previousTerm uint64
+	entryType    int32
+	checksum     uint32
+}
+
 func newElectionMonitor() *electionMonitor {
-	return &electionMonitor{candidates: map[ballot]uint64{}, leaders: map[ballot]uint64{}}
+	return &electionMonitor{
+		candidates: map[ballot]uint64{}, leaders: map[ballot]leaderProcess{}, entries: map[entryPosition]entryDigest{},
+	}
 }
 
 func (e *electionMonitor) checkBatch(batch *protocol.RaftBatch) {
@@ -27,14 +44,25 @@ func (e *electionMonitor) checkBatch(batch *protocol.RaftBatch) {
 				recordOnce(e.candidates, ballot{m.PartitionId, m.Term, m.From}, m.To, "a replica voted for")
 			}
 		case raftpb.MsgApp, raftpb.MsgHeartbeat:
-			recordOnce(e.leaders, ballot{partitionID: m.PartitionId, term: m.Term}, m.From, "a term was led by")
+			e.checkEntries(m)
+			leader := leaderProcess{m.From, batch.FromBootId}
+			recordOnce(e.leaders, ballot{partitionID: m.PartitionId, term: m.Term}, leader, "a term was led by")
 		}
 	}
 }
 
-func recordOnce(replicaIDs map[ballot]uint64, key ballot, replicaID uint64, description string) {
-	if previous := replicaIDs[key]; previous != 0 && previous != replicaID {
-		failf("%s replicas %d and %d: %+v", description, previous, replicaID, key)
+func (e *electionMonitor) checkEntries(m *protocol.RaftMessage) {
+	previousTerm := m.LogTerm
+	for _, entry := range m.Entries {
+		digest := entryDigest{previousTerm, entry.Type, crc32.ChecksumIEEE(entry.Data)}
+		recordOnce(e.entries, entryPosition{m.PartitionId, entry.Term, entry.Index}, digest, "one index and term named")
+		previousTerm = entry.Term
 	}
-	replicaIDs[key] = replicaID
+}
+
+func recordOnce[Key, Value comparable](values map[Key]Value, key Key, value Value, description string) {
+	if previous, exists := values[key]; exists && previous != value {
+		failf("%s both %+v and %+v: %+v", description, previous, value, key)
+	}
+	values[key] = value
 }
