@@ -89,8 +89,11 @@ const (
 	StoreAction_STORE_ACTION_UNDRAIN StoreAction = 2
 	// Deletes a store that has no replicas from the cluster.
 	StoreAction_STORE_ACTION_REMOVE StoreAction = 3
-	// Declares a store that is not running gone for good.
+	// Declares a store that is not running gone for good, unless one of its
+	// partitions would then have no quorum of running stores.
 	StoreAction_STORE_ACTION_FORGET StoreAction = 4
+	// STORE_ACTION_FORGET, even if partitions are left without a quorum.
+	StoreAction_STORE_ACTION_FORCE_FORGET StoreAction = 5
 )
 
 // Enum value maps for StoreAction.
@@ -101,13 +104,15 @@ var (
 		2: "STORE_ACTION_UNDRAIN",
 		3: "STORE_ACTION_REMOVE",
 		4: "STORE_ACTION_FORGET",
+		5: "STORE_ACTION_FORCE_FORGET",
 	}
 	StoreAction_value = map[string]int32{
-		"STORE_ACTION_UNSPECIFIED": 0,
-		"STORE_ACTION_DRAIN":       1,
-		"STORE_ACTION_UNDRAIN":     2,
-		"STORE_ACTION_REMOVE":      3,
-		"STORE_ACTION_FORGET":      4,
+		"STORE_ACTION_UNSPECIFIED":  0,
+		"STORE_ACTION_DRAIN":        1,
+		"STORE_ACTION_UNDRAIN":      2,
+		"STORE_ACTION_REMOVE":       3,
+		"STORE_ACTION_FORGET":       4,
+		"STORE_ACTION_FORCE_FORGET": 5,
 	}
 )
 
@@ -2117,9 +2122,11 @@ type StoreStatus struct {
 	WritesPerSecond float64 `protobuf:"fixed64,11,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	ReadsPerSecond  float64 `protobuf:"fixed64,12,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	// Working voters that are catching up.
-	LaggingCount  uint32 `protobuf:"varint,20,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaggingCount uint32 `protobuf:"varint,20,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
+	// For a store that is not running, the partitions for which STORE_ACTION_FORGET is refused.
+	RequiredReplicaCount uint32 `protobuf:"varint,21,opt,name=required_replica_count,json=requiredReplicaCount,proto3" json:"required_replica_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -2239,6 +2246,13 @@ func (x *StoreStatus) GetReadsPerSecond() float64 {
 func (x *StoreStatus) GetLaggingCount() uint32 {
 	if x != nil {
 		return x.LaggingCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetRequiredReplicaCount() uint32 {
+	if x != nil {
+		return x.RequiredReplicaCount
 	}
 	return 0
 }
@@ -3794,7 +3808,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x05store\x18\x02 \x01(\tR\x05store\"Y\n" +
 	"\x12ChangeStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12-\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x15.hotsplit.StoreActionR\x06action\"\xf5\x03\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x15.hotsplit.StoreActionR\x06action\"\xab\x04\n" +
 	"\vStoreStatus\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3812,7 +3826,8 @@ const file_controller_proto_rawDesc = "" +
 	" \x01(\x04R\tsizeBytes\x12*\n" +
 	"\x11writes_per_second\x18\v \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\f \x01(\x01R\x0ereadsPerSecond\x12#\n" +
-	"\rlagging_count\x18\x14 \x01(\rR\flaggingCount\"\x7f\n" +
+	"\rlagging_count\x18\x14 \x01(\rR\flaggingCount\x124\n" +
+	"\x16required_replica_count\x18\x15 \x01(\rR\x14requiredReplicaCount\"\x7f\n" +
 	"\x10ControllerStatus\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x04R\fcontrollerId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -3937,13 +3952,14 @@ const file_controller_proto_rawDesc = "" +
 	"STORE_DEAD\x10\x02\x12\x12\n" +
 	"\x0eSTORE_DRAINING\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STORE_LOST\x10\x04*\x8f\x01\n" +
+	"STORE_LOST\x10\x04*\xae\x01\n" +
 	"\vStoreAction\x12\x1c\n" +
 	"\x18STORE_ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_ACTION_DRAIN\x10\x01\x12\x18\n" +
 	"\x14STORE_ACTION_UNDRAIN\x10\x02\x12\x17\n" +
 	"\x13STORE_ACTION_REMOVE\x10\x03\x12\x17\n" +
-	"\x13STORE_ACTION_FORGET\x10\x04B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x13STORE_ACTION_FORGET\x10\x04\x12\x1d\n" +
+	"\x19STORE_ACTION_FORCE_FORGET\x10\x05B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_controller_proto_rawDescOnce sync.Once

@@ -1922,6 +1922,13 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredReplicaCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.LaggingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaggingCount))
 		i--
@@ -4176,6 +4183,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if m.LaggingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LaggingCount))
+	}
+	if m.RequiredReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9237,6 +9247,25 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LaggingCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredReplicaCount", wireType)
+			}
+			m.RequiredReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
