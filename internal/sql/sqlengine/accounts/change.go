@@ -27,7 +27,8 @@ type Caller struct {
 type change struct {
 	*Accounts
 	caller Caller
-	// callerGrants are those before the statement.
+	// original and callerGrants are those before the statement.
+	original     *Accounts
 	callerGrants *Grants
 }
 
@@ -37,7 +38,7 @@ func (a *Accounts) Apply(caller Caller, statement syntax.AccountStatement) (_ *A
 		return nil, sqlerror.New(sqlerror.PrivilegeRequired, "Access denied; the account %s was dropped", caller.Name)
 	}
 	copied := proto.CloneOf(&protocol.AccountList{Accounts: a.sorted})
-	c := &change{Accounts: &Accounts{copied.Accounts}, caller: caller, callerGrants: a.GetGrants(caller.Identity)}
+	c := &change{Accounts: &Accounts{copied.Accounts}, caller: caller, original: a, callerGrants: a.GetGrants(caller.Identity)}
 	switch statement := statement.(type) {
 	case *syntax.CreateAccounts:
 		err = c.createAccounts(statement)
@@ -73,9 +74,12 @@ func (c *change) requireAccountPrivilege(alternative Privilege) error {
 }
 
 // checkTarget lets only an account with SUPER change another one with it, as MySQL's SYSTEM_USER
-// does. Otherwise CREATE USER would suffice to take root over.
-func (c *change) checkTarget(account *protocol.Account) error {
-	return c.callerGrants.Check("", "", getPrivileges(account, object{})&PrivilegeSuper)
+// does. Otherwise CREATE USER would suffice to take root over. SUPER through a role counts.
+func (c *change) checkTarget(name Name) error {
+	if c.original.getAccount(name) == nil {
+		return nil // The statement has given the name to an account that passed this check.
+	}
+	return c.callerGrants.Check("", "", c.original.collectGrants(name, name).getEffective(object{})&PrivilegeSuper)
 }
 
 func (c *change) tolerateError(err *sqlerror.Error, isTolerated bool) error {
@@ -140,7 +144,7 @@ func (c *change) alterAccount(statement *syntax.AlterAccounts, definition syntax
 	case statement.IsLocked != nil:
 		account.Locked = *statement.IsLocked
 	}
-	return cmp.Or(c.checkTarget(account), setPassword(account, definition))
+	return cmp.Or(c.checkTarget(name), setPassword(account, definition))
 }
 
 func (c *change) dropAccounts(statement *syntax.DropAccounts) error {
@@ -166,7 +170,7 @@ func (c *change) dropAccount(statement *syntax.DropAccounts, name Name) error {
 		return c.tolerateError(newOperationError(operation, name, reasonMissing), statement.IfExists)
 	}
 	c.removeAccount(name)
-	return c.checkTarget(account)
+	return c.checkTarget(name)
 }
 
 func (c *change) renameAccounts(statement *syntax.RenameAccounts) error {
@@ -190,5 +194,5 @@ func (c *change) renameAccount(from, to Name) error {
 	c.removeAccount(from)
 	account.User, account.Host = to.User, to.Host
 	c.addAccount(account)
-	return c.checkTarget(account)
+	return c.checkTarget(from)
 }

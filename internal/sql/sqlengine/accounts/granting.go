@@ -55,7 +55,7 @@ func (c *change) changeTargets(
 		name := c.caller.resolveName(listed)
 		if account := c.getAccount(name); account == nil {
 			err = c.tolerateError(sqlerror.New(missingCode, "There is no account %s", name), targets.IgnoresUnknownUser)
-		} else if err = c.checkTarget(account); err == nil {
+		} else if err = c.checkTarget(name); err == nil {
 			err = apply(account)
 		}
 		if err != nil {
