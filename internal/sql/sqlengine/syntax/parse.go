@@ -36,8 +36,9 @@ type Options struct {
 type Statement struct {
 	// Node is an ast.Query, an ast.Write or a pointer to a statement type of this
 	// package. It is nil if the text has only comments.
-	Node           any
-	Text           string
+	Node any
+	Text string
+	// TokenCount is raised for a deep tree, so that TreeBytesPerToken covers the stack too.
 	TokenCount     int
 	ParameterCount int
 	// FixedValues holds the extracted literals that are part of the syntax, such as the length of
