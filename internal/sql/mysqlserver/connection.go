@@ -57,7 +57,8 @@ type connection struct {
 	statements   statementTable
 	pending      pendingCommand
 	// localFile is the LOAD DATA LOCAL transfer of the running statement, if any.
-	localFile *localFile
+	localFile     *localFile
+	isLastCommand bool
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
@@ -68,6 +69,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		}
 	}
 	c.writer.connection, c.memory = c, server.config.Memory.NewAccount()
+	c.getKeptLength = c.statements.getHeaderLength
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -164,13 +166,19 @@ func (c *connection) serveCommand() error {
 
 // refuseCommand answers a command that was skipped for lack of memory, of which start remains.
 func (c *connection) refuseCommand(start []byte, refusal error) error {
-	if start[0] != commandSendLongData {
-		return c.sendResponse(refusal)
+	fields := decoder{rest: start[1:]}
+	switch prepared, _ := c.statements.findStatement(&fields); {
+	case start[0] == commandSendLongData:
+		if prepared != nil {
+			prepared.longDataErr = refusal
+		}
+		return c.sendResponse(nil)
+	case start[0] == commandExecute && prepared != nil:
+		// The client assumes that this execution has set the types and consumed the long data.
+		prepared.binder.decodeHeader(&fields)
+		c.clearLongData(prepared)
 	}
-	if prepared, _ := c.statements.findStatement(&decoder{rest: start[1:]}); prepared != nil {
-		prepared.longDataErr = refusal
-	}
-	return c.sendResponse(nil)
+	return c.sendResponse(refusal)
 }
 
 // waitForCommand is waitForInput, but suspends a polled connection instead of blocking.
@@ -197,7 +205,9 @@ func (c *connection) sendResponse(commandErr error) error {
 		c.writeError(commandErr)
 	}
 	err := c.flush()
-	c.releaseLargeBuffers()
+	if c.releaseLargeBuffers(); err == nil && c.isLastCommand {
+		return io.EOF
+	}
 	return err
 }
 
@@ -259,7 +269,10 @@ func (c *connection) runQuery(query []byte) error {
 		}
 		c.writer.reset(false)
 		result, err := c.session.Query(c.ctx, statement, &c.writer)
-		if err := c.finishStatement(result, err, moreResults); err != nil || len(rest) == 0 {
+		if err := c.finishStatement(result, err, moreResults); len(rest) == 0 {
+			return err
+		} else if err != nil {
+			c.session.SkipStatement(findLastStatement(rest))
 			return err
 		}
 		if err := c.flushIfFull(); err != nil {

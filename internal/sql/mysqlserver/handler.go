@@ -38,6 +38,9 @@ type Client struct {
 	SetResultCharacterSet func(name string)
 	// Disconnect closes the connection. Any goroutine may call it.
 	Disconnect func()
+	// DisconnectAfterResponse closes the connection once the running command is answered.
+	// Only a method of the Session may call it.
+	DisconnectAfterResponse func()
 	// Wake ends the wait of a statement that returns ErrPending. Any goroutine may
 	// call it, and it does not block.
 	Wake func()
@@ -49,6 +52,8 @@ type Session interface {
 	UseDatabase(ctx context.Context, name string) error
 	// Query runs one statement. If it returns rows, it writes them to writer.
 	Query(ctx context.Context, statement []byte, writer *ResultWriter) (Result, error)
+	// SkipStatement receives the last statement of a query in which an earlier one has failed.
+	SkipStatement(statement []byte)
 	Prepare(ctx context.Context, statement string) (Statement, error)
 	// Resume finishes the statement that returned ErrPending.
 	Resume(ctx context.Context, writer *ResultWriter) (Result, error)

@@ -69,6 +69,8 @@ func (s *testSession) Reset(context.Context) error {
 
 func (s *testSession) Close() {}
 
+func (s *testSession) SkipStatement([]byte) {}
+
 var textColumn = Column{Name: "text", Type: TypeVarString, CollationID: greetingCollationID}
 
 func writeText(writer *ResultWriter, text string) (Result, error) {

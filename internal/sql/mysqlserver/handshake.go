@@ -190,7 +190,8 @@ func (c *connection) logIn(request loginRequest) (err error) {
 		Wake:            c.wake,
 		Disconnect:      c.close,
 
-		SetResultCharacterSet: c.setResultCharacterSet,
+		DisconnectAfterResponse: func() { c.isLastCommand = true },
+		SetResultCharacterSet:   c.setResultCharacterSet,
 	})
 	// The account may have been replaced since its password was verified.
 	if current, found := handler.GetPasswordHash(request.user, host); !found || !bytes.Equal(current, hash) {

@@ -12,3 +12,10 @@ func cutStatement(query []byte) (statement, rest []byte) {
 	end, nextStart := lexer.CutStatement(rowcodec.NewText(query).Text())
 	return query[:end], query[nextStart:]
 }
+
+func findLastStatement(query []byte) (statement []byte) {
+	for len(query) > 0 {
+		statement, query = cutStatement(query)
+	}
+	return statement
+}

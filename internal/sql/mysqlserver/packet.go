@@ -1,7 +1,6 @@
 package mysqlserver
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -62,6 +61,8 @@ type packetStream struct {
 
 	memory                    *memorybudget.Account
 	inputCharge, outputCharge memorybudget.Charge
+	// getKeptLength returns how much of a refused packet its command needs, given its first bytes.
+	getKeptLength func(start []byte) int
 	// err is the first failure to read or write. The stream is unusable after it.
 	err error
 }
@@ -170,16 +171,15 @@ func (s *packetStream) readHeader(previousLength int) (length int, err error) {
 	return length, nil
 }
 
-// skipFrame consumes length bytes in bounded memory. It extends start to a command's fixed fields.
+// skipFrame consumes length bytes in bounded memory. It extends start to the length of getKeptLength.
 func (s *packetStream) skipFrame(start []byte, length int) ([]byte, error) {
-	const keptLength = 16
 	for length > 0 {
 		partLength := min(length, maxIdleBufferBytes)
 		if err := s.fillInput(partLength); err != nil {
 			return nil, err
 		}
-		if len(start) == 0 {
-			start = bytes.Clone(s.input[s.inputOffset:][:min(partLength, keptLength)])
+		if len(start) == 0 || len(start) < s.getKeptLength(start) {
+			start = append(start, s.input[s.inputOffset:][:partLength]...)
 		}
 		s.inputOffset, length = s.inputOffset+partLength, length-partLength
 	}

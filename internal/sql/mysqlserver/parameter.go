@@ -8,8 +8,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// parameterUnsignedFlag is in the second byte of a parameter's type.
-const parameterUnsignedFlag = 0x80
+const (
+	// parameterUnsignedFlag is in the second byte of a parameter's type.
+	parameterUnsignedFlag = 0x80
+	// cursorFieldsLength covers the cursor flags and the iteration count.
+	cursorFieldsLength = 5
+)
 
 // parameterBinder decodes the parameters of one prepared statement.
 type parameterBinder struct {
@@ -21,20 +25,31 @@ type parameterBinder struct {
 	longData map[int][]byte
 }
 
-// decodeParameters reads the parameter block of COM_STMT_EXECUTE and appends it
-// to values. The values alias the payload.
-func (b *parameterBinder) decodeParameters(values []rowcodec.Value, fields *decoder) (_ []rowcodec.Value, isValid bool) {
-	if b.parameterCount == 0 {
-		return values, !fields.isMalformed
+// getMaxHeaderLength bounds what decodeHeader reads.
+func (b *parameterBinder) getMaxHeaderLength() int {
+	return cursorFieldsLength + (b.parameterCount+7)/8 + 1 + 2*b.parameterCount
+}
+
+// decodeHeader reads COM_STMT_EXECUTE from after the statement id up to the values, and keeps any types.
+func (b *parameterBinder) decodeHeader(fields *decoder) (nullBitmap []byte) {
+	if fields.readBytes(cursorFieldsLength); b.parameterCount == 0 {
+		return nil
 	}
-	nullBitmap := fields.readBytes(uint64(b.parameterCount+7) / 8)
+	nullBitmap = fields.readBytes(uint64(b.parameterCount+7) / 8)
 	if hasTypes := fields.readUint(1) != 0; hasTypes {
 		if b.types == nil {
 			b.types = b.shortTypes[:0]
 		}
 		b.types = append(b.types[:0], fields.readBytes(2*uint64(b.parameterCount))...)
 	}
-	if fields.isMalformed || len(b.types) == 0 {
+	return nullBitmap
+}
+
+// decodeParameters reads COM_STMT_EXECUTE from after the statement id, and appends
+// its parameters to values. The values alias the payload.
+func (b *parameterBinder) decodeParameters(values []rowcodec.Value, fields *decoder) (_ []rowcodec.Value, isValid bool) {
+	nullBitmap := b.decodeHeader(fields)
+	if fields.isMalformed || len(b.types) != 2*b.parameterCount {
 		return values, false
 	}
 	for index := range b.parameterCount {

@@ -91,6 +91,15 @@ func (t *statementTable) findStatement(fields *decoder) (*preparedStatement, err
 	return *recent, nil
 }
 
+// getHeaderLength bounds the part of the command at start that precedes its parameter values.
+func (t *statementTable) getHeaderLength(start []byte) int {
+	const commandAndIDLength = 5
+	if prepared, _ := t.findStatement(&decoder{rest: start[1:]}); prepared != nil && start[0] == commandExecute {
+		return commandAndIDLength + prepared.binder.getMaxHeaderLength()
+	}
+	return commandAndIDLength
+}
+
 func (t *statementTable) getRecentEntry(id uint32) **preparedStatement {
 	return &t.recent[id%uint32(len(t.recent))]
 }
@@ -107,7 +116,7 @@ func (c *connection) clearLongData(prepared *preparedStatement) {
 
 func (p *preparedStatement) getMetadataBytes() int {
 	const statementBytes, columnBytes = 384, 96
-	return statementBytes + columnBytes*len(p.statement.GetColumns())
+	return statementBytes + columnBytes*len(p.statement.GetColumns()) + 2*p.binder.parameterCount
 }
 
 func (c *connection) chargeStatements() error {
@@ -124,7 +133,6 @@ func (c *connection) executeStatement(payload []byte) error {
 		return err
 	}
 	defer c.clearLongData(prepared)
-	fields.readBytes(5) // Cursor flags and the iteration count.
 	parameters, isValid := prepared.binder.decodeParameters(c.parameters[:0], &fields)
 	c.parameters = parameters
 	defer clear(parameters) // They would keep a large input buffer alive.

@@ -33,6 +33,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		OpenLocalFile:   client.OpenLocalFile,
 		CloseConnection: client.Disconnect,
 
+		CloseAfterResponse:    client.DisconnectAfterResponse,
 		SetResultCharacterSet: client.SetResultCharacterSet,
 	})
 	if err != nil {
@@ -90,6 +91,8 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 	result, isTemplate, err := s.fastPath.Query(ctx, text, writer)
 	return result, s.finishStatement(isTemplate, err)
 }
+
+func (s *session) SkipStatement(text []byte) { s.engine.SkipStatement(text) }
 
 func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
 	result, err := s.fastPath.Resume(s.engine.GetStatementContext(), writer)

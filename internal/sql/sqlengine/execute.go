@@ -115,7 +115,7 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 	return x, func() {
 		if recovered := recover(); recovered != nil {
 			s.engine.logger.Error("statement panicked", "panic", recovered, "stack", string(debug.Stack()))
-			s.Rollback()
+			s.abortTransaction()
 			*err = sqlerror.New(sqlerror.OutcomeUnknown, "internal error: %v; outcome unknown, the transaction is rolled back", recovered)
 		}
 		if *err != nil && x.isCatalogUnconfirmed {

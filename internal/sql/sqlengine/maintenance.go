@@ -14,6 +14,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	case kind == syntax.UnlockTables || kind == syntax.LockTables:
 		x.tableLock = nil
 	}
+	x.acknowledgeAbort()
 	if err := x.commitImplicitly(); err != nil {
 		return err
 	}

@@ -143,6 +143,9 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 	if x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
+	if err := x.checkWriteAllowed(); err != nil {
+		return err
+	}
 	x.hasUsedTable = true
 	var result query.WriteResult
 	var statement *query.Statement

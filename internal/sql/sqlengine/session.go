@@ -33,6 +33,8 @@ type SessionOptions struct {
 	OpenLocalFile func(name string) (io.ReadCloser, error)
 	// CloseConnection serves KILL and the loss of a named lock. Any goroutine may call it.
 	CloseConnection func()
+	// CloseAfterResponse closes the connection once the running statement is answered.
+	CloseAfterResponse func()
 	// SetResultCharacterSet, if not nil, receives each value of @@character_set_results.
 	SetResultCharacterSet func(name string)
 }
@@ -63,6 +65,9 @@ type sessionState struct {
 	namedStatements map[string]PreparedStatement
 
 	transaction *kvclient.Transaction
+	aborted     *abortedTransaction
+	// hasEndedTransaction is set from a call of Commit to the end of its statement.
+	hasEndedTransaction bool
 	// current belongs to the open transaction. next, if set, overrides the
 	// settings for the next one, which may be an autocommit statement that uses a table.
 	current    characteristics
@@ -146,7 +151,7 @@ func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
 
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
-	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil &&
+	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
 		!s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
 }
 
@@ -170,6 +175,7 @@ func (s *Session) SummarizeFastInsert(kind protocol.MutationKind, table *protoco
 }
 
 func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) {
+	s.hasEndedTransaction = false
 	if s.rowCount = rowCount; rowCount < 0 {
 		s.foundRows = foundRows
 	}
@@ -183,9 +189,9 @@ func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) 
 func (s *Session) FailStatement(err error) error {
 	sqlError := sqlerror.From(convertError(err))
 	if sqlError.Code == sqlerror.Retryable {
-		s.Rollback()
+		s.abortTransaction()
 	}
-	s.rowCount = -1
+	s.rowCount, s.hasEndedTransaction = -1, false
 	s.diagnostics.clear()
 	s.diagnostics.add("Error", 1, sqlError)
 	return sqlError

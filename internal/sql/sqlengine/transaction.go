@@ -29,8 +29,11 @@ type savepoint struct {
 // IsAutocommit returns @@autocommit.
 func (s *Session) IsAutocommit() bool { return s.settings.isAutocommit }
 
-// InTransaction reports whether a transaction is open.
-func (s *Session) InTransaction() bool { return s.transaction != nil }
+// InTransaction reports whether a transaction is open, or aborted and not yet ended.
+// Some drivers send COMMIT and ROLLBACK only while it is true.
+func (s *Session) InTransaction() bool { return s.transaction != nil || s.aborted != nil }
+
+func (s *Session) hasWrites() bool { return s.transaction != nil && s.transaction.GetSavepoint() > 0 }
 
 // GetTransaction returns the open transaction, which it starts if autocommit is
 // off. It returns nil if the next statement commits by itself.
@@ -77,18 +80,19 @@ func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
 
 // Begin commits the open transaction, if any, and starts another.
 func (s *Session) Begin(ctx context.Context) error {
-	err := s.commitAndKeepAccessMode(ctx)
-	if err == nil {
-		s.tableLock = nil
-		s.startTransaction()
+	if err := s.commitAndKeepAccessMode(ctx); err != nil {
+		s.markAborted() // The client may have queued the statements of the new transaction.
+		return err
 	}
-	return err
+	s.tableLock = nil
+	s.startTransaction()
+	return nil
 }
 
 // commitAndKeepAccessMode serves BEGIN and SET autocommit = 1. In MySQL they pass READ ONLY or
 // READ WRITE from the open transaction on to the next one.
 func (s *Session) commitAndKeepAccessMode(ctx context.Context) error {
-	if s.transaction != nil && s.current.isReadOnly != s.settings.isReadOnly {
+	if s.acknowledgeAbort(); s.transaction != nil && s.current.isReadOnly != s.settings.isReadOnly {
 		s.next = &characteristics{isReadOnly: s.current.isReadOnly, isolation: s.settings.isolation}
 	}
 	return s.Commit(ctx)
@@ -96,13 +100,17 @@ func (s *Session) commitAndKeepAccessMode(ctx context.Context) error {
 
 // Commit commits the open transaction, if any. The transaction ends in every case.
 func (s *Session) Commit(ctx context.Context) error {
+	if s.hasEndedTransaction = true; s.aborted != nil {
+		s.Rollback()
+		return errAbortedCommit
+	}
 	transaction := s.transaction
 	if transaction == nil {
 		return nil
 	}
 	generatedKeys := s.generatedKeys
 	s.transaction = nil
-	s.Rollback()
+	s.discardTransaction()
 	err := transaction.Commit(ctx)
 	s.backoff.recordCommit(kvclient.IsConflict(err))
 	if s.engine.DiscardUsedBlocks(ctx, err, generatedKeys) {
@@ -111,20 +119,25 @@ func (s *Session) Commit(ctx context.Context) error {
 	if errors.Is(err, kvclient.ErrStaleSchema) {
 		s.engine.tryRefresh(ctx)
 	}
-	return convertError(err)
+	return convertCommitError(err)
 }
 
 // commitImplicitly commits the open transaction before a statement that can still fail.
 func (x *execution) commitImplicitly() error {
-	hasWrites := x.transaction != nil && x.transaction.GetSavepoint() > 0
+	hasWrites := x.hasWrites()
 	err := x.Commit(x.ctx)
 	x.next = nil
 	x.hasCommitted = x.hasCommitted || hasWrites && err == nil
 	return err
 }
 
-// Rollback discards the open transaction, if any.
+// Rollback ends the open or aborted transaction, if any.
 func (s *Session) Rollback() {
+	s.discardTransaction()
+	s.aborted = nil
+}
+
+func (s *Session) discardTransaction() {
 	if s.transaction != nil {
 		s.transaction.Rollback()
 	}
@@ -147,6 +160,9 @@ func (x *execution) endTransaction(statement *syntax.EndTransaction) error {
 	if !statement.IsCommit {
 		x.Rollback()
 	} else if err := x.Commit(x.ctx); err != nil {
+		if statement.Chain {
+			x.markAborted() // As in Begin.
+		}
 		return err
 	}
 	if x.next = nil; statement.Chain {

@@ -1,0 +1,34 @@
+package mysqlserver
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+func TestRefusedExecutionSetsTypesAndConsumesLongData(t *testing.T) {
+	const statementID, executeHeader, budgetBytes = "\x01\x00\x00\x00", "\x01\x00\x00\x00\x00\x01\x00\x00\x00", 256 << 10
+	for _, parameterCount := range []int{2, 20_000} { // The types of the second span several reads.
+		client := startTestServer(t, Config{Memory: memorybudget.New(budgetBytes)}).logInRaw(0)
+		client.memory = (*memorybudget.Budget)(nil).NewAccount()
+		client.sendCommand(commandPrepare, strings.Repeat("?", parameterCount))
+		for range parameterCount + 4 {
+			client.receive()
+		}
+		nullBitmap, tinyCount := strings.Repeat("\x00", (parameterCount+7)/8), parameterCount-1
+		client.sendCommand(commandExecute, executeHeader+nullBitmap+"\x01"+strings.Repeat("\x06\x00", parameterCount))
+		client.receiveRow()
+
+		client.sendCommand(commandSendLongData, statementID+"\x00\x00stale")
+		types := "\xfc\x00" + strings.Repeat("\x01\x00", tinyCount)
+		client.sendCommand(commandExecute, executeHeader+nullBitmap+"\x01"+types+strings.Repeat("\x00", budgetBytes))
+		client.requireError(sqlerror.CapacityExceeded)
+
+		client.sendCommand(commandExecute, executeHeader+nullBitmap+"\x00\x05fresh"+strings.Repeat("\x07", tinyCount))
+		if row := client.receiveRow(); !strings.HasSuffix(row, "fresh"+strings.Repeat("|7", tinyCount)) {
+			t.Errorf("%d parameters: the row is %.40q", parameterCount, row)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package sqlengine
+
+import (
+	"fmt"
+	"hash/maphash"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// A client that still writes rollbackTimeout after an abort, or that sends one refused write
+// maxRefusedRepeatCount times in a row, is not expected to end the transaction.
+const (
+	rollbackTimeout       = time.Second
+	maxRefusedRepeatCount = 3
+)
+
+var (
+	errAbortedCommit = sqlerror.New(sqlerror.Retryable,
+		"an earlier error rolled this transaction back; nothing was committed, retry the whole transaction")
+	errAbortedWrite = sqlerror.New(sqlerror.Retryable,
+		"an earlier error rolled this transaction back; not applied, send ROLLBACK or BEGIN and retry the whole transaction")
+	errAbortedConnection = sqlerror.New(sqlerror.Retryable,
+		"an earlier error rolled the transaction back, and no ROLLBACK or BEGIN followed; not applied, reconnect and retry")
+)
+
+// abortedTransaction is a transaction that an error has rolled back, and that its client has not ended.
+//
+// Invariant: nothing commits while a session has one. The statements that follow the error may
+// have been queued as part of the transaction, and would store only that part. With autocommit
+// on, checkWriteAllowed refuses them. With autocommit off they may equally be the client's retry,
+// which sends no BEGIN, so they run, and Commit fails once.
+type abortedTransaction struct {
+	abortTime time.Time
+	// The latest refused write, and how often it was sent in a row.
+	refusedHash maphash.Hash
+	repeatCount int
+}
+
+// abortTransaction follows an error that rolls back. It does nothing for an autocommit
+// statement, or for one that has ended its transaction by a commit.
+func (s *Session) abortTransaction() {
+	if s.transaction != nil || !s.settings.isAutocommit && !s.hasEndedTransaction {
+		s.markAborted()
+	}
+}
+
+func (s *Session) markAborted() {
+	if s.discardTransaction(); s.aborted == nil {
+		s.aborted = &abortedTransaction{abortTime: time.Now()}
+	}
+}
+
+// acknowledgeAbort serves the statements that commit only as a side effect, which need not
+// fail unless they would discard writes that the client has sent since the error.
+func (s *Session) acknowledgeAbort() {
+	if s.aborted != nil && !s.hasWrites() {
+		s.Rollback()
+	}
+}
+
+// SkipStatement receives the last statement of a query that an earlier one has ended with an
+// error. A COMMIT or ROLLBACK there shows that no later query belongs to the aborted transaction.
+func (s *Session) SkipStatement(text []byte) {
+	const maxLength = 1 << 10
+	if s.aborted == nil || len(text) > maxLength {
+		return
+	}
+	if statement, err := syntax.Parse(string(text), syntax.Options{Mode: s.settings.mode}); err == nil {
+		if end, isEnd := statement.Node.(*syntax.EndTransaction); isEnd && !end.Chain {
+			s.Rollback()
+		}
+	}
+}
+
+// checkWriteAllowed refuses a write that would commit alone after its transaction was aborted.
+//
+// A queued write cannot be told from one that a client without a ROLLBACK means to commit alone.
+// So neither is ever admitted, and the connection is closed once the refusals would not end.
+func (x *execution) checkWriteAllowed() error {
+	aborted := x.aborted
+	if aborted == nil || !x.settings.isAutocommit {
+		return nil
+	}
+	previous := aborted.refusedHash.Sum64()
+	aborted.refusedHash.Reset()
+	_, _ = aborted.refusedHash.WriteString(x.parsed.Text) // A Hash returns no error.
+	for _, parameter := range x.parameters {
+		_, _ = fmt.Fprint(&aborted.refusedHash, parameter.String(), "\x00")
+	}
+	if aborted.refusedHash.Sum64() != previous {
+		aborted.repeatCount = 0
+	}
+	aborted.repeatCount++
+	isAbandoned := aborted.repeatCount >= maxRefusedRepeatCount || time.Since(aborted.abortTime) >= rollbackTimeout
+	if !isAbandoned || x.options.CloseAfterResponse == nil {
+		return errAbortedWrite
+	}
+	x.options.CloseAfterResponse()
+	return errAbortedConnection
+}
+
+// convertCommitError replaces the errors after which a client may repeat a statement and
+// continue its transaction, because a failed commit has ended that.
+func convertCommitError(err error) error {
+	if err = convertError(err); err == nil {
+		return nil
+	}
+	switch refusal := sqlerror.From(err); refusal.Code {
+	case sqlerror.LockWaitTimeout, sqlerror.LockUnavailable, sqlerror.CapacityExceeded:
+		return sqlerror.New(sqlerror.Retryable, "the commit failed and the transaction is rolled back: %s", refusal.Message)
+	}
+	return err
+}
