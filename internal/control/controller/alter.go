@@ -47,8 +47,13 @@ func (u *update) editTable(tableID uint32) *protocol.Table {
 func (u *update) renameTable(record *protocol.JobRecord, request *protocol.RenameTable) error {
 	return u.alterTable(record, request.TableId, func(table *protocol.Table) error {
 		record.Description = fmt.Sprintf("rename table %s to %s.%s", table.FormatName(), request.Database, request.Name)
+		record.PreviousName = &protocol.RenameTable{Database: table.Database, Name: table.Name}
 		table.Database, table.Name = request.Database, request.Name
-		return u.state.claimTableName(table)
+		if err := u.state.claimTableName(table); err != nil {
+			return err
+		}
+		record.RenamedTables = append([]*protocol.Table{table}, listEntryTables(table)...)
+		return nil
 	})
 }
 

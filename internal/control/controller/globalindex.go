@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -46,14 +47,22 @@ func (u *update) removeGlobalEntries(record *protocol.JobRecord, table *protocol
 	}
 }
 
+// listEntryTables returns the tables that hold the entries of table's global indexes.
+func listEntryTables(table *protocol.Table) (tables []*protocol.Table) {
+	for _, index := range table.GetIndexes() {
+		if index.Global != nil {
+			tables = append(tables, rowcodec.NewEntryTable(table, index))
+		}
+	}
+	return tables
+}
+
 func (j *schemaJob) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
 	j.state.mu.Lock()
 	defer j.state.mu.Unlock()
 	table, _ := j.state.findTable(tableID)
-	for _, index := range table.GetIndexes() {
-		if index.Global != nil {
-			groupIDs = append(groupIDs, index.Global.GroupId)
-		}
+	for _, entries := range listEntryTables(table) {
+		groupIDs = append(groupIDs, entries.GroupId)
 	}
 	return groupIDs
 }
@@ -74,20 +83,29 @@ func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table) er
 // retireGlobalIndex removes an index that is no longer public.
 //
 // Invariant: writes maintain the index until all its partitions refuse the versions in which it was
-// public. Otherwise a router with an old catalog would read entries that lack the newest rows.
+// public, and the prepared transactions that read it are decided. Otherwise a router with an old
+// catalog would read entries that lack the newest rows, and a lock on entries would not stop their writers.
 func (j *schemaJob) retireGlobalIndex() error {
 	record := j.state.getJobRecord(j.job)
-	err := j.pushSchema(record.TableId)
-	if err == nil {
-		err = j.state.updateJob(j.job, func(u *update, record *protocol.JobRecord) {
-			if j.state.catalog.GetTableByID(record.TableId) != nil {
-				u.removeIndex(record, u.editTable(record.TableId), record.RetiredIndexId)
-			}
-			record.RetiredIndexId = 0
-		})
+	if err := j.pushSchema(record.TableId); err != nil {
+		return err
 	}
-	for _, entries := range j.state.getJobRecord(j.job).DroppedTables {
-		j.announceDrop(entries, true)
+	err := j.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
+		tables := listEntryTables(table)
+		position := slices.IndexFunc(tables, func(entries *protocol.Table) bool { return entries.Id == record.RetiredIndexId })
+		return j.state.rows.FenceTable(ctx, tables[position])
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	err = j.state.updateJob(j.job, func(u *update, record *protocol.JobRecord) {
+		if j.state.catalog.GetTableByID(record.TableId) != nil {
+			u.removeIndex(record, u.editTable(record.TableId), record.RetiredIndexId)
+		}
+		record.RetiredIndexId = 0
+	})
+	if err != nil {
+		return err
+	}
+	return j.fenceTables()
 }

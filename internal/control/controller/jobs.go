@@ -22,6 +22,8 @@ const (
 	retainedJobCount   = 4096
 	maxRunningJobCount = 1024
 	busyRetryInterval  = 20 * time.Millisecond
+	// delayDisplayPeriod outlasts the time between two failed attempts of a step.
+	delayDisplayPeriod = 5 * time.Second
 )
 
 // errBusy makes a request wait until it can start.
@@ -32,12 +34,36 @@ var errBusy = errors.New("a conflicting job is running")
 type job struct {
 	record *protocol.JobRecord // Guarded by the state's mu.
 	done   chan struct{}       // Closed once record.Done is durable.
+
+	// The latest error after which a step was repeated. Guarded by the state's mu.
+	delay     error
+	delayTime time.Time
+}
+
+// describe returns the job's line in the status. The caller holds mu.
+func (j *job) describe() string {
+	description := j.record.Description
+	if j.record.Done {
+		description = "purge after " + description
+	}
+	if time.Since(j.delayTime) < delayDisplayPeriod {
+		description += ", waiting: " + j.delay.Error()
+	}
+	return description
 }
 
 // jobTable holds the running and the recently finished jobs. The state's mu guards it.
 type jobTable struct {
 	byRequestID map[uint64]*job
 	running     map[uint64]*job // By job id.
+}
+
+// listRunningJobs returns the jobs in the order of their ids. The caller holds mu.
+func (s *clusterState) listRunningJobs() (jobs []*job) {
+	for _, jobID := range slices.Sorted(maps.Keys(s.jobs.running)) {
+		jobs = append(jobs, s.jobs.running[jobID])
+	}
+	return jobs
 }
 
 func isRunning(record *protocol.JobRecord) bool {
@@ -193,7 +219,7 @@ func (r *jobRunner) finishJob(current *job, jobErr error) error {
 		for _, groupID := range record.DroppedGroupIds {
 			u.deleteGroupRecords(groupID)
 		}
-		record.Done, record.ResumeKey = true, nil
+		record.Done, record.ResumeKey, record.RenamedTables, record.PreviousName = true, nil, nil, nil
 		record.DroppedTables, record.SplitKeys, record.MergeSpan, record.MovedPartitions = nil, nil, nil, nil
 	})
 }

@@ -119,7 +119,8 @@ func (s *clusterState) fillView(view *placement.Cluster) {
 	})
 	view.Groups = make(map[uint32]placement.Group, len(s.groups))
 	for groupID, group := range s.groups {
-		if !group.Creating && s.catalog.GetGroupByID(groupID) != nil {
+		// A group that has left the catalog may still hold commit records, and needs its replicas.
+		if !group.Creating {
 			view.Groups[groupID] = s.getPlacementGroup(group)
 		}
 	}

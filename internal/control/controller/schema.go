@@ -10,41 +10,45 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
-// changeSchema validates a DDL operation and commits its catalog change
-// together with a job for the work that remains at the stores.
+// changeSchema validates a DDL operation and starts its job.
 func (r *jobRunner) changeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) (*protocol.JobResponse, error) {
 	return r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
-		switch operation := request.Operation.(type) {
-		case *protocol.ChangeSchemaRequest_CreateDatabase:
-			return u.createDatabase(record, operation.CreateDatabase)
-		case *protocol.ChangeSchemaRequest_DropDatabase:
-			return u.dropDatabase(record, operation.DropDatabase)
-		case *protocol.ChangeSchemaRequest_CreateTableGroup:
-			return u.createTableGroup(record, operation.CreateTableGroup)
-		case *protocol.ChangeSchemaRequest_DropTableGroup:
-			return u.dropTableGroup(record, operation.DropTableGroup)
-		case *protocol.ChangeSchemaRequest_CreateTable:
-			return u.createTable(record, operation.CreateTable)
-		case *protocol.ChangeSchemaRequest_DropTableId:
-			return u.dropTable(record, operation.DropTableId)
-		case *protocol.ChangeSchemaRequest_TruncateTableId:
-			return u.truncateTable(record, operation.TruncateTableId)
-		case *protocol.ChangeSchemaRequest_RenameTable:
-			return u.renameTable(record, operation.RenameTable)
-		case *protocol.ChangeSchemaRequest_AddColumn:
-			return u.addColumn(record, operation.AddColumn)
-		case *protocol.ChangeSchemaRequest_CreateIndex:
-			return u.createIndex(record, operation.CreateIndex)
-		case *protocol.ChangeSchemaRequest_DropIndex:
-			return u.dropIndex(record, operation.DropIndex)
-		case *protocol.ChangeSchemaRequest_UpdateTable:
-			return u.updateTable(record, operation.UpdateTable)
-		case *protocol.ChangeSchemaRequest_RevokeBlocks:
-			return u.revokeBlocks(record, operation.RevokeBlocks)
-		default:
-			return sqlerror.New(sqlerror.NotSupported, "unknown schema change; upgrade the controllers first")
-		}
+		return u.beginChange(record, request)
 	})
+}
+
+// applyChange edits the catalog, and notes in record what the stores must do.
+func (u *update) applyChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
+	switch operation := request.Operation.(type) {
+	case *protocol.ChangeSchemaRequest_CreateDatabase:
+		return u.createDatabase(record, operation.CreateDatabase)
+	case *protocol.ChangeSchemaRequest_DropDatabase:
+		return u.dropDatabase(record, operation.DropDatabase)
+	case *protocol.ChangeSchemaRequest_CreateTableGroup:
+		return u.createTableGroup(record, operation.CreateTableGroup)
+	case *protocol.ChangeSchemaRequest_DropTableGroup:
+		return u.dropTableGroup(record, operation.DropTableGroup)
+	case *protocol.ChangeSchemaRequest_CreateTable:
+		return u.createTable(record, operation.CreateTable)
+	case *protocol.ChangeSchemaRequest_DropTableId:
+		return u.dropTable(record, operation.DropTableId)
+	case *protocol.ChangeSchemaRequest_TruncateTableId:
+		return u.truncateTable(record, operation.TruncateTableId)
+	case *protocol.ChangeSchemaRequest_RenameTable:
+		return u.renameTable(record, operation.RenameTable)
+	case *protocol.ChangeSchemaRequest_AddColumn:
+		return u.addColumn(record, operation.AddColumn)
+	case *protocol.ChangeSchemaRequest_CreateIndex:
+		return u.createIndex(record, operation.CreateIndex)
+	case *protocol.ChangeSchemaRequest_DropIndex:
+		return u.dropIndex(record, operation.DropIndex)
+	case *protocol.ChangeSchemaRequest_UpdateTable:
+		return u.updateTable(record, operation.UpdateTable)
+	case *protocol.ChangeSchemaRequest_RevokeBlocks:
+		return u.revokeBlocks(record, operation.RevokeBlocks)
+	default:
+		return sqlerror.New(sqlerror.NotSupported, "unknown schema change; upgrade the controllers first")
+	}
 }
 
 func (u *update) createDatabase(record *protocol.JobRecord, database *protocol.Database) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
@@ -23,11 +22,8 @@ const (
 	// many at a time.
 	creationsPerStore = 32
 	// maxCreationCount keeps the calls from starving the controller's own Raft group.
-	maxCreationCount = 1500
-	createTimeout    = 10 * time.Second
-	// dropNoticeTimeout bounds the wait for partitions that are about to be
-	// deleted, so that a table that has lost its quorum can still be dropped.
-	dropNoticeTimeout    = 20 * time.Second
+	maxCreationCount     = 1500
+	createTimeout        = 10 * time.Second
 	progressSaveInterval = 5 * time.Second
 	stepRetryInterval    = time.Second
 )
@@ -41,21 +37,26 @@ type schemaJob struct {
 }
 
 func (j *schemaJob) run() error {
-	record := j.state.getJobRecord(j.job)
-	if record.TableId != 0 {
-		for _, groupID := range append([]uint32{record.GroupId}, j.listIndexGroupIDs(record.TableId)...) {
-			if err := j.createReplicas(groupID); err != nil {
-				return err
-			}
+	if j.state.getJobRecord(j.job).PendingChange != nil {
+		if err := j.fenceTables(); err != nil {
+			return err
+		}
+		if err := j.applyPendingChange(); err != nil {
+			return err
 		}
 	}
-	// A router with an old catalog must be refused before DROP or TRUNCATE
-	// returns, or its acknowledged writes would go to a table that nobody reads.
-	for _, table := range record.DroppedTables {
-		j.announceDrop(table, slices.Contains(record.DroppedGroupIds, table.GroupId))
+	// The old table of a TRUNCATE comes first, and does not wait for the new one's partitions.
+	if err := j.fenceTables(); err != nil {
+		return err
 	}
+	record := j.state.getJobRecord(j.job)
 	if record.TableId == 0 {
 		return nil
+	}
+	for _, groupID := range append([]uint32{record.GroupId}, j.listIndexGroupIDs(record.TableId)...) {
+		if err := j.createReplicas(groupID, func() bool { return j.state.catalog.GetGroupByID(groupID) != nil }); err != nil {
+			return err
+		}
 	}
 	if record.BackfillIndexId != 0 {
 		if err := j.buildIndex(); err != nil {
@@ -77,8 +78,8 @@ func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint6
 	}
 }
 
-// createReplicas creates the initial replicas of a group, unless that is done.
-func (j *schemaJob) createReplicas(groupID uint32) error {
+// createReplicas creates the initial replicas of a group, unless that is done. See runStep for isNeeded.
+func (j *schemaJob) createReplicas(groupID uint32, isNeeded func() bool) error {
 	var routes []*protocol.Route
 	j.state.mu.Lock()
 	concurrency := min(creationsPerStore*(1+len(j.state.stores.byID)), maxCreationCount)
@@ -95,7 +96,7 @@ func (j *schemaJob) createReplicas(groupID uint32) error {
 	if !isCreating {
 		return nil
 	}
-	err := j.runStep(j.state.ctx, func() bool { return j.state.catalog.GetGroupByID(groupID) != nil }, func(ctx context.Context) error {
+	err := j.runStep(isNeeded, func(ctx context.Context) error {
 		var creations errgroup.Group
 		creations.SetLimit(concurrency)
 		for _, route := range groupByStores(routes) {
@@ -163,25 +164,12 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route) e
 	return ctx.Err()
 }
 
-func (j *schemaJob) announceDrop(table *protocol.Table, isGroupDropped bool) {
-	ctx := j.state.ctx
-	if isGroupDropped {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, dropNoticeTimeout)
-		defer cancel()
-	}
-	// The step fails only if the group is gone or about to be, or the term ended.
-	_ = j.runStep(ctx, func() bool { return j.state.groups[table.GroupId] != nil }, func(ctx context.Context) error {
-		return j.state.rows.DropTable(ctx, table)
-	})
-}
-
 func (j *schemaJob) pushSchema(tableID uint32) error {
 	return j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
 		err := j.state.rows.PushSchema(ctx, table)
-		for _, index := range table.Indexes {
-			if index.Global != nil && err == nil {
-				err = j.state.rows.PushSchema(ctx, rowcodec.NewEntryTable(table, index))
+		for _, entries := range listEntryTables(table) {
+			if err == nil {
+				err = j.state.rows.PushSchema(ctx, entries)
 			}
 		}
 		return err
@@ -237,7 +225,7 @@ func (j *schemaJob) runPurges() {
 				return j.state.rows.PurgeIndex(ctx, table, purge.IndexId, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
 			})
 		} else {
-			_ = j.runStep(j.state.ctx, func() bool { return j.state.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
+			_ = j.runStep(func() bool { return j.state.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
 				return j.state.rows.PurgeTable(ctx, purge.Table, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
 			})
 		}
@@ -263,7 +251,7 @@ func (j *schemaJob) newProgressSaver() kvclient.Progress {
 
 // runTableStep runs step with the table's current definition for as long as the table exists.
 func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
-	return j.runStep(j.state.ctx, func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
+	return j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
 		j.state.mu.Lock()
 		table, err := j.state.findTable(tableID)
 		j.state.mu.Unlock()
@@ -274,10 +262,10 @@ func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *pro
 	})
 }
 
-// runStep repeats step until it succeeds or ctx ends. It gives up with
+// runStep repeats step until it succeeds or the term ends. It gives up with
 // errObsolete once isNeeded, which runs under mu, returns false.
-func (j *schemaJob) runStep(ctx context.Context, isNeeded func() bool, step func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (j *schemaJob) runStep(isNeeded func() bool, step func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(kvclient.WithRetryObserver(j.state.ctx, j.recordDelay))
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	defer cancel(nil)
@@ -298,6 +286,14 @@ func (j *schemaJob) runStep(ctx context.Context, isNeeded func() bool, step func
 		if wait.Sleep(ctx, stepRetryInterval) != nil {
 			return context.Cause(ctx)
 		}
+		j.recordDelay(err)
 		j.state.logger.Warn("repeating a step of a schema job", "error", err)
 	}
+}
+
+// recordDelay keeps, for the status, an error after which the job retries.
+func (j *schemaJob) recordDelay(err error) {
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	j.job.delay, j.job.delayTime = err, time.Now()
 }

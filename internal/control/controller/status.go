@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -81,12 +80,8 @@ func (m *monitor) newStatus(route *protocol.Route) *protocol.ClusterStatus {
 		operatorStatus.SourceStoreIds, operatorStatus.TargetStoreIds = getMembershipChange(record)
 		status.Operators = append(status.Operators, operatorStatus)
 	}
-	for _, jobID := range slices.Sorted(maps.Keys(m.state.jobs.running)) {
-		if record := m.state.jobs.running[jobID].record; record.Done {
-			status.Jobs = append(status.Jobs, "purge after "+record.Description)
-		} else {
-			status.Jobs = append(status.Jobs, record.Description)
-		}
+	for _, running := range m.state.listRunningJobs() {
+		status.Jobs = append(status.Jobs, running.describe())
 	}
 	return status
 }

@@ -76,15 +76,15 @@ func findOwner(storage Storage, schema *rowcodec.Schema, index *rowcodec.Index, 
 	}
 }
 
-// findDuplicateInAnyIndex is findUniqueDuplicate over the local and global indexes, in declared order.
-func findDuplicateInAnyIndex(storage Storage, m *Mutation) (rowKey, row []byte, err error) {
+// findDuplicateInPublicIndexes is findUniqueDuplicate over the public local and global indexes, in declared order.
+func findDuplicateInPublicIndexes(storage Storage, m *Mutation) (rowKey, row []byte, err error) {
 	values, err := m.Schema.DecodeRow(nil, m.Row)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, index := range m.Schema.AllIndexes {
 		key, isUnique := m.Schema.AppendIndexKey(nil, index, values)
-		if !isUnique {
+		if !isUnique || !index.Public {
 			continue
 		}
 		if index.Global != nil {

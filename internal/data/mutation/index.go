@@ -27,7 +27,7 @@ func (e *Evaluator) WriteRow(storage Storage, schema *rowcodec.Schema, key, oldR
 	for _, index := range schema.AllIndexes {
 		if index.Global != nil {
 			if err := e.updateGlobalEntry(storage, schema, index, key, oldRow != nil, newRow != nil); err != nil {
-				return err
+				return e.convertIndexError(index, err)
 			}
 			continue
 		}
@@ -52,11 +52,19 @@ func (e *Evaluator) WriteRow(storage Storage, schema *rowcodec.Schema, key, oldR
 		}
 		if newRow != nil {
 			if err := e.addIndexEntry(storage, schema, index, indexValue, isUnique); err != nil {
-				return err
+				return e.convertIndexError(index, err)
 			}
 		}
 	}
 	return nil
+}
+
+// convertIndexError applies DefersUnfinishedIndexes to an error from the maintenance of index.
+func (e *Evaluator) convertIndexError(index *rowcodec.Index, err error) error {
+	if !e.DefersUnfinishedIndexes || index.Public || !sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		return err
+	}
+	return sqlerror.New(sqlerror.Retryable, "%s, which is being built or dropped; not applied, retry", sqlerror.From(err).Message)
 }
 
 // FillIndex adds the entry of an existing row to index, if it is missing.

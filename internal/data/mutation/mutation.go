@@ -54,6 +54,9 @@ type Evaluator struct {
 	UniqueIndexesOnly bool
 	// MaintainsGlobalIndexes is set if the Storage spans table groups, as a router's does.
 	MaintainsGlobalIndexes bool
+	// DefersUnfinishedIndexes makes a duplicate in an index that is not public a retryable error, because
+	// that index may never exist. Routers set it. Stores do not, so that all releases apply an entry alike.
+	DefersUnfinishedIndexes bool
 
 	expressions          expression.Evaluator
 	oldValues, newValues []rowcodec.Value
@@ -162,8 +165,8 @@ func (e *Evaluator) assignRow(storage Storage, m *Mutation, key, current []byte)
 // findUniqueDuplicate returns the first row, other than the one at m.Key, that
 // collides with m.Row in a unique index.
 func (e *Evaluator) findUniqueDuplicate(storage Storage, m *Mutation) (key, row []byte, err error) {
-	if e.MaintainsGlobalIndexes && len(m.Schema.GlobalIndexes) > 0 {
-		return findDuplicateInAnyIndex(storage, m)
+	if e.MaintainsGlobalIndexes && len(m.Schema.GlobalIndexes) > 0 || e.DefersUnfinishedIndexes && HasUnfinishedUniqueIndex(m.Schema) {
+		return findDuplicateInPublicIndexes(storage, m)
 	}
 	for _, indexKey := range e.AppendUniqueKeys(nil, m) {
 		indexValue, err := storage.Get(m.Schema, indexKey)
@@ -202,6 +205,11 @@ func (e *Evaluator) AppendUniqueKeys(keys [][]byte, m *Mutation) [][]byte {
 // HasUniqueIndex reports whether the table has a unique local index.
 func HasUniqueIndex(schema *rowcodec.Schema) bool {
 	return slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool { return index.Unique })
+}
+
+// HasUnfinishedUniqueIndex reports whether the table has a unique index that is being built or dropped.
+func HasUnfinishedUniqueIndex(schema *rowcodec.Schema) bool {
+	return slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool { return index.Unique && !index.Public })
 }
 
 // NewDuplicateError returns error 1062 for the primary key of the encoded row.

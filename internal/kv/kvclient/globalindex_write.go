@@ -8,13 +8,20 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // Invariant: the entries of global indexes change in the commit that changes their row. A partition
 // accepts only its own version of a table, so a router that does not know an index cannot write the row.
 
-var errNeedsOldRows = errors.New("the entries of a global index depend on the stored rows")
+var errNeedsOldRows = errors.New("the entries of an index depend on the stored rows")
+
+// mayCollideInUnfinishedIndex reports whether only a router can evaluate m: a store would
+// resolve a duplicate in a unique index that is not public by deleting or skipping a row.
+func mayCollideInUnfinishedIndex(m Mutation) bool {
+	return m.Schema != nil && m.Kind != Delete && mutation.HasUnfinishedUniqueIndex(m.Schema)
+}
 
 func hasGlobalIndex(mutations []Mutation) bool {
 	for index := range mutations {

@@ -48,7 +48,7 @@ func (c *Client) resolveLock(op *operation, holder *protocol.LockHolder) error {
 func (c *Client) abortUnlessCommitted(op *operation, transaction *protocol.TransactionRef) (protocol.TransactionStep_Action, error) {
 	response, err := c.sendStep(op, protocol.TransactionStep_ABORT, transaction, transaction.GetPrimaryKey())
 	if errors.Is(err, ErrStaleSchema) {
-		err = nil // The primary's table group is dropped, and the record with it.
+		err = nil // The primary's table group is deleted, so DropTable has finished every commit that it recorded.
 	}
 	if response.GetCommitted() {
 		return protocol.TransactionStep_RESOLVE_COMMITTED, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,19 +28,15 @@ type Progress func(resumeKey []byte)
 
 // PushSchema installs table in every partition of its group.
 func (c *Client) PushSchema(ctx context.Context, table *protocol.Table) error {
-	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, newSchemaRequest(nil, table))
+	return c.walkGroup(ctx, table.GroupId, nil, nil, maxParallelSchemaWrites,
+		func(ctx context.Context, start, _ []byte) ([]byte, error) {
+			response, err := c.writeIdempotent(new(c.newOperation(ctx)), newSchemaRequest(start, table), nil)
+			return response.GetResumeKey(), err
+		})
 }
 
 func newSchemaRequest(key []byte, table *protocol.Table) *protocol.WriteRequest {
 	return &protocol.WriteRequest{Key: key, Command: &protocol.WriteRequest_SetSchema{SetSchema: table}}
-}
-
-// DropTable makes every partition of the group refuse requests for table. It
-// also finishes the transactions whose primary key is in table: their records
-// disappear with the group, but they may have written to other groups.
-func (c *Client) DropTable(ctx context.Context, table *protocol.Table) error {
-	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_DropTableId{DropTableId: table.Id}}
-	return c.walkGroup(ctx, table.GroupId, nil, nil, nil, request)
 }
 
 // BackfillIndex adds the index entries of the existing rows from resumeKey, or
@@ -47,14 +44,14 @@ func (c *Client) DropTable(ctx context.Context, table *protocol.Table) error {
 func (c *Client) BackfillIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
 	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
 	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_Backfill{Backfill: step}}
-	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, request)
+	return c.walkPages(ctx, table, resumeKey, progress, request)
 }
 
 // PurgeIndex deletes the entries of an index that table no longer has.
 func (c *Client) PurgeIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
 	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
 	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_Purge{Purge: step}}
-	return c.walkGroup(ctx, table.GroupId, table, resumeKey, progress, request)
+	return c.walkPages(ctx, table, resumeKey, progress, request)
 }
 
 // PurgeTable deletes the rows and index entries of a table after DropTable.
@@ -70,9 +67,25 @@ func (c *Client) PurgeTable(ctx context.Context, table *protocol.Table, resumeKe
 	return c.PurgeIndex(ctx, table, table.Id, resumeKey, progress)
 }
 
-// walkGroup sends template to each key that the previous response names, in
-// parallel over the cached partitions. table is pushed where it is missing.
-func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.Table, resumeKey []byte, progress Progress, template *protocol.WriteRequest) error {
+// walkPages sends template, a backfill or a purge, for each page of table's group.
+func (c *Client) walkPages(ctx context.Context, table *protocol.Table, resumeKey []byte, progress Progress, template *protocol.WriteRequest) error {
+	return c.walkGroup(ctx, table.GroupId, resumeKey, progress, maxParallelRequests,
+		func(ctx context.Context, start, _ []byte) ([]byte, error) {
+			var response *protocol.WriteResponse
+			err := c.pacer.runStep(ctx, func() (err error) {
+				request := &protocol.WriteRequest{Key: start, Command: template.Command}
+				response, err = c.writeIdempotent(new(c.newOperation(ctx)), request, table)
+				return err
+			})
+			return response.GetResumeKey(), err
+		})
+}
+
+// walkStep processes the first keys of [start, end), and returns the key at which to continue.
+type walkStep func(ctx context.Context, start, end []byte) (resumeKey []byte, err error)
+
+// walkGroup calls step for each key that the previous call returns, in parallel over the cached partitions.
+func (c *Client) walkGroup(ctx context.Context, groupID uint32, resumeKey []byte, progress Progress, concurrency int, step walkStep) error {
 	start, end := hashvector.GetGroupSpan(groupID)
 	if len(resumeKey) > 0 {
 		start = resumeKey
@@ -86,44 +99,41 @@ func (c *Client) walkGroup(ctx context.Context, groupID uint32, table *protocol.
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if template.GetSetSchema() != nil || template.GetDropTableId() != 0 {
-		group.SetLimit(maxParallelSchemaWrites)
-	} else {
-		group.SetLimit(maxParallelRequests)
-	}
+	group.SetLimit(concurrency)
 	tracker := &progressTracker{spans: spans, progress: progress}
 	for index := range spans {
-		group.Go(func() error { return c.walkSpan(ctx, tracker, index, table, template.CloneVT()) })
+		group.Go(func() error { return c.walkSpan(ctx, tracker, index, step) })
 	}
 	return group.Wait()
 }
 
-func (c *Client) walkSpan(ctx context.Context, tracker *progressTracker, index int, table *protocol.Table, request *protocol.WriteRequest) error {
+func (c *Client) walkSpan(ctx context.Context, tracker *progressTracker, index int, step walkStep) error {
 	span := tracker.spans[index]
-	sendRequest := func() error {
-		response, err := c.writeIdempotent(new(c.newOperation(ctx)), request, table)
-		if err != nil {
-			return err
-		}
-		if request.GetDropTableId() != 0 && len(response.AbandonedRecords)+len(response.AbandonedLocks) > 0 {
-			// writeIdempotent has started to resolve them.
-			return sqlerror.New(sqlerror.Retryable, "table %d has unfinished transactions", request.GetDropTableId())
-		}
-		request.Key, err = getResumeKey(request.Key, response.ResumeKey)
-		return err
-	}
-	for request.Key = span.Start; bytes.Compare(request.Key, span.End) < 0; tracker.advance(index, request.Key) {
+	for key := span.Start; bytes.Compare(key, span.End) < 0; tracker.advance(index, key) {
 		err := c.retryUntilDone(ctx, func(*operation) error {
-			if request.GetBackfill() == nil && request.GetPurge() == nil {
-				return sendRequest()
+			resumeKey, err := step(ctx, key, span.End)
+			if err != nil {
+				if entry := c.routes.Find(key); entry != nil && sqlerror.HasCode(err, sqlerror.Retryable) {
+					err = fmt.Errorf("partition %d: %w", entry.PartitionID, err)
+				}
+				return err
 			}
-			return c.pacer.runStep(ctx, sendRequest)
+			key, err = getResumeKey(key, resumeKey)
+			return err
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+type retryObserverKey struct{}
+
+// WithRetryObserver makes the calls in this file report each error after which they retry.
+// observe must be safe for concurrent use.
+func WithRetryObserver(ctx context.Context, observe func(error)) context.Context {
+	return context.WithValue(ctx, retryObserverKey{}, observe)
 }
 
 // retryUntilDone repeats attempt after each timeout, until ctx ends.
@@ -135,6 +145,9 @@ func (c *Client) retryUntilDone(ctx context.Context, attempt func(*operation) er
 		}
 		if !sqlerror.HasCode(err, sqlerror.Retryable) {
 			return err
+		}
+		if observe, ok := ctx.Value(retryObserverKey{}).(func(error)); ok {
+			observe(err)
 		}
 		_ = wait.Sleep(ctx, maxBackoff)
 	}

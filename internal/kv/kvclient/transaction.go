@@ -58,6 +58,7 @@ type Savepoint int
 func (c *Client) Begin() *Transaction {
 	buffers := c.commitBuffers.acquire()
 	buffers.evaluator.UniqueIndexesOnly, buffers.evaluator.MaintainsGlobalIndexes = true, true
+	buffers.evaluator.DefersUnfinishedIndexes = true
 	t := &Transaction{commitBuffers: buffers, client: c}
 	t.firstRead.isDisproven.Store(c.GetClusterVersion() < clusterversion.V2)
 	return t

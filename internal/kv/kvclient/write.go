@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -81,8 +82,13 @@ func (c *Client) writeIdempotent(op *operation, request *protocol.WriteRequest, 
 		err := e.run(op)
 		switch {
 		case err != nil:
+			if resumeKey := c.skipLostPartition(op, request.Key, err); resumeKey != nil {
+				return &protocol.WriteResponse{ResumeKey: resumeKey}, nil
+			}
 		case response.Failure == nil:
-			c.resolveAbandoned(response)
+			if request.GetDropTableId() == 0 { // DropTable resolves them itself.
+				c.resolveAbandoned(response)
+			}
 			return response, nil
 		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING && table != nil:
 			_, err = c.writeIdempotent(op, newSchemaRequest(request.Key, table), nil)
@@ -98,7 +104,7 @@ func (c *Client) writeIdempotent(op *operation, request *protocol.WriteRequest, 
 }
 
 // Mutate implements Executor. The stores evaluate the mutations, so they never
-// conflict with a concurrent write, unless a global index needs the old rows. Mutate retains nothing.
+// conflict with a concurrent write, unless an index needs the old rows. Mutate retains nothing.
 func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, error) {
 	buffers, err := c.planMutations(mutations)
 	if buffers == nil {
@@ -114,6 +120,9 @@ func (c *Client) Mutate(ctx context.Context, mutations ...Mutation) (Result, err
 func (c *Client) planMutations(mutations []Mutation) (*commitBuffers, error) {
 	if len(mutations) == 0 {
 		return nil, nil
+	}
+	if slices.ContainsFunc(mutations, mayCollideInUnfinishedIndex) {
+		return nil, errNeedsOldRows
 	}
 	if hasGlobalIndex(mutations) {
 		var err error

@@ -54,6 +54,10 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	default:
 		plan.schema, err = s.getSchemaForSelection(request.Scan.Selection)
 	}
+	if err == nil && request.ChecksTableLocks {
+		response, _ := toReadResponse(s.checkTableLocks(partition, plan.schema, request.Horizon))
+		return plan, response
+	}
 	if err == nil && request.ChangeCheck != nil {
 		plan.changes = s.planChangeCheck(request.ChangeCheck)
 		return plan, plan.changes.answerFromMemory()

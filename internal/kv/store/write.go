@@ -80,10 +80,17 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 		r.recordWrite(&w.request, len(payload))
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
-	if s.diskFull.Load() && !statemachine.IsValidation(&w.request) && !statemachine.IsCleanup(&w.request) {
+	if s.diskFull.Load() && !isAllowedOnFullDisk(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
 	}
 	return nil
+}
+
+// isAllowedOnFullDisk reports whether request adds no rows. Reads need a table's current schema,
+// and drops and purges are the way to free space.
+func isAllowedOnFullDisk(request *protocol.WriteRequest) bool {
+	return statemachine.IsValidation(request) || statemachine.IsCleanup(request) ||
+		request.GetSetSchema() != nil || request.GetDropTableId() != 0 || request.GetPurge() != nil
 }
 
 func (w *write) propose() {

@@ -1,0 +1,186 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// Invariant: before a table's name is free or passes to another table, every partition refuses the
+// old table, and every transaction that is prepared in it is decided. Otherwise a router with an old
+// catalog, or a later commit, would write to a table that nobody reads.
+//
+// So a job that drops, truncates or renames a table fences it first, and changes the catalog afterwards.
+// A controller below cluster version 3 would take such a job for finished. Until that version the catalog
+// changes first, and the job reserves the name until the fence is complete.
+
+// beginChange applies request, or records it as pending if it must follow a fence.
+func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
+	if !needsFence(request) || u.state.getClusterVersion() < clusterversion.V3 {
+		if err := u.applyChange(record, request); err != nil {
+			return err
+		}
+		return u.checkFences(record, request)
+	}
+	// A fence cannot be undone, so a change that would be refused must not start one.
+	draft, drafted := &update{state: u.state}, &protocol.JobRecord{}
+	if err := draft.applyChange(drafted, request); err != nil {
+		return err
+	}
+	if err := draft.checkFences(drafted, request); err != nil {
+		return err
+	}
+	if _, err := draft.addSingletonWrites(); err != nil {
+		return err
+	}
+	record.Description, record.GroupId, record.PendingChange = drafted.Description, drafted.GroupId, request
+	record.DroppedTables, record.RenamedTables = drafted.DroppedTables, drafted.RenamedTables
+	return nil
+}
+
+func needsFence(request *protocol.ChangeSchemaRequest) bool {
+	switch request.Operation.(type) {
+	case *protocol.ChangeSchemaRequest_DropDatabase, *protocol.ChangeSchemaRequest_DropTableId,
+		*protocol.ChangeSchemaRequest_TruncateTableId, *protocol.ChangeSchemaRequest_RenameTable:
+		return true
+	}
+	return false
+}
+
+// checkFences returns errBusy if the change in u and record uses a table, a name or a database
+// that a running job is fencing.
+func (u *update) checkFences(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
+	tables := slices.Clone(record.DroppedTables)
+	for _, table := range u.catalog.GetTables() {
+		if table.Id == record.TableId {
+			tables = append(tables, table)
+		}
+	}
+	droppedDatabase := request.GetDropDatabase()
+	for _, running := range u.state.jobs.running {
+		other := running.record
+		if other.Done {
+			continue
+		}
+		isInDroppedDatabase := func(table *protocol.Table) bool { return strings.EqualFold(table.Database, droppedDatabase) }
+		if slices.ContainsFunc(tables, func(table *protocol.Table) bool { return isReservedBy(other, table) }) ||
+			slices.ContainsFunc(other.RenamedTables, isInDroppedDatabase) ||
+			droppedDatabase != "" && strings.EqualFold(droppedDatabase, other.PendingChange.GetDropDatabase()) {
+			return errBusy
+		}
+	}
+	return nil
+}
+
+// isReservedBy reports whether an unfinished job keeps other changes from table or from its name.
+func isReservedBy(record *protocol.JobRecord, table *protocol.Table) bool {
+	hasName := func(database, name string) bool {
+		return strings.EqualFold(table.Database, database) && strings.EqualFold(table.Name, name)
+	}
+	for _, fenced := range slices.Concat(record.DroppedTables, record.RenamedTables) {
+		if !fenced.HoldsIndexEntries && (fenced.Id == table.Id || hasName(fenced.Database, fenced.Name)) {
+			return true
+		}
+	}
+	return hasName(record.PreviousName.GetDatabase(), record.PreviousName.GetName()) ||
+		strings.EqualFold(table.Database, record.PendingChange.GetDropDatabase())
+}
+
+// applyPendingChange changes the catalog after fenceTables. It waits for whatever the change
+// lacks, such as stores for the indexes of a truncated table, because the old table is unusable.
+func (j *schemaJob) applyPendingChange() error {
+	return j.runStep(func() bool { return true }, func(ctx context.Context) error {
+		return j.state.commitUpdate(ctx, func(u *update) error {
+			record := proto.CloneOf(j.job.record)
+			if err := u.applyChange(record, record.PendingChange); err != nil {
+				return err
+			}
+			record.PendingChange, record.DroppedTables, record.RenamedTables, record.PreviousName = nil, nil, nil, nil
+			u.putJob(record)
+			return nil
+		})
+	})
+}
+
+// fenceTables fences the tables that the job renames or drops. No timeout ends it.
+func (j *schemaJob) fenceTables() error {
+	record := j.state.getJobRecord(j.job)
+	for _, table := range record.RenamedTables {
+		if err := j.runFenceStep(table, j.state.rows.FenceTable); err != nil {
+			return err
+		}
+	}
+	for _, table := range slices.Concat(record.DroppedTables, j.listTablesOfOtherDrops(record)) {
+		if err := j.runFenceStep(table, j.state.rows.DropTable); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listTablesOfOtherDrops returns the tables that other jobs are dropping from the groups which record drops.
+//
+// Invariant: a group is deleted only after DropTable has succeeded for every table that it ever had.
+func (j *schemaJob) listTablesOfOtherDrops(record *protocol.JobRecord) (tables []*protocol.Table) {
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	for _, other := range j.state.listRunningJobs() {
+		for _, table := range other.record.DroppedTables {
+			if other != j.job && slices.Contains(record.DroppedGroupIds, table.GroupId) {
+				tables = append(tables, table)
+			}
+		}
+	}
+	return tables
+}
+
+// runFenceStep repeats step until it succeeds, or another job has fenced table and deleted its group.
+func (j *schemaJob) runFenceStep(table *protocol.Table, step func(context.Context, *protocol.Table) error) error {
+	j.state.mu.Lock()
+	isRemoved := j.state.catalog.GetGroupByID(table.GroupId) == nil
+	j.state.mu.Unlock()
+	var err error
+	if isRemoved { // The job that was creating its partitions, if any, has given up.
+		err = j.createReplicas(table.GroupId, func() bool { return j.state.groups[table.GroupId] != nil })
+	}
+	if err == nil {
+		err = j.runStep(func() bool { return j.state.groups[table.GroupId] != nil },
+			func(ctx context.Context) error { return step(ctx, table) })
+	}
+	if errors.Is(err, errObsolete) {
+		return nil
+	}
+	return err
+}
+
+// FindLostPartition implements kvclient.LostPartitionFinder.
+func (s *clusterState) FindLostPartition(key []byte) *protocol.Descriptor {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owner := s.directory.findOwner(key)
+	if owner == nil {
+		return nil
+	}
+	partition := owner.route.Partition
+	for _, isVoter := range []func(*protocol.Replica) bool{(*protocol.Replica).IsOldVoter, (*protocol.Replica).IsNewVoter} {
+		voterCount, remainingCount := 0, 0
+		for _, replica := range partition.Replicas {
+			if isVoter(replica) {
+				if voterCount++; !slices.Contains(s.stores.forgottenIDs, replica.StoreId) {
+					remainingCount++
+				}
+			}
+		}
+		// One of two voters answers in place of a forgotten one.
+		if isPair := voterCount == 2 && remainingCount == 1; 2*remainingCount <= voterCount && !isPair {
+			return partition
+		}
+	}
+	return nil
+}
