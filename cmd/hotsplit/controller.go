@@ -80,7 +80,7 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 		return err
 	}
 	server.Serve(listener)
-	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses))
+	dashboard.Register(n.mux, controlclient.NewFollower(transport.NewPool(n.network), member.ListKnownAddresses))
 	n.markStarted(address, member.IsReady)
 	return n.serveUntilStopped(command.Context(), member, server)
 }

@@ -8,8 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hotsplit/hotsplit/internal/base/adminhttp"
-	"github.com/hotsplit/hotsplit/internal/base/transport"
-	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/control/dashboard"
 	"github.com/hotsplit/hotsplit/internal/sql/router"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
@@ -70,7 +68,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		return ignoreCancellation(ctx, err)
 	}
 	go running.ReleaseMemoryWhenIdle(ctx)
-	dashboard.Register(n.mux, controlclient.New(transport.NewPool(n.network), f.joinAddresses))
+	dashboard.Register(n.mux, running.NewControlClient())
 	n.markStarted(listener.Addr().String(), func() bool { return running.CheckReady() == nil })
 	<-ctx.Done()
 	n.drain(running.Drain)

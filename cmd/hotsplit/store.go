@@ -113,6 +113,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	if controller.IsController(identity) {
 		return fmt.Errorf("data directory %s belongs to a controller, not to a store", f.dataDirectory)
 	}
+	link.client.BindCluster(identity)
 	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,

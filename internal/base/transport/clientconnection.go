@@ -32,9 +32,11 @@ var (
 // the Pool replaces it after it closes.
 type clientConnection struct {
 	connection
-	address string
+	target Target
 	// readCount counts the reads that returned bytes.
 	readCount atomic.Uint64
+	// hasReadGreeting is set during the read that has it. Used only by the reader goroutine.
+	hasReadGreeting bool
 	// backoff is how long a failure to connect delays the next attempt.
 	backoff time.Duration
 
@@ -55,22 +57,34 @@ type pendingCall struct {
 	queueOffset int
 }
 
-func (c *clientConnection) dialAndRun(network Network) {
+func (c *clientConnection) dialAndRun(network Network, cluster Cluster) {
 	timer := c.startConnectTimer()
 	defer timer.Stop()
-	socket, err := network.Dial(c.ctx, c.address)
+	socket, err := network.Dial(c.ctx, c.target.Address)
 	if err != nil {
 		c.cancel(err)
 	} else {
-		onConnect := func() {
+		connect := func() error {
+			if err := greetServer(socket, cluster, c.target.NodeID); err != nil {
+				return err
+			}
 			timer.Stop()
 			c.mu.Lock()
+			defer c.mu.Unlock()
 			c.isConnected = true
-			c.mu.Unlock()
+			return nil
 		}
-		c.run(socket, &frameReader{handle: c.handleFrame}, onConnect, func() { c.readCount.Add(1) })
+		c.run(socket, &frameReader{handle: c.handleFrame}, connect, c.countRead)
 	}
 	c.failCalls()
+}
+
+// countRead skips the read of the greeting, which answers no request.
+func (c *clientConnection) countRead() {
+	if !c.hasReadGreeting {
+		c.readCount.Add(1)
+	}
+	c.hasReadGreeting = false
 }
 
 func (c *clientConnection) failCalls() {
@@ -82,7 +96,7 @@ func (c *clientConnection) failCalls() {
 	}
 	c.mu.Unlock()
 	for _, call := range calls {
-		call.done(nil, newCallError(c.address, context.Cause(c.ctx), call.writeCount != writeCount))
+		call.done(nil, newCallError(c.target.Address, context.Cause(c.ctx), call.writeCount != writeCount))
 	}
 }
 
@@ -135,11 +149,16 @@ func (c *clientConnection) cancelCall(callID uint64) (wasPending, wasSent bool) 
 func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	var err error
 	switch header.Kind {
+	case KindGreeting:
+		c.hasReadGreeting = true
+		return
 	case KindResponse:
 	case KindError:
-		payload, err = nil, &RemoteError{Address: c.address, Message: string(payload)}
+		payload, err = nil, &RemoteError{Address: c.target.Address, Message: string(payload)}
 	case KindRefusal:
-		payload, err = nil, newCallError(c.address, errors.New(string(payload)), false)
+		payload, err = nil, newCallError(c.target.Address, errors.New(string(payload)), false)
+	case KindWrongNode:
+		payload, err = nil, newCallError(c.target.Address, fmt.Errorf("%w: %s", ErrWrongNode, payload), false)
 	default:
 		return
 	}

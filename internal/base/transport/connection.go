@@ -140,9 +140,9 @@ func (c *connection) drain() {
 	c.isDraining = true
 }
 
-// run performs the handshake, calls onConnect, and transfers frames until the
+// run calls connect, which performs the handshake, and transfers frames until the
 // connection closes. It calls afterRead after the frames of each read.
-func (c *connection) run(socket net.Conn, reader *frameReader, onConnect, afterRead func()) {
+func (c *connection) run(socket net.Conn, reader *frameReader, connect func() error, afterRead func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Add(1)
@@ -150,11 +150,10 @@ func (c *connection) run(socket net.Conn, reader *frameReader, onConnect, afterR
 		defer group.Done()
 		socket.Close()
 	})
-	if err := exchangeHandshake(socket); err != nil {
+	if err := connect(); err != nil {
 		c.cancel(err)
 		return
 	}
-	onConnect()
 	var stream io.ReadWriter = socket
 	if raw := newRawSocket(socket); raw != nil {
 		stream = raw

@@ -58,7 +58,7 @@ func (f *fixture) startServer() {
 func (f *fixture) call(method protocol.Method, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(f.Context(), timeout)
 	defer cancel()
-	return f.pool.Call(ctx, serverAddress, method, transport.Bytes("request"), new(transport.Bytes))
+	return f.pool.Call(ctx, transport.Target{Address: serverAddress}, method, transport.Bytes("request"), new(transport.Bytes))
 }
 
 func (f *fixture) requireEcho() {
@@ -158,7 +158,7 @@ func TestStuckPeerFillsBoundedQueue(t *testing.T) {
 		f.requireEcho()
 		f.cutRequests()
 		start, message := time.Now(), make(transport.Bytes, 1<<20)
-		for queuedCount := 0; f.pool.Send(serverAddress, methodEcho, message); queuedCount++ {
+		for queuedCount := 0; f.pool.Send(transport.Target{Address: serverAddress}, methodEcho, message); queuedCount++ {
 			if synctest.Wait(); queuedCount > 40 {
 				f.Fatal("more than 40 MiB are queued")
 			}
@@ -174,7 +174,7 @@ func TestUnknownMethodAndOversizedMessages(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.requireError(f.call(methodCustom, time.Second), true)
 		oversized := make(transport.Bytes, transport.MaxPayloadBytes+1)
-		err := f.pool.Call(f.Context(), serverAddress, methodEcho, oversized, new(transport.Bytes))
+		err := f.pool.Call(f.Context(), transport.Target{Address: serverAddress}, methodEcho, oversized, new(transport.Bytes))
 		if f.requireError(err, true); !errors.Is(err, transport.ErrTooLarge) {
 			f.Fatalf("error %v, expected ErrTooLarge", err)
 		}
@@ -191,7 +191,7 @@ func TestCloseDeliversQueuedRepliesAndFailsTheRest(t *testing.T) {
 		received, results := make(chan transport.Call, 2), make(chan error, 3)
 		f.server.Handle(methodCustom, func(call transport.Call) { received <- call })
 		for range 2 {
-			f.pool.CallAsync(serverAddress, methodCustom, transport.Bytes(nil), func(_ []byte, err error) { results <- err })
+			f.pool.CallAsync(transport.Target{Address: serverAddress}, methodCustom, transport.Bytes(nil), func(_ []byte, err error) { results <- err })
 		}
 		<-received
 		(<-received).Reply(transport.Bytes(nil))
@@ -209,7 +209,7 @@ func TestCloseDeliversQueuedRepliesAndFailsTheRest(t *testing.T) {
 
 func TestResetFailsPendingCalls(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		f.server.Handle(methodCustom, func(transport.Call) { f.pool.Reset(serverAddress) })
+		f.server.Handle(methodCustom, func(transport.Call) { f.pool.Reset(transport.Target{Address: serverAddress}) })
 		if err := f.call(methodCustom, time.Minute); errors.Is(err, context.DeadlineExceeded) {
 			f.Fatal(err)
 		} else {

@@ -76,6 +76,9 @@ const (
 	KindRefusal  Kind = 5 // No handler ran; the payload is the reason.
 	KindPing     Kind = 6
 	KindPong     Kind = 7
+
+	KindGreeting  Kind = 8 // The first frame of each side.
+	KindWrongNode Kind = 9 // A refusal of a client whose greeting names another node.
 )
 
 // Header describes a frame.
@@ -126,9 +129,13 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(frame []byte) uint32 { return crc32.Checksum(frame[4:], castagnoliTable) }
 
-// exchangeHandshake sends this node's handshake and verifies the peer's.
-func exchangeHandshake(stream io.ReadWriter) error {
-	if _, err := stream.Write(binary.LittleEndian.AppendUint32([]byte(magic), protocol.FormatVersion)); err != nil {
+// exchangeHandshake sends this node's handshake and greeting, and verifies the peer's handshake.
+func exchangeHandshake(stream io.ReadWriter, greeting Bytes) error {
+	handshake, err := encodeHandshake(greeting)
+	if err == nil {
+		_, err = stream.Write(handshake)
+	}
+	if err != nil {
 		return fmt.Errorf("send handshake: %w", err)
 	}
 	received := make([]byte, HandshakeBytes)

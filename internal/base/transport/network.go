@@ -1,8 +1,9 @@
 // Package transport carries checksummed protobuf frames between nodes.
 //
-// A Pool dials one lazy connection for each address and multiplexes calls and
+// A Pool dials one lazy connection for each node and multiplexes calls and
 // one-way messages on it. A Server dispatches incoming frames to handlers by
-// method. Frames that are queued together share one write.
+// method, unless their connection means another cluster or node. Frames that
+// are queued together share one write.
 //
 // No function blocks on a slow or dead peer, except Pool.Call, which waits
 // until its context ends. Frames of one connection arrive in order and at most

@@ -16,7 +16,7 @@ const (
 	maxRedialBackoff = 200 * time.Millisecond
 )
 
-// Pool keeps one lazily dialed connection for each address. Separate Pools use
+// Pool keeps one lazily dialed connection for each Target. Separate Pools use
 // separate connections. It is safe for concurrent use.
 type Pool struct {
 	network Network
@@ -25,38 +25,64 @@ type Pool struct {
 	group   sync.WaitGroup
 
 	mu          sync.RWMutex
-	connections map[string]*clientConnection // Guarded by mu.
+	cluster     Cluster                      // Guarded by mu.
+	connections map[Target]*clientConnection // Guarded by mu.
 }
 
-// NewPool returns an empty Pool. The caller must close it.
-func NewPool(network Network) *Pool {
-	p := &Pool{network: network, connections: map[string]*clientConnection{}}
+// NewPool returns an empty Pool of no cluster. The caller must close it.
+func NewPool(network Network) *Pool { return NewClusterPool(network, Cluster{}) }
+
+// NewClusterPool returns an empty Pool that reaches only the nodes of cluster.
+func NewClusterPool(network Network, cluster Cluster) *Pool {
+	p := &Pool{network: network, cluster: cluster, connections: map[Target]*clientConnection{}}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.group.Go(p.probeConnections)
 	return p
 }
 
+// GetClusterID returns the id of the Pool's cluster, or zero.
+func (p *Pool) GetClusterID() uint64 {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.cluster.ID
+}
+
+// BindCluster restricts a Pool of no cluster to cluster, and closes its connections, which
+// name none. A Pool never changes its cluster, so later calls do nothing.
+func (p *Pool) BindCluster(cluster Cluster) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cluster.ID != 0 {
+		return
+	}
+	p.cluster = cluster
+	for _, connection := range p.connections {
+		connection.cancel(errReset)
+	}
+	clear(p.connections)
+}
+
 // Call sends request and decodes the reply into response, which may alias the
 // received bytes. If the error wraps ErrNotSent, no handler saw the request;
 // after any other error the outcome is unknown.
-func (p *Pool) Call(ctx context.Context, address string, method protocol.Method, request Message, response Decoder) error {
+func (p *Pool) Call(ctx context.Context, target Target, method protocol.Method, request Message, response Decoder) error {
 	if err := ctx.Err(); err != nil {
-		return newCallError(address, err, false)
+		return newCallError(target.Address, err, false)
 	}
 	var payload []byte
 	finished := make(chan error, 1)
-	connection, callID, err := p.startRequest(address, method, request, func(received []byte, err error) {
+	connection, callID, err := p.startRequest(target, method, request, func(received []byte, err error) {
 		payload = received
 		finished <- err
 	})
 	if err != nil {
-		return newCallError(address, err, false)
+		return newCallError(target.Address, err, false)
 	}
 	select {
 	case err = <-finished:
 	case <-ctx.Done():
 		if wasPending, wasSent := connection.cancelCall(callID); wasPending {
-			return newCallError(address, ctx.Err(), wasSent)
+			return newCallError(target.Address, ctx.Err(), wasSent)
 		}
 		err = <-finished
 	}
@@ -64,7 +90,7 @@ func (p *Pool) Call(ctx context.Context, address string, method protocol.Method,
 		return err
 	}
 	if err := Decode(response, payload); err != nil {
-		return newCallError(address, fmt.Errorf("decode response of method %d: %w", method, err), true)
+		return newCallError(target.Address, fmt.Errorf("decode response of method %d: %w", method, err), true)
 	}
 	return nil
 }
@@ -73,10 +99,10 @@ func (p *Pool) Call(ctx context.Context, address string, method protocol.Method,
 // done runs exactly once on a transport goroutine, never on the caller's, and must
 // not block; it may keep payload. There is no timeout: the call ends when the handler
 // replies or the connection closes. Errors are those of Call.
-func (p *Pool) CallAsync(address string, method protocol.Method, request Message, done func(payload []byte, err error)) AsyncCall {
-	connection, callID, err := p.startRequest(address, method, request, done)
+func (p *Pool) CallAsync(target Target, method protocol.Method, request Message, done func(payload []byte, err error)) AsyncCall {
+	connection, callID, err := p.startRequest(target, method, request, done)
 	if err != nil {
-		go done(nil, newCallError(address, err, false))
+		go done(nil, newCallError(target.Address, err, false))
 		return AsyncCall{}
 	}
 	return AsyncCall{connection: connection, id: callID, readCount: connection.readCount.Load()}
@@ -111,19 +137,19 @@ func (c *AsyncCall) Cancel() (wasSent bool) {
 
 // Send encodes and queues a one-way message without blocking. It returns false
 // if the message was dropped. A queued message can still be lost.
-func (p *Pool) Send(address string, method protocol.Method, message Message) bool {
-	_, _, err := p.startRequest(address, method, message, nil)
+func (p *Pool) Send(target Target, method protocol.Method, message Message) bool {
+	_, _, err := p.startRequest(target, method, message, nil)
 	return err == nil
 }
 
-// Reset closes the connection to address and fails its calls. The next request
+// Reset closes the connection to target and fails its calls. The next request
 // dials at once.
-func (p *Pool) Reset(address string) {
+func (p *Pool) Reset(target Target) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if connection := p.connections[address]; connection != nil {
+	if connection := p.connections[target]; connection != nil {
 		connection.cancel(errReset)
-		delete(p.connections, address)
+		delete(p.connections, target)
 	}
 }
 
@@ -135,13 +161,13 @@ func (p *Pool) Close() {
 	p.group.Wait()
 }
 
-func (p *Pool) startRequest(address string, method protocol.Method, request Message, done func([]byte, error)) (*clientConnection, uint64, error) {
+func (p *Pool) startRequest(target Target, method protocol.Method, request Message, done func([]byte, error)) (*clientConnection, uint64, error) {
 	p.mu.RLock()
-	connection := p.connections[address]
+	connection := p.connections[target]
 	p.mu.RUnlock()
 	if connection == nil || connection.ctx.Err() != nil {
 		var err error
-		if connection, err = p.dial(address); err != nil {
+		if connection, err = p.dial(target); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -149,15 +175,15 @@ func (p *Pool) startRequest(address string, method protocol.Method, request Mess
 	return connection, callID, err
 }
 
-// dial returns an open connection to address, which may still be connecting.
-func (p *Pool) dial(address string) (*clientConnection, error) {
+// dial returns an open connection to target, which may still be connecting.
+func (p *Pool) dial(target Target) (*clientConnection, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
 	backoff := minRedialBackoff
-	if previous := p.connections[address]; previous != nil {
+	if previous := p.connections[target]; previous != nil {
 		if previous.ctx.Err() == nil {
 			return previous, nil
 		}
@@ -166,10 +192,11 @@ func (p *Pool) dial(address string) (*clientConnection, error) {
 			return nil, context.Cause(previous.ctx)
 		}
 	}
-	connection := &clientConnection{address: address, backoff: backoff, calls: map[uint64]pendingCall{}}
+	connection := &clientConnection{target: target, backoff: backoff, calls: map[uint64]pendingCall{}}
 	connection.initialize(p.ctx, maxRequestQueueBytes)
-	p.connections[address] = connection
-	p.group.Go(func() { connection.dialAndRun(p.network) })
+	p.connections[target] = connection
+	cluster := p.cluster
+	p.group.Go(func() { connection.dialAndRun(p.network, cluster) })
 	return connection, nil
 }
 
@@ -184,11 +211,11 @@ func (p *Pool) probeConnections() {
 			return
 		}
 		p.mu.Lock()
-		for address, connection := range p.connections {
+		for target, connection := range p.connections {
 			if connection.ctx.Err() == nil {
 				open = append(open, connection)
 			} else if _, mayRedial := connection.getRedialBackoff(); mayRedial {
-				delete(p.connections, address)
+				delete(p.connections, target)
 			}
 		}
 		p.mu.Unlock()

@@ -35,7 +35,7 @@ func TestBusyClientConnectionsDoNotStarvePeer(t *testing.T) {
 		pool := transport.NewPool(host)
 		t.Cleanup(pool.Close)
 		return func() error {
-			return pool.Call(t.Context(), "store:1", method, transport.Bytes(nil), &protocol.WriteResponse{})
+			return pool.Call(t.Context(), transport.Target{Address: "store:1"}, method, transport.Bytes(nil), &protocol.WriteResponse{})
 		}
 	}
 	callers := []func() error{newCaller(protocol.MethodConfirm)}

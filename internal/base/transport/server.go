@@ -26,6 +26,7 @@ const (
 type Server struct {
 	logger      *slog.Logger
 	handlers    [256]atomic.Pointer[func(Call)]
+	identity    atomic.Pointer[serverIdentity]
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	group       sync.WaitGroup
@@ -49,6 +50,12 @@ func NewServer(logger *slog.Logger) *Server {
 	s.clientReads.passed = make(chan struct{}, readsPerRound)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
+}
+
+// SetIdentity makes the Server refuse the connections that mean another cluster or node.
+// Call it before the handlers that depend on the identity are set.
+func (s *Server) SetIdentity(cluster Cluster, nodeID uint64) {
+	s.identity.Store(&serverIdentity{cluster, nodeID})
 }
 
 // Handle sets the handler of method, before or after Serve. The handler runs on

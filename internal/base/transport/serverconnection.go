@@ -57,8 +57,9 @@ type serverConnection struct {
 	server *Server
 
 	// Used only by the reader goroutine.
-	hasRequest   bool // The current read contained a request.
-	hasTurn      bool // The current read has passed server.clientReads.
+	greeting     *nodeName // The node that the client means. Nil if it has named none.
+	hasRequest   bool      // The current read contained a request.
+	hasTurn      bool      // The current read has passed server.clientReads.
 	lastPongTime time.Time
 }
 
@@ -66,11 +67,13 @@ func (c *serverConnection) serve(socket net.Conn) {
 	timer := c.startConnectTimer()
 	defer timer.Stop()
 	isConnected := false
-	onConnect := func() {
+	connect := func() error {
+		err := exchangeHandshake(socket, nil)
 		timer.Stop()
-		isConnected = true
+		isConnected = err == nil
+		return err
 	}
-	c.run(socket, &frameReader{handle: c.handleFrame}, onConnect, c.acknowledgeRead)
+	c.run(socket, &frameReader{handle: c.handleFrame}, connect, c.acknowledgeRead)
 
 	err := context.Cause(c.ctx)
 	isRejected := !isConnected && !errors.Is(err, io.EOF) && !errors.Is(err, ErrClosed)
@@ -80,15 +83,27 @@ func (c *serverConnection) serve(socket net.Conn) {
 }
 
 func (c *serverConnection) handleFrame(header Header, payload []byte) {
+	if header.Kind == KindGreeting {
+		var err error
+		if c.greeting, err = decodeNodeName(payload); err != nil {
+			c.cancel(err)
+		}
+		c.lastPongTime = time.Now() // The server's greeting answers it.
+	}
 	if header.Kind != KindRequest && header.Kind != KindOneWay {
 		return
 	}
 	c.hasRequest = c.hasRequest || header.Kind == KindRequest
+	call := Call{Payload: payload, connection: c, id: header.CallID}
+	// Each frame is checked, because a controller gets its identity while it serves.
+	if kind, reason := c.server.identity.Load().checkGreeting(c.greeting); kind != 0 {
+		call.answerText(kind, reason)
+		return
+	}
 	if !c.hasTurn && (header.Method == protocol.MethodRead || header.Method == protocol.MethodWrite) {
 		c.server.clientReads.waitForTurn()
 		c.hasTurn = true
 	}
-	call := Call{Payload: payload, connection: c, id: header.CallID}
 	if handler := c.server.handlers[header.Method].Load(); handler != nil {
 		(*handler)(call)
 	} else {

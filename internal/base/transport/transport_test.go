@@ -44,7 +44,7 @@ func newTestPool(t testing.TB, network Network) *Pool {
 
 func callEcho(ctx context.Context, pool *Pool, address string, payload []byte) error {
 	var response Bytes
-	if err := pool.Call(ctx, address, methodEcho, Bytes(payload), &response); err != nil {
+	if err := pool.Call(ctx, Target{Address: address}, methodEcho, Bytes(payload), &response); err != nil {
 		return err
 	}
 	if !bytes.Equal(response, payload) {
@@ -84,7 +84,7 @@ func TestPartialInlineWriteKeepsOrder(t *testing.T) {
 	pool, message := newTestPool(t, TCP{}), make(Bytes, 50_000)
 	for i := range uint32(messageCount) {
 		binary.LittleEndian.PutUint32(message, i)
-		if !pool.Send(address, methodCustom, message) {
+		if !pool.Send(Target{Address: address}, methodCustom, message) {
 			t.Errorf("message %d was dropped", i)
 		}
 		time.Sleep(100 * time.Microsecond)

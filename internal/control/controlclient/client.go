@@ -1,6 +1,9 @@
 // Package controlclient calls the controller on behalf of stores, routers and
 // the command line.
 //
+// A Client talks to one cluster for its whole life, and takes the controller of
+// another for one that is down.
+//
 // Every call finds the leader and retries until its context ends; all requests
 // are safe to repeat. A refusal is returned as a sqlerror value. A call whose
 // context ends first returns an error that wraps ErrUnavailable and the
@@ -15,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -44,6 +48,11 @@ const (
 type Client struct {
 	pool  *transport.Pool
 	seeds []string
+	// listMembers is nil unless another part of the process knows the group's members.
+	listMembers func() []string
+
+	version              clusterversion.Tracker
+	hasForeignController atomic.Bool
 
 	mu        sync.Mutex
 	addresses []string // Guarded by mu. The group's members, then the other seeds.
@@ -63,6 +72,14 @@ func New(pool *transport.Pool, addresses []string) *Client {
 	return client
 }
 
+// NewFollower returns a client that takes the group's members from listMembers. Its
+// timeouts do not make the process's other clients look for a new leader.
+func NewFollower(pool *transport.Pool, listMembers func() []string) *Client {
+	client := New(pool, listMembers())
+	client.listMembers = listMembers
+	return client
+}
+
 // GetAddresses returns the known members of the controller group and the seeds.
 func (c *Client) GetAddresses() []string {
 	c.mu.Lock()
@@ -70,14 +87,27 @@ func (c *Client) GetAddresses() []string {
 	return slices.Clone(c.addresses)
 }
 
+// updateAddresses takes the members that the leader names.
 func (c *Client) updateAddresses(members []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(members) <= len(c.addresses) && slices.Equal(members, c.addresses[:len(members)]) {
+	if len(members) == 0 {
 		return
 	}
 	c.addresses = c.addresses[:0]
-	for _, address := range slices.Concat(members, c.seeds) {
+	c.appendAddressesLocked(slices.Concat(members, c.seeds))
+}
+
+// addAddresses takes the members that a follower names. Its list can be older than the
+// Client's, so only a leader's list removes an address.
+func (c *Client) addAddresses(members []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.appendAddressesLocked(members)
+}
+
+func (c *Client) appendAddressesLocked(addresses []string) {
+	for _, address := range addresses {
 		if !slices.Contains(c.addresses, address) {
 			c.addresses = append(c.addresses, strings.Clone(address))
 		}
@@ -118,12 +148,25 @@ type responsePointer[Response any] interface {
 func callLeader[Response any, P responsePointer[Response]](ctx context.Context, c *Client, method protocol.Method, attemptTimeout time.Duration, request transport.Message) (*Response, error) {
 	backoff := minBackoff
 	lastReason := "no controller address"
+	if len(c.seeds) == 0 {
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, lastReason)
+	}
+	if c.listMembers != nil {
+		c.updateAddresses(c.listMembers())
+	}
+	for err := c.discoverCluster(ctx); err != nil; err = c.discoverCluster(ctx) {
+		sleepWithJitter(ctx, backoff)
+		if backoff = min(2*backoff, maxBackoff); ctx.Err() != nil {
+			return nil, fmt.Errorf("%w (%v): %w", ErrUnavailable, err.Error(), ctx.Err())
+		}
+	}
+	backoff = minBackoff
 	for attempt := 1; ; attempt++ {
 		address, addressCount := c.getLeader()
-		if addressCount == 0 {
-			return nil, fmt.Errorf("%w: %s", ErrUnavailable, lastReason)
-		}
 		reply, err := c.callAddress(ctx, address, method, attemptTimeout, request)
+		if isForeign := errors.Is(err, transport.ErrWrongNode); isForeign || err == nil {
+			c.hasForeignController.Store(isForeign)
+		}
 		switch {
 		case err != nil:
 			if ctx.Err() == nil || attempt == 1 {
@@ -134,7 +177,7 @@ func callLeader[Response any, P responsePointer[Response]](ctx context.Context, 
 			}
 		case reply.RetryReason != "":
 			lastReason = address + ": " + reply.RetryReason
-			c.updateAddresses(reply.ControllerAddresses)
+			c.addAddresses(reply.ControllerAddresses)
 			c.advanceLeader(address, reply.LeaderAddress)
 		case reply.ErrorCode != 0:
 			return nil, sqlerror.New(sqlerror.Code(reply.ErrorCode), "%s", reply.ErrorMessage)
@@ -157,7 +200,7 @@ func (c *Client) callAddress(ctx context.Context, address string, method protoco
 	attemptContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply := &protocol.ControllerReply{}
-	if err := c.pool.Call(attemptContext, address, method, request, reply); err != nil {
+	if err := c.pool.Call(attemptContext, transport.Target{Address: address}, method, request, reply); err != nil {
 		return nil, err
 	}
 	return reply, nil

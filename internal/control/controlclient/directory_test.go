@@ -85,7 +85,7 @@ func (f *routeFixture) startHost(name string) (*transport.Server, *transport.Poo
 	host := f.network.NewHost(name)
 	listener, err := host.Listen(name + ":1")
 	require.NoError(f.t, err)
-	server, pool := transport.NewServer(nil), transport.NewPool(host)
+	server, pool := transport.NewServer(nil), transport.NewClusterPool(host, transport.Cluster{ID: 1})
 	server.Serve(listener)
 	f.t.Cleanup(func() {
 		pool.Close()

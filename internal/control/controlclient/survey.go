@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
 
 // maxSurveyBytes bounds the requests that one SurveyNodes has in progress.
@@ -25,7 +26,7 @@ func (c *Client) SurveyNode(
 		KnownVersion: request.KnownVersion, IncludeRoutes: request.IncludeRoutes, IncludeWaits: request.IncludeWaits,
 	}
 	response := &protocol.SurveyResponse{}
-	if c.pool.Call(ctx, node.GetAddress(), protocol.MethodSurvey, addressed, response) != nil {
+	if c.pool.Call(ctx, transport.NewTarget(node), protocol.MethodSurvey, addressed, response) != nil {
 		return nil
 	}
 	return response

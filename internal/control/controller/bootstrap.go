@@ -135,11 +135,7 @@ func (c *Controller) createCluster(ctx context.Context) error {
 // joinGroup asks the leader to make this controller a voter. It runs at every
 // start, because a crash may have interrupted the previous attempt.
 func (c *Controller) joinGroup(ctx context.Context) error {
-	// The controllers at the initial addresses may all have been replaced.
-	route, _ := c.getLeadership()
-	addresses := slices.Concat(c.config.InitialAddresses, listAddresses(route.GetPartition()))
-	slices.Sort(addresses)
-	err := controlclient.New(c.pool, slices.Compact(addresses)).JoinController(ctx, c.identity.Load())
+	err := controlclient.New(c.pool, c.ListKnownAddresses()).JoinController(ctx, c.identity.Load())
 	c.hasJoined.Store(err == nil)
 	return err
 }

@@ -144,6 +144,7 @@ func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
 	if err != nil {
 		return err
 	}
+	c.pool.BindCluster(transport.Cluster{ID: identity.ClusterId, GetVersion: localStore.GetClusterVersion})
 	c.identity.Store(identity)
 	c.store.Store(localStore)
 	return nil
@@ -214,6 +215,15 @@ func (c *Controller) reportFailure(ctx context.Context, err error) {
 func (c *Controller) IsReady() bool {
 	route, _ := c.getLeadership()
 	return c.hasJoined.Load() && route.GetLeaderStoreId() != 0 && isVoterOn(route.Partition, c.identity.Load().StoreId) && c.store.Load().IsReady()
+}
+
+// ListKnownAddresses returns the group's members and the initial addresses, whose
+// controllers may all have been replaced.
+func (c *Controller) ListKnownAddresses() []string {
+	route, _ := c.getLeadership()
+	addresses := slices.Concat(c.config.InitialAddresses, listAddresses(route.GetPartition()))
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 // Failed delivers a fatal error, after which the process should exit.

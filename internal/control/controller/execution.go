@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/placement"
 )
@@ -220,7 +221,7 @@ func (s *clusterState) callStore(ctx context.Context, replica *protocol.Replica,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response := &protocol.AdminResponse{}
-	if err := s.controller.pool.Call(ctx, replica.Address, protocol.MethodAdmin, request, response); err != nil {
+	if err := s.controller.pool.Call(ctx, transport.NewTarget(replica), protocol.MethodAdmin, request, response); err != nil {
 		return nil, fmt.Errorf("store %d: %w", replica.StoreId, err)
 	}
 	s.mu.Lock()

@@ -133,6 +133,7 @@ func (m *membership) reconfigureGroup(ctx context.Context, address string, joini
 			Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: &protocol.Reconfigure{Replicas: target, Urgent: true}},
 		})
 		if response.Done {
+			m.state.watchers.wakeups.notify()
 			m.state.queueEvent(&protocol.ClusterEvent{Kind: "controller", Description: fmt.Sprintf("controller %s %s", address, outcome)})
 			return &protocol.JobResponse{Done: true}, nil
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
@@ -221,7 +222,7 @@ func TestDeposedLeaderServesNoStaleCatalog(t *testing.T) {
 		// It has not noticed the cut yet, and cannot know that it is still current.
 		reply := &protocol.ControllerReply{}
 		request := &protocol.GetCatalogRequest{BinaryVersion: uint32(clusterversion.Latest)}
-		require.NoError(c.t, c.pool.Call(c.ctx, leader.address, protocol.MethodGetCatalog, request, reply))
+		require.NoError(c.t, c.pool.Call(c.ctx, transport.Target{Address: leader.address}, protocol.MethodGetCatalog, request, reply))
 		require.NotEmpty(c.t, reply.RetryReason)
 
 		require.NoError(c.t, controlclient.New(c.pool, otherAddresses).ChangeSchema(c.ctx, newCreateDatabase("shop")))

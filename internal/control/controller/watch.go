@@ -50,6 +50,9 @@ type watchHub struct {
 	urgentIDs []uint64
 	sequence  uint64 // Of the last of batches.
 	batches   [][]byte
+	// addresses are the members that the replies name. A change counts as a batch, so that
+	// every router has the new members before the old ones can be gone.
+	addresses []string
 
 	// Used only by deliverChanges.
 	encodedCatalog        []byte
@@ -88,7 +91,10 @@ func (h *watchHub) addWatch(call transport.Call, request *protocol.WatchRequest)
 		cursor.sequence = 0 // The router gets what changed while it looked for this leader.
 	}
 	h.watches = append(h.watches, parkedWatch{call, cursor, time.Now().Add(minWatchTimeout + rand.N(watchTimeoutJitter))})
-	if h.hasNews(cursor) {
+	if request.Epoch != h.epoch {
+		h.watches[len(h.watches)-1].deadline = time.Time{} // The members may have changed with the leader.
+	}
+	if request.Epoch != h.epoch || h.hasNews(cursor) {
 		h.wakeups.notify()
 	}
 	return nil
@@ -140,11 +146,13 @@ func (h *watchHub) deliverChanges(ctx context.Context) {
 func (h *watchHub) answerWatches() int {
 	now := time.Now()
 	var dueWatches []parkedWatch
+	addresses := h.listAddresses()
 	h.mu.Lock()
 	if len(h.watches) >= h.routerCount || now.Sub(h.routerCountAt) > minWatchTimeout {
 		h.routerCount, h.routerCountAt = len(h.watches), now
 	}
-	h.sealBatch()
+	h.sealBatch(h.addresses != nil && !slices.Equal(addresses, h.addresses))
+	h.addresses = addresses
 	h.watches = slices.DeleteFunc(h.watches, func(watch parkedWatch) bool {
 		isDue := h.hasNews(watch.cursor) || now.After(watch.deadline)
 		if isDue {
@@ -158,7 +166,7 @@ func (h *watchHub) answerWatches() int {
 		return 0
 	}
 
-	header := encodeWatchResponse(&protocol.WatchResponse{Epoch: h.epoch, Sequence: sequence, ClusterId: h.clusterID, ControllerAddresses: h.listAddresses()})
+	header := encodeWatchResponse(&protocol.WatchResponse{Epoch: h.epoch, Sequence: sequence, ClusterId: h.clusterID, ControllerAddresses: addresses})
 	if h.encodedCatalogVersion != catalog.Version {
 		h.encodedCatalog, h.encodedCatalogVersion = encodeWatchResponse(&protocol.WatchResponse{Catalog: catalog}), catalog.Version
 	}
@@ -179,8 +187,8 @@ func (h *watchHub) answerWatches() int {
 }
 
 // sealBatch turns queued routes into the next batch. The caller holds mu.
-func (h *watchHub) sealBatch() {
-	if len(h.queuedRoutes) == 0 {
+func (h *watchHub) sealBatch(hasNewMembers bool) {
+	if len(h.queuedRoutes) == 0 && !hasNewMembers {
 		return
 	}
 	limit := min(maxBatchRoutes, maxRouteDeliveries/max(1, h.routerCount))

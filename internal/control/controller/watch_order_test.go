@@ -24,7 +24,7 @@ func TestSplitPrecedesQueuedRoutes(t *testing.T) {
 	}
 	mergeRoute(7, 2, 14, 15)
 	mergeRoute(partitionCount, 2, 15, 16)
-	hub.sealBatch()
+	hub.sealBatch(false)
 	require.Len(t, hub.queuedRoutes, partitionCount+1-maxBatchRoutes)
 	require.Nil(t, hub.queuedRoutes[7])
 	require.Nil(t, hub.queuedRoutes[partitionCount])

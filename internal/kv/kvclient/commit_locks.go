@@ -80,7 +80,7 @@ func (s *lockSet) passPrimaryOn(op *operation, work *workload, primary *partitio
 			Row:    last.Row,
 		}
 		leader, _ := primary.GetLeader()
-		s.client.config.Pool.Send(leader.Address, protocol.MethodLock, request)
+		s.client.config.Pool.Send(leader.GetTarget(), protocol.MethodLock, request)
 		op.isSheddable = false
 	}
 }

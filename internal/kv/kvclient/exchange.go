@@ -194,7 +194,7 @@ func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duratio
 		callback = e.slot.newCallback(store)
 	}
 	e.pending[e.pendingCount] = store
-	e.pendingCalls[e.pendingCount] = e.client.config.Pool.CallAsync(store.Address, e.method, e.request, callback)
+	e.pendingCalls[e.pendingCount] = e.client.config.Pool.CallAsync(store.GetTarget(), e.method, e.request, callback)
 	e.pendingCount++
 }
 

@@ -100,7 +100,7 @@ func (c *Client) tryReads(
 				continue
 			}
 			call := c.config.Pool.CallAsync(
-				leader.Address,
+				leader.GetTarget(),
 				protocol.MethodRead,
 				requests[index],
 				func(payload []byte, err error) {

@@ -96,7 +96,7 @@ func (s *listSource) forwardList() *protocol.RelayListResponse {
 	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit)}
 	for !relay.IsSilent() {
 		response := &protocol.RelayListResponse{}
-		err := s.client.config.Pool.Call(ctx, relay.Address, protocol.MethodRelayList, request, response)
+		err := s.client.config.Pool.Call(ctx, relay.GetTarget(), protocol.MethodRelayList, request, response)
 		if err == nil && !response.NeedsRoutes {
 			return response
 		}

@@ -149,7 +149,7 @@ func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Mess
 	p.timeout = min(attemptTimeout, p.client.config.Timeout)
 	p.timer.Reset(p.timeout)
 	p.mu.Unlock()
-	p.attempt = p.client.config.Pool.CallAsync(p.leader.Address, method, request, p.onReply)
+	p.attempt = p.client.config.Pool.CallAsync(p.leader.GetTarget(), method, request, p.onReply)
 }
 
 func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {

@@ -27,11 +27,33 @@ func (c *Client) probeStore(store *partitionmap.Store) {
 		ctx, cancel := context.WithTimeout(c.background, probeTimeout)
 		defer cancel()
 		for wait.Sleep(ctx, probeInterval) == nil && store.IsSilent() {
-			attempt, cancelAttempt := context.WithTimeout(ctx, probeInterval)
-			if c.config.Pool.Call(attempt, store.Address, protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{}) == nil {
+			if c.sendProbe(ctx, store) {
 				store.SetSilent(false)
 			}
-			cancelAttempt()
 		}
 	}()
+}
+
+// sendProbe reports whether store answers an empty read.
+func (c *Client) sendProbe(ctx context.Context, store *partitionmap.Store) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeInterval)
+	defer cancel()
+	return c.config.Pool.Call(ctx, store.GetTarget(), protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{}) == nil
+}
+
+// IsAnyStoreReachable reports whether one of the stores that the Client knows answers.
+func (c *Client) IsAnyStoreReachable() bool {
+	ctx, cancel := context.WithCancel(c.background)
+	defer cancel()
+	stores := c.routes.ListStores()
+	answers := make(chan bool, len(stores))
+	for _, store := range stores {
+		go func() { answers <- c.sendProbe(ctx, store) }()
+	}
+	for range stores {
+		if <-answers {
+			return true
+		}
+	}
+	return false
 }

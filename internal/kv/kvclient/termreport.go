@@ -38,7 +38,7 @@ func (p *PendingCall) startReportCall() uint64 {
 	p.reportCall = call
 	p.mu.Unlock()
 	request := &protocol.TermReport{PartitionId: p.entry.PartitionID}
-	p.client.config.Pool.CallAsync(follower.Address, protocol.MethodReportTerm, request, func(payload []byte, err error) {
+	p.client.config.Pool.CallAsync(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
 		p.mu.Lock()
 		if err != nil || call.report.UnmarshalVTUnsafe(payload) != nil {
 			call.report.Reset()

@@ -66,7 +66,7 @@ func (e *exchange) enterWindow(op *operation) error {
 func (c *Client) refreshFromLeader(entry *partitionmap.Entry, key []byte) {
 	leader, _ := entry.GetLeader()
 	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_LocateKey{LocateKey: key}}
-	c.config.Pool.CallAsync(leader.Address, protocol.MethodAdmin, request, func(payload []byte, err error) {
+	c.config.Pool.CallAsync(leader.GetTarget(), protocol.MethodAdmin, request, func(payload []byte, err error) {
 		if response := (&protocol.AdminResponse{}); err == nil && response.UnmarshalVTUnsafe(payload) == nil {
 			c.routes.Insert(response.Routes)
 		}

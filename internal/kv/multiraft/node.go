@@ -122,13 +122,14 @@ type Node struct {
 
 // NewNode returns a Node without groups. Call Start after adding the stored ones.
 func NewNode(config Config) *Node {
+	cluster := transport.Cluster{ID: config.Identity.ClusterId, GetVersion: config.GetClusterVersion}
 	n := &Node{
 		config:       config,
 		polls:        rate.NewLimiter(maxPollRate, maxPollBurst),
 		pacer:        pacer{getUtilization: config.GetCPUUtilization},
 		ticks:        tickTimer{timer: time.NewTimer(tickInterval), startTime: time.Now()},
 		bootID:       rand.Uint64() | 1,
-		pool:         transport.NewPool(config.Network),
+		pool:         transport.NewClusterPool(config.Network, cluster),
 		logWakeup:    make(chan struct{}, 1),
 		urgentWakeup: make(chan struct{}, 1),
 		stop:         make(chan struct{}),
@@ -141,7 +142,7 @@ func NewNode(config Config) *Node {
 		lastTick:     time.Now(),
 	}
 	n.appliers = newApplyScheduler(config.Workers)
-	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewPool(config.Network), requestsLeases: config.LeaseReads}
+	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewClusterPool(config.Network, cluster), requestsLeases: config.LeaseReads}
 	return n
 }
 

@@ -104,7 +104,7 @@ func (s *nodeScript) startServer(t *testing.T, storeID uint64) (*simnet.Host, *t
 }
 
 func (s *nodeScript) sendBatch(storeID uint64, messages ...*protocol.RaftMessage) {
-	s.pool.Send("store1:1", protocol.MethodRaft, &protocol.RaftBatch{
+	s.pool.Send(transport.Target{Address: "store1:1"}, protocol.MethodRaft, &protocol.RaftBatch{
 		FromStoreId: storeID, FromAddress: fmt.Sprintf("store%d:1", storeID), FromBootId: 1, ToStoreId: localID,
 		Healthy: true, Messages: messages,
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
@@ -63,6 +64,10 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 		p.pages, p.pacedPages, n.peers[storeID] = pageQueue{peer: p}, pageQueue{peer: p, dutyCycle: &dutyCycle{}}, p
 	}
 	return p
+}
+
+func (p *peer) getTarget() transport.Target {
+	return transport.Target{NodeID: p.storeID, Address: p.address}
 }
 
 func (n *Node) markPeerDirty(p *peer) {
@@ -142,7 +147,7 @@ func (n *Node) sendBatch(p *peer) {
 			}
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
-		p.unreachable = !n.pool.Send(p.address, protocol.MethodRaft, batch)
+		p.unreachable = !n.pool.Send(p.getTarget(), protocol.MethodRaft, batch)
 		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
 		if len(rest) == 0 {
 			break

@@ -151,7 +151,7 @@ func (c *readConfirmer) send(p *peer, now time.Time) {
 		request.ReplicaIds = append(request.ReplicaIds, ticket.read.status.members[ticket.memberIndex].ReplicaId)
 		request.Terms = append(request.Terms, ticket.read.status.Term)
 	}
-	c.pool.CallAsync(p.address, protocol.MethodConfirm, request, func(payload []byte, err error) {
+	c.pool.CallAsync(p.getTarget(), protocol.MethodConfirm, request, func(payload []byte, err error) {
 		var response protocol.ConfirmResponse
 		if err != nil || response.UnmarshalVTUnsafe(payload) != nil {
 			response.Confirmed = nil
@@ -233,19 +233,19 @@ func (c *readConfirmer) hedgeSlowPeers(now time.Time) {
 
 func (c *readConfirmer) tick() {
 	now := time.Now()
-	var overdue []string
+	var overdue []transport.Target
 	c.mu.Lock()
 	for _, p := range c.busyPeers {
 		c.ticks.requestTick()
 		p.confirms.isHedged = false // Covers the reads queued since the last hedge.
 		if now.Sub(p.confirms.sentAt) > confirmTimeout {
-			overdue = append(overdue, p.address)
+			overdue = append(overdue, p.getTarget())
 		}
 	}
 	c.hedgeSlowPeers(now)
 	c.mu.Unlock()
-	for _, address := range overdue {
-		c.pool.Reset(address)
+	for _, target := range overdue {
+		c.pool.Reset(target)
 	}
 }
 

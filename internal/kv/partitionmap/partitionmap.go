@@ -7,6 +7,7 @@
 package partitionmap
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 )
 
@@ -26,6 +28,11 @@ type Store struct {
 	isProbed                     atomic.Bool
 	isNear                       atomic.Bool
 	roundTrip, measuredRoundTrip atomic.Int64
+}
+
+// GetTarget returns the node that requests to the store mean.
+func (s *Store) GetTarget() transport.Target {
+	return transport.Target{NodeID: s.ID, Address: s.Address}
 }
 
 // TryBeginProbe returns false if a probe of the store is running. Otherwise the caller must call EndProbe.
@@ -293,6 +300,13 @@ func (m *Map) newEntry(route *protocol.Route, start string, overlapping []*Entry
 }
 
 // internStores shares only lists of three stores, which nearly all are.
+// ListStores returns every store that a route has named.
+func (m *Map) ListStores() []*Store {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.stores))
+}
+
 func (m *Map) internStores(replicas []*protocol.Replica) []*Store {
 	stores := make([]*Store, 0, 8)
 	for _, replica := range replicas {

@@ -42,7 +42,7 @@ func (c *testCluster) expectDeferredReads(t *testing.T, requests []*protocol.Rea
 	// The client reads no reply until the test receives from payloads.
 	payloads, initialCount := make(chan []byte), s.metrics.readCount.Load()
 	for _, request := range requests {
-		pool.CallAsync(c.addresses[0], protocol.MethodRead, request,
+		pool.CallAsync(transport.Target{Address: c.addresses[0]}, protocol.MethodRead, request,
 			func(payload []byte, _ error) { payloads <- payload })
 	}
 	c.waitUntil("the store has answered", func() bool {

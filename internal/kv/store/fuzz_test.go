@@ -95,9 +95,9 @@ func startFuzzTarget(t *testing.T) *fuzzTarget {
 // sendBatch sends batch as store 2 and waits for the snapshots that it starts.
 func (f *fuzzTarget) sendBatch(batch *protocol.RaftBatch) {
 	batch.ClusterId, batch.FromStoreId, batch.ToStoreId = fuzzClusterID, 2, 1
-	require.True(f.t, f.client.Send(f.address, protocol.MethodRaft, batch))
+	require.True(f.t, f.client.Send(transport.Target{Address: f.address}, protocol.MethodRaft, batch))
 	// The connection's handlers run in order.
-	require.NoError(f.t, f.client.Call(f.t.Context(), f.address, protocol.MethodConfirm, &protocol.ConfirmRequest{}, &protocol.ConfirmResponse{}))
+	require.NoError(f.t, f.client.Call(f.t.Context(), transport.Target{Address: f.address}, protocol.MethodConfirm, &protocol.ConfirmRequest{}, &protocol.ConfirmResponse{}))
 	for start := time.Now(); f.countPulls() > 0 && time.Since(start) < 10*fuzzTimeout; {
 		time.Sleep(time.Millisecond)
 	}

@@ -19,7 +19,7 @@ func TestOnlyTheFirstRequestForManyLocksWaits(t *testing.T) {
 	defer pool.Close()
 	lockKeys := func(request *protocol.LockRequest) *protocol.LockResponse {
 		response := &protocol.LockResponse{}
-		require.NoError(t, pool.Call(t.Context(), address, protocol.MethodLock, request, response))
+		require.NoError(t, pool.Call(t.Context(), transport.Target{Address: address}, protocol.MethodLock, request, response))
 		return response
 	}
 

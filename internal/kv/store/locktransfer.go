@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
@@ -100,7 +101,7 @@ func (s *Store) importLocks(partition *protocol.Descriptor, members []*protocol.
 		}
 		calls.Go(func() {
 			var response protocol.TakeLocksResponse
-			if l := &s.rowLocks; s.pool.Call(ctx, member.Address, protocol.MethodTakeLocks, request, &response) == nil {
+			if l := &s.rowLocks; s.pool.Call(ctx, transport.NewTarget(member), protocol.MethodTakeLocks, request, &response) == nil {
 				l.mu.Lock()
 				l.table.Import(response.Claims, time.Since(s.start))
 				resumeLockCalls(l.unlock())

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -183,7 +184,7 @@ func (r *replica) sendStepToLeader(ctx context.Context, step protocol.MergeStep,
 func (r *replica) sendMergeStep(ctx context.Context, member *protocol.Replica, step protocol.MergeStep, right *protocol.Descriptor) (protocol.FailureCode, error) {
 	request := &protocol.MergeStepRequest{ClusterId: r.store.config.Identity.ClusterId, Step: step, LeftPartitionId: r.id, Right: right}
 	var response protocol.MergeStepResponse
-	err := r.store.pool.Call(ctx, member.Address, protocol.MethodMergeStep, request, &response)
+	err := r.store.pool.Call(ctx, transport.NewTarget(member), protocol.MethodMergeStep, request, &response)
 	if err == nil && response.Failure != nil {
 		err = errors.New(response.Failure.Message)
 	}

@@ -69,7 +69,7 @@ type snapshotPull struct {
 
 func (p *snapshotPulls) initialize(s *Store) {
 	config := &s.config
-	p.store, p.pool = s, transport.NewPool(config.Network)
+	p.store, p.pool = s, transport.NewClusterPool(config.Network, s.getCluster())
 	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
 	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), maxChunkGrowth*config.SnapshotChunkBytes)
 	p.active = map[uint64]*snapshotPull{}
@@ -167,7 +167,7 @@ func (p *snapshotPull) run(ctx context.Context) error {
 		p.relay.Store(spool.relay)
 	}
 	err = p.copyChunks(ctx, source, header, spool)
-	s.pulls.pool.CallAsync(source.Address, protocol.MethodSnapshot,
+	s.pulls.pool.CallAsync(transport.NewTarget(source), protocol.MethodSnapshot,
 		&protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, Close: true}, func([]byte, error) {})
 	if err != nil {
 		s.logger.Warn("snapshot copy failed", "partition", notice.PartitionId, "source", source.StoreId, "error", err)
@@ -287,5 +287,5 @@ func advanceRequest(request *protocol.SnapshotRequest, chunk *protocol.SnapshotR
 func (p *snapshotPull) call(ctx context.Context, source *protocol.Replica, request *protocol.SnapshotRequest, response *protocol.SnapshotResponse, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return p.store.pulls.pool.Call(ctx, source.Address, protocol.MethodSnapshot, request, response)
+	return p.store.pulls.pool.Call(ctx, transport.NewTarget(source), protocol.MethodSnapshot, request, response)
 }

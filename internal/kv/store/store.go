@@ -91,16 +91,17 @@ func Open(config Config) (*Store, error) {
 	config = config.withDefaults()
 	s := &Store{
 		lifecycle:         newLifecycle(config),
-		pool:              transport.NewPool(config.Network),
 		maintenanceWakeup: make(chan struct{}, 1),
 		catalogCopy:       catalogCopyFile{config: &config, lock: make(chan struct{}, 1)},
 		witnesses:         newWitnessQueue(),
 		workers:           workerpool.NewScheduler(config.CPUCount),
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
+	s.setServerIdentity(config.Server)
 	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine = &s.engine
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
+	s.pool = transport.NewClusterPool(config.Network, s.getCluster())
 	s.listRelay = kvclient.NewListRelay(s.pool, config.Now, config.getLargeRepliesBytes())
 	s.largeReplies = semaphore.NewWeighted(config.getLargeRepliesBytes())
 	s.replicas.initialize()
@@ -180,6 +181,19 @@ func (s *Store) openFiles() (err error) {
 }
 
 func (s *Store) closeFiles() error { return errors.Join(s.log.Close(), s.marker.Close(), s.db.Close()) }
+
+func (s *Store) getCluster() transport.Cluster {
+	return transport.Cluster{ID: s.config.Identity.ClusterId, GetVersion: s.GetClusterVersion}
+}
+
+func (s *Store) setServerIdentity(server *transport.Server) {
+	cluster := s.getCluster()
+	if s.config.Controller == nil {
+		// A controller must answer an old binary, which exits only on its handlers' refusals.
+		cluster.GetVersion = nil
+	}
+	server.SetIdentity(cluster, s.config.Identity.StoreId)
+}
 
 func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodWrite, s.handleWrite)

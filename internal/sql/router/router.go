@@ -57,8 +57,11 @@ type Config struct {
 
 // Router serves SQL clients.
 type Router struct {
-	server  *mysqlserver.Server
-	metrics *metrics
+	server     *mysqlserver.Server
+	metrics    *metrics
+	pool       *transport.Pool
+	kv         *kvclient.Client
+	controller *controlclient.Client
 	// closers stop the components, in the order in which these were started.
 	closers []func()
 }
@@ -92,6 +95,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 		Memory: memory, ListMemory: memorybudget.New(memoryBytes / 4),
 	})
 	r.closers = append(r.closers, kv.Close)
+	r.pool, r.kv, r.controller = pool, kv, controller
 	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{
 		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion, Logger: logger,
 	})
@@ -113,8 +117,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	r.closers = append(r.closers, kills.close)
 	plans := fastpath.NewCache(engine, kv, watcher)
 	r.metrics = newMetrics()
-	// A report that times out must not make the other calls look for a new leader.
-	sendReport := controlclient.New(pool, controller.GetAddresses()).ReportRouter
+	sendReport := r.NewControlClient().ReportRouter
 	r.closers = append(r.closers, startReporter(r.metrics, getReportedAddress(config.Listener), sendReport))
 	stopRefusing()
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
@@ -136,10 +139,20 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	return r, nil
 }
 
-// CheckReady returns an error once the router no longer accepts clients.
+// NewControlClient returns a client of the router's controllers, whose timeouts do not
+// make the router's other calls look for a new leader.
+func (r *Router) NewControlClient() *controlclient.Client {
+	return controlclient.NewFollower(r.pool, r.controller.GetAddresses)
+}
+
+// CheckReady returns an error once the router no longer accepts clients, and while its
+// cluster seems to have been replaced by another.
 func (r *Router) CheckReady() error {
 	if r.server.IsDraining() {
 		return errors.New("router is shutting down")
+	}
+	if r.controller.HasForeignController() && !r.kv.IsAnyStoreReachable() {
+		return errors.New("the controllers belong to another cluster, and no store of the router's cluster answers")
 	}
 	return nil
 }

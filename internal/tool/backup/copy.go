@@ -73,7 +73,7 @@ func planCopies(pinned *snapshot) (copies []*pieceCopy) {
 		}
 		copies = append(copies, &pieceCopy{
 			piece: piece, request: request, file: &protocol.BackupFile{Name: fmt.Sprintf("%06d.rows", index), GroupId: groupID},
-			rowCounts: map[uint32]uint64{}, replicaIndex: rand.IntN(len(piece.addresses)),
+			rowCounts: map[uint32]uint64{}, replicaIndex: rand.IntN(len(piece.stores)),
 		})
 	}
 	return copies
@@ -120,7 +120,7 @@ func (c *pieceCopy) writePage(w *fileWriter, response *protocol.ExportResponse, 
 
 // readPage asks the replicas in turn. Their pins hold the same rows, so any of them can continue.
 func (s *session) readPage(ctx context.Context, c *pieceCopy) (*protocol.ExportResponse, error) {
-	replicas := c.piece.addresses
+	replicas := c.piece.stores
 	errs := make([]error, len(replicas))
 	for range maxPageRounds {
 		for range replicas {

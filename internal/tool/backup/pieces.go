@@ -9,13 +9,14 @@ import (
 	"sort"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 // piece is the newest pinned state of one partition.
 type piece struct {
 	*protocol.PinnedReplica
-	addresses []string // Of the stores that have pinned these rows.
+	stores []transport.Target // Those that have pinned these rows.
 }
 
 // choosePieces sets p.pieces, or fails if the pins do not prove the state of every key.
@@ -108,7 +109,7 @@ func (p *snapshot) addPiece(newest *protocol.PinnedReplica) error {
 		}
 		if replica.GetPartition().GetPartitionId() == partition.PartitionId &&
 			replica.AppliedIndex >= newest.ChangeIndex {
-			added.addresses = append(added.addresses, store.address)
+			added.stores = append(added.stores, store.getTarget())
 		}
 	}
 	if min(oldMargin, newMargin) <= 0 {

@@ -60,7 +60,11 @@ func TestChoosePieces(t *testing.T) {
 		}
 		actual := ""
 		for _, chosen := range pinned.pieces {
-			actual += fmt.Sprintf("%d %v;", chosen.Partition.PartitionId, chosen.addresses)
+			var addresses []string
+			for _, store := range chosen.stores {
+				addresses = append(addresses, store.Address)
+			}
+			actual += fmt.Sprintf("%d %v;", chosen.Partition.PartitionId, addresses)
 		}
 		require.Equal(t, test.expected, actual, name)
 	}

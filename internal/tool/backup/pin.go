@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
@@ -36,6 +37,10 @@ type pinnedStore struct {
 	replicas []*protocol.PinnedReplica // In key order.
 	// isUnverified has the partitions that an unreachable leader may have written during the pause.
 	isUnverified map[uint64]bool
+}
+
+func (s *pinnedStore) getTarget() transport.Target {
+	return transport.Target{NodeID: s.id, Address: s.address}
 }
 
 // pinSnapshot repeats the steps until the pins prove the state of every partition.
@@ -144,7 +149,7 @@ func (s *session) sendStep(
 			MaxPauseNanoseconds: int64(s.MaxPause), PausedStoreIds: storeIDs,
 		}
 		responses[index] = &protocol.PinResponse{}
-		errs[index] = s.Pool.Call(ctx, pinned.stores[index].address, protocol.MethodPin, request, responses[index])
+		errs[index] = s.Pool.Call(ctx, pinned.stores[index].getTarget(), protocol.MethodPin, request, responses[index])
 	})
 	return responses, errs
 }
@@ -154,7 +159,7 @@ func (s *session) sendStep(
 func (s *session) notifyStores(ctx context.Context, pinned *snapshot, isFinished bool) {
 	request := &protocol.ExportRequest{BackupId: pinned.backupID, IsFinished: isFinished}
 	pinned.callStores(ctx, notifyTimeout, func(ctx context.Context, index int) {
-		_ = s.Pool.Call(ctx, pinned.stores[index].address, protocol.MethodExport, request, &protocol.ExportResponse{})
+		_ = s.Pool.Call(ctx, pinned.stores[index].getTarget(), protocol.MethodExport, request, &protocol.ExportResponse{})
 	})
 }
 

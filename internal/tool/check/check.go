@@ -147,7 +147,7 @@ func (c *checker) inspectStore(ctx context.Context, store *protocol.StoreStatus)
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
 	response := &protocol.InspectResponse{}
-	if err := c.Pool.Call(ctx, store.Address, protocol.MethodInspect, &protocol.InspectRequest{}, response); err != nil {
+	if err := c.Pool.Call(ctx, transport.NewTarget(store), protocol.MethodInspect, &protocol.InspectRequest{}, response); err != nil {
 		return fmt.Errorf("not inspected: %w", err)
 	}
 	if response.UnownedKeyCount > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
 
 // checksumTimeout allows a replica to read a very large partition.
@@ -104,7 +105,7 @@ func (c *checker) callStore(ctx context.Context, replica *protocol.Replica, requ
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response := &protocol.AdminResponse{}
-	if err := c.Pool.Call(ctx, replica.Address, protocol.MethodAdmin, request, response); err != nil {
+	if err := c.Pool.Call(ctx, transport.NewTarget(replica), protocol.MethodAdmin, request, response); err != nil {
 		return nil, fmt.Errorf("not compared: store %d: %w", replica.StoreId, err)
 	}
 	if failure := response.Failure; failure != nil {

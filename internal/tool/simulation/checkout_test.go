@@ -177,7 +177,7 @@ func (r *router) loseLocks(transaction *kvclient.Transaction, id rowID) {
 		defer pool.Close()
 		time.Sleep(rand.N(5 * time.Millisecond))
 		for _, n := range r.cluster.stores {
-			pool.Send(n.address, protocol.MethodLock, request)
+			pool.Send(transport.Target{Address: n.address}, protocol.MethodLock, request)
 		}
 		time.Sleep(50 * time.Millisecond)
 	}()

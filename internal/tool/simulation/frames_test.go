@@ -75,7 +75,7 @@ func (c *cluster) dropMessages(isSelected func(simnet.Frame, *protocol.RaftMessa
 		}
 		batch := decodePayload[protocol.RaftBatch](frame)
 		batch.Messages = slices.DeleteFunc(batch.Messages, func(m *protocol.RaftMessage) bool { return isSelected(frame, m) })
-		sends <- func() { c.pool.Send(getAddress(frame.To), protocol.MethodRaft, batch) }
+		sends <- func() { c.pool.Send(transport.Target{Address: getAddress(frame.To)}, protocol.MethodRaft, batch) }
 		return true
 	}
 }

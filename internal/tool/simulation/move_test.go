@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -175,7 +176,7 @@ func (s *scenario) limitApplyRate(bytesPerSecond uint64) {
 		for _, m := range batch.Messages {
 			m.Applied = min(m.Applied, appliedIndex)
 		}
-		go s.pool.Send(s.getStore(1).address, protocol.MethodRaft, batch)
+		go s.pool.Send(transport.Target{Address: s.getStore(1).address}, protocol.MethodRaft, batch)
 		return true
 	}
 }

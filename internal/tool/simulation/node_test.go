@@ -270,6 +270,7 @@ func runStore(i *instance) (err error) {
 	if i.identity, err = store.Join(i.stopped, i.disk, dataDirectory, i.address, client); err != nil {
 		return err
 	}
+	client.BindCluster(i.identity)
 	config := i.cluster.options.storeConfig
 	config.FS, config.Directory, config.Network, config.Server = i.disk, dataDirectory, i.host, transport.NewServer(i.logger)
 	client.RelayRoutes(config.Server)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
 
 // operatorDelay is how long the cluster may recover unattended before the operator acts.
@@ -49,7 +50,7 @@ func (c *cluster) hasUnprovableVoter(n *node) bool {
 	defer cancel()
 	var response protocol.InspectResponse
 	status, err := c.control.GetStatus(ctx)
-	if err != nil || c.pool.Call(ctx, n.address, protocol.MethodInspect, &protocol.InspectRequest{}, &response) != nil {
+	if err != nil || c.pool.Call(ctx, transport.Target{Address: n.address}, protocol.MethodInspect, &protocol.InspectRequest{}, &response) != nil {
 		return false
 	}
 	return slices.ContainsFunc(response.Routes, func(route *protocol.Route) bool {

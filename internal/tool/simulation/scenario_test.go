@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
@@ -122,7 +123,7 @@ func (s *scenario) tryAdminister(partitionID uint64, request *protocol.AdminRequ
 	ctx, cancel := newCallContext()
 	defer cancel()
 	var response protocol.AdminResponse
-	if err := s.pool.Call(ctx, s.getStore(route.LeaderStoreId).address, protocol.MethodAdmin, request, &response); err != nil || response.Done {
+	if err := s.pool.Call(ctx, transport.Target{Address: s.getStore(route.LeaderStoreId).address}, protocol.MethodAdmin, request, &response); err != nil || response.Done {
 		return err
 	}
 	return fmt.Errorf("not done: failure %q, progress %v", response.Failure.GetMessage(), response.Progress)
@@ -215,7 +216,7 @@ func (s *scenario) startDirectRead(storeID uint64) (isServed <-chan bool) {
 	minimum, schema := s.acknowledgedValue, s.router.getSchema(s.watchedID.table)
 	request := &protocol.ReadRequest{Key: s.router.encodeKey(s.watchedID), TableId: schema.Table.Id, TableVersion: schema.Table.Version}
 	result := make(chan bool, 1)
-	s.pool.CallAsync(s.getStore(storeID).address, protocol.MethodRead, request, func(payload []byte, err error) {
+	s.pool.CallAsync(transport.Target{Address: s.getStore(storeID).address}, protocol.MethodRead, request, func(payload []byte, err error) {
 		var response protocol.ReadResponse
 		isServed := err == nil && response.UnmarshalVT(payload) == nil && response.Failure == nil
 		if result <- isServed; !isServed {
@@ -273,6 +274,6 @@ func (s *scenario) inspectStore(storeID uint64) *protocol.InspectResponse {
 	ctx, cancel := newCallContext()
 	defer cancel()
 	var response protocol.InspectResponse
-	requireSuccess("inspect a store", s.pool.Call(ctx, s.getStore(storeID).address, protocol.MethodInspect, &protocol.InspectRequest{}, &response))
+	requireSuccess("inspect a store", s.pool.Call(ctx, transport.Target{Address: s.getStore(storeID).address}, protocol.MethodInspect, &protocol.InspectRequest{}, &response))
 	return &response
 }

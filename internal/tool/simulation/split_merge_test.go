@@ -85,7 +85,7 @@ func TestReplayedSplitKeepsTheChildsVote(t *testing.T) {
 		request = &protocol.RaftMessage{PartitionId: childID, Type: int32(raftpb.MsgVote), From: rival.ReplicaId, To: vote.From, Term: vote.Term, LogTerm: vote.Term, Index: 1 << 20}
 		for range 500 {
 			template.Messages, template.Notices = []*protocol.RaftMessage{request}, nil
-			s.pool.Send(s.getStore(3).address, protocol.MethodRaft, template)
+			s.pool.Send(transport.Target{Address: s.getStore(3).address}, protocol.MethodRaft, template)
 			time.Sleep(2 * time.Millisecond)
 		}
 		if route, _ := s.getStore(3).getLocalRoute(childID); route.GetLeaderTerm() < vote.Term {

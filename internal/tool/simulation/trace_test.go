@@ -59,7 +59,7 @@ func (c *cluster) logState() {
 	for _, n := range c.listServers() {
 		var response protocol.InspectResponse
 		ctx, cancel := newCallContext()
-		err := c.pool.Call(ctx, n.address, protocol.MethodInspect, &protocol.InspectRequest{}, &response)
+		err := c.pool.Call(ctx, transport.Target{Address: n.address}, protocol.MethodInspect, &protocol.InspectRequest{}, &response)
 		cancel()
 		logf("STATE %s: store id %d, error %v", n.name, response.StoreId, errors.Join(n.checkReady(), err))
 		for _, route := range response.Routes {

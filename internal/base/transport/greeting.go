@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// A greeting frame follows each side's handshake. The client's names the cluster and the
+// node that it means, in 8 bytes each. The server's is empty, and promises to refuse the
+// frames of a connection that means another node.
+//
+// Releases before cluster version 3 neither send nor read greetings, so a peer without one
+// is accepted until the cluster has that version.
+const clientGreetingBytes = 16
+
+// ErrWrongNode reports that another node, or one of another cluster, has the address.
+// No handler saw the request.
+var ErrWrongNode = errors.New("wrong node")
+
+var errNoGreeting = errors.New("the peer runs a release before cluster version 3; upgrade its hotsplit binary")
+
+// Cluster is the cluster to which a Pool or a Server belongs.
+type Cluster struct {
+	// ID is zero in a process that has no cluster yet, which reaches any cluster.
+	ID uint64
+	// GetVersion returns the cluster version. With nil, peers need no greeting.
+	GetVersion func() clusterversion.Version
+}
+
+func (c Cluster) requiresGreeting() bool {
+	return c.GetVersion != nil && c.GetVersion() >= clusterversion.V3
+}
+
+// Target is the node that a request means.
+type Target struct {
+	// NodeID is zero for whichever node of the cluster has the address.
+	NodeID  uint64
+	Address string
+}
+
+// NewTarget returns the Target of a replica's store, or of another message that names a node.
+func NewTarget(node interface {
+	GetStoreId() uint64
+	GetAddress() string
+}) Target {
+	return Target{NodeID: node.GetStoreId(), Address: node.GetAddress()}
+}
+
+// nodeName is a node and its cluster. In a greeting, a zero field matches every value.
+type nodeName struct{ clusterID, nodeID uint64 }
+
+func (n nodeName) String() string {
+	if n.nodeID == 0 {
+		return fmt.Sprintf("a node of cluster %016x", n.clusterID)
+	}
+	return fmt.Sprintf("node %d of cluster %016x", n.nodeID, n.clusterID)
+}
+
+func (n nodeName) encode() Bytes {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, n.clusterID), n.nodeID)
+}
+
+func decodeNodeName(payload []byte) (*nodeName, error) {
+	if len(payload) < clientGreetingBytes {
+		return nil, fmt.Errorf("%w: greeting of %d bytes, expected %d", errInvalidFrame, len(payload), clientGreetingBytes)
+	}
+	return &nodeName{binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])}, nil
+}
+
+// serverIdentity is the node that a Server serves.
+type serverIdentity struct {
+	cluster Cluster
+	nodeID  uint64
+}
+
+// checkGreeting returns the kind and the text of the refusal of a connection's frames, or
+// zero. expected is nil if the client sent no greeting. A nil receiver accepts all.
+func (i *serverIdentity) checkGreeting(expected *nodeName) (Kind, string) {
+	switch {
+	case i == nil:
+	case expected == nil:
+		if i.cluster.requiresGreeting() {
+			return KindRefusal, "the cluster has version 3, and this request names no cluster; upgrade its hotsplit binary"
+		}
+	case expected.clusterID != 0 && expected.clusterID != i.cluster.ID, expected.nodeID != 0 && expected.nodeID != i.nodeID:
+		return KindWrongNode, fmt.Sprintf("the address has %v, expected %v", nodeName{i.cluster.ID, i.nodeID}, *expected)
+	}
+	return 0, ""
+}
+
+// greetServer performs the client's side of the handshake. The server's greeting shares a
+// write with its handshake, so waiting for it costs no round trip.
+func greetServer(stream io.ReadWriter, cluster Cluster, nodeID uint64) error {
+	if err := exchangeHandshake(stream, nodeName{cluster.ID, nodeID}.encode()); err != nil || !cluster.requiresGreeting() {
+		return err
+	}
+	received := make([]byte, HeaderBytes)
+	if _, err := io.ReadFull(stream, received); err != nil {
+		return fmt.Errorf("receive greeting: %w", err)
+	}
+	if DecodeHeader(received) != (Header{Kind: KindGreeting}) {
+		return errNoGreeting
+	}
+	return nil
+}
+
+// encodeHandshake returns the first bytes of a connection.
+func encodeHandshake(greeting Bytes) ([]byte, error) {
+	handshake := binary.LittleEndian.AppendUint32([]byte(magic), protocol.FormatVersion)
+	return appendFrame(handshake, Header{Kind: KindGreeting}, greeting, len(greeting))
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// handshakeWithoutGreeting is what the releases before cluster version 3 send.
+var handshakeWithoutGreeting = binary.LittleEndian.AppendUint32([]byte(magic), protocol.FormatVersion)
+
+func newCluster(id uint64, version clusterversion.Version) Cluster {
+	return Cluster{ID: id, GetVersion: func() clusterversion.Version { return version }}
+}
+
+func TestServerRefusesOtherClusterAndNode(t *testing.T) {
+	server, address := startServer(t, TCP{})
+	server.SetIdentity(newCluster(7, clusterversion.V3), 2)
+	var handledCount atomic.Int64
+	server.Handle(methodCustom, func(call Call) {
+		handledCount.Add(1)
+		call.Reply(Bytes(nil))
+	})
+	for name, isAccepted := range map[nodeName]bool{
+		{7, 2}: true, {7, 0}: true, {0, 2}: true, {0, 0}: true, {8, 2}: false, {8, 0}: false, {7, 3}: false, {0, 3}: false,
+	} {
+		handledCount.Store(0)
+		pool, target := newTestPool(t, TCP{}), Target{NodeID: name.nodeID, Address: address}
+		pool.BindCluster(newCluster(name.clusterID, clusterversion.V3))
+		require.True(t, pool.Send(target, methodCustom, Bytes(nil)))
+		err := pool.Call(t.Context(), target, methodCustom, Bytes(nil), new(Bytes))
+		if isAccepted {
+			require.NoError(t, err, name)
+			require.EqualValues(t, 2, handledCount.Load(), name)
+		} else {
+			require.ErrorIs(t, err, ErrWrongNode, name)
+			require.ErrorIs(t, err, ErrNotSent, name)
+			require.Zero(t, handledCount.Load(), name)
+		}
+	}
+}
+
+func TestOpenConnectionIsCheckedAgainstLaterIdentities(t *testing.T) {
+	server, address := startServer(t, TCP{})
+	boundPool, unboundPool := NewClusterPool(TCP{}, Cluster{ID: 8}), newTestPool(t, TCP{})
+	defer boundPool.Close()
+	require.NoError(t, callEcho(t.Context(), boundPool, address, nil))
+	require.NoError(t, callEcho(t.Context(), unboundPool, address, nil))
+
+	server.SetIdentity(Cluster{ID: 7}, 1)
+	require.ErrorIs(t, callEcho(t.Context(), boundPool, address, nil), ErrWrongNode)
+	unboundPool.BindCluster(Cluster{ID: 8})
+	unboundPool.BindCluster(Cluster{ID: 7})
+	require.ErrorIs(t, callEcho(t.Context(), unboundPool, address, nil), ErrWrongNode)
+}
+
+func TestClientWithoutGreetingIsServedUntilVersion3(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]Kind{clusterversion.V2: KindResponse, clusterversion.V3: KindRefusal} {
+		server, address := startServer(t, TCP{})
+		server.SetIdentity(newCluster(7, version), 2)
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		defer socket.Close()
+		_, err = socket.Write(append(handshakeWithoutGreeting[:HandshakeBytes:HandshakeBytes],
+			appendPayload(nil, Header{Kind: KindRequest, Method: methodEcho, CallID: 1}, nil)...))
+		require.NoError(t, err)
+		_, err = io.ReadFull(socket, make([]byte, HandshakeBytes))
+		require.NoError(t, err)
+		var header Header
+		for received := make([]byte, HeaderBytes); header.CallID == 0; header = DecodeHeader(received) {
+			_, err = io.ReadFull(socket, received)
+			require.NoError(t, err)
+		}
+		require.Equal(t, expected, header.Kind)
+	}
+}
+
+func TestServerWithoutGreetingGetsRequestsUntilVersion3(t *testing.T) {
+	for version, isSent := range map[clusterversion.Version]bool{clusterversion.V2: true, clusterversion.V3: false} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		pool := NewClusterPool(TCP{}, newCluster(7, version))
+		defer pool.Close()
+		require.True(t, pool.Send(Target{Address: listener.Addr().String()}, methodEcho, Bytes(nil)))
+		socket, err := listener.Accept()
+		require.NoError(t, err)
+		defer socket.Close()
+		_, err = socket.Write(handshakeWithoutGreeting)
+		require.NoError(t, err)
+		_, err = io.ReadFull(socket, make([]byte, HandshakeBytes+HeaderBytes+clientGreetingBytes))
+		require.NoError(t, err)
+		_, err = io.ReadFull(socket, make([]byte, HeaderBytes))
+		require.Equal(t, isSent, err == nil, "version %d: %v", version, err)
+	}
+}
