@@ -66,7 +66,8 @@ func (c *testCluster) holdClusterVersion(version clusterversion.Version) (releas
 		polls.Go(func() {
 			for wait.Sleep(ctx, time.Second) == nil {
 				request := &protocol.GetCatalogRequest{BinaryVersion: uint32(version)}
-				_ = c.pool.Call(ctx, address, protocol.MethodGetCatalog, request, &protocol.GetCatalogResponse{}) // Followers refuse it.
+				// Only the leader answers.
+				_ = c.pool.Call(ctx, transport.Target{Address: address}, protocol.MethodGetCatalog, request, &protocol.GetCatalogResponse{})
 			}
 		})
 	}
