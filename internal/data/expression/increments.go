@@ -2,6 +2,7 @@ package expression
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 
@@ -104,10 +105,44 @@ func (e *Evaluator) UpdateRow(schema *rowcodec.Schema, filter, assignments, row 
 	return nil
 }
 
-// ApplyIncrements returns row after increments, or nil if it is malformed or a value is out of range.
+// ApplyIncrementsInPlace returns row after increments. It changes no other value, so neither a write guard
+// nor the size of a column that was added to the table can make it fail. The caller checks the row's size.
+func ApplyIncrementsInPlace(schema *rowcodec.Schema, row []byte, increments []*protocol.ColumnIncrement) ([]byte, error) {
+	for _, increment := range increments {
+		index := slices.IndexFunc(schema.Columns, func(column *rowcodec.Column) bool {
+			return column.Definition.Id == increment.ColumnId
+		})
+		if index < 0 {
+			continue // The column is dropped.
+		}
+		value, err := schema.DecodeColumn(row, index)
+		if err == nil {
+			err = addSum(&value, schema.Columns[index], increment.Constant, getWholeSum(increment))
+		}
+		if err == nil {
+			row, err = schema.ReplaceColumn(row, index, value)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return row, nil
+}
+
+// GetMaxGrowth bounds the bytes that ApplyIncrementsInPlace adds to a row, however often it applies increments.
+func GetMaxGrowth(increments []*protocol.ColumnIncrement) (byteCount int) {
+	for _, increment := range increments {
+		byteCount += len(increment.Constant) + rowcodec.MaxNumberBytes
+	}
+	return byteCount
+}
+
+func getWholeSum(sum *protocol.ColumnIncrement) int64 { return sum.NegativeSum + sum.PositiveSum }
+
+// ApplyIncrements returns row after increments, or nil if it is malformed, a value is out of range, or
+// Schema.AppendRow refuses the result. Log entries of cluster version 2 depend on exactly this behaviour.
 func (e *Evaluator) ApplyIncrements(schema *rowcodec.Schema, row []byte, increments []*protocol.ColumnIncrement) []byte {
-	getSum := func(sum *protocol.ColumnIncrement) int64 { return sum.NegativeSum + sum.PositiveSum }
-	return e.addSums(schema, row, increments, getSum)
+	return e.addSums(schema, row, increments, getWholeSum)
 }
 
 // HasNullOperand reports whether row is malformed, or has NULL in a column that increments add to.
@@ -155,22 +190,26 @@ func (e *Evaluator) addSums(
 	}
 	for index, column := range schema.Columns {
 		for _, sum := range sums {
-			switch value := &values[index]; {
-			case err != nil || sum.ColumnId != column.Definition.Id:
-			case len(sum.Constant) > 0:
-				if _, isValid := rowcodec.ReadValue(value, sum.Constant); !isValid {
-					return nil
-				}
-			case getSum(sum) != 0 && !value.IsNull():
-				if *value, err = rowcodec.Add(*value, rowcodec.NewDecimal(getSum(sum), column.Scale)); err == nil {
-					*value, err = column.Convert(*value, 1)
-				}
+			if sum.ColumnId == column.Definition.Id && addSum(&values[index], column, sum.Constant, getSum(sum)) != nil {
+				return nil
 			}
 		}
 	}
-	if err != nil {
-		return nil
-	}
 	row, _ = schema.AppendRow(make([]byte, 0, len(row)), values)
 	return row
+}
+
+// addSum sets value to the encoded constant, or if that is empty adds amount units of the column's last digit.
+func addSum(value *rowcodec.Value, column *rowcodec.Column, constant []byte, amount int64) (err error) {
+	switch {
+	case len(constant) > 0:
+		if _, isValid := rowcodec.ReadValue(value, constant); !isValid {
+			return fmt.Errorf("the constant %x for column %s is malformed", constant, column.Name)
+		}
+	case amount != 0 && !value.IsNull():
+		if *value, err = rowcodec.Add(*value, rowcodec.NewDecimal(amount, column.Scale)); err == nil {
+			*value, err = column.Convert(*value, 1)
+		}
+	}
+	return err
 }

@@ -13,12 +13,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-const (
-	// maxWrittenBytes bounds the memory of a small request that updates many large rows.
-	maxWrittenBytes = 128 << 20
-	// fullRunBytes of new rows make a run full. A commit's fixed cost is negligible by then.
-	fullRunBytes = 2 << 20
-)
+// fullRunBytes of new rows make a run full. A commit's fixed cost is negligible by then.
+const fullRunBytes = 2 << 20
 
 // Applier applies write requests, for one goroutine at a time. The requests between two
 // calls of Commit are a run, and belong to one partition. An Applier keeps only buffers
@@ -30,9 +26,11 @@ type Applier struct {
 	// HasFailedCheck is set when such a check fails. The store clears it.
 	HasFailedCheck bool
 
-	// runBytes is the size of the rows that the run holds.
+	// runBytes is the size of the rows and the new fragments that the run holds.
 	runBytes          int
 	uncommittedWrites []uncommittedWrite
+	unsavedFragments  unsavedFragments
+	memory            memoryGrant
 
 	metadata    metadataWriter
 	writeSet    writeSet
@@ -50,6 +48,9 @@ type evaluation struct {
 	writeSet     *writeSet
 	firstWrite   int // The index of the request's first write in writeSet.
 	writtenBytes int
+	memory       *memoryGrant
+	budget       *protocol.WriteCost // Nil in a request of cluster version 2.
+	cost         protocol.WriteCost  // Counted only against a budget.
 
 	transactionID []byte // Its own locks do not block the request.
 	isPreparing   bool
@@ -63,8 +64,13 @@ func NewApplier(seeker *Seeker) *Applier {
 	return &Applier{
 		metadata: metadataWriter{batch: seeker.db.NewBatch()},
 		writeSet: writeSet{reader: keyReader{seeker: seeker}},
+
+		unsavedFragments: unsavedFragments{},
 	}
 }
+
+// UseMemoryGate makes large requests wait for gate. Call it before the first request.
+func (a *Applier) UseMemoryGate(gate *MemoryGate) { a.memory.gate = gate }
 
 // Batch returns the batch of the current run, for the store's own keys.
 func (a *Applier) Batch() *pebble.Batch {
@@ -74,9 +80,10 @@ func (a *Applier) Batch() *pebble.Batch {
 // Commit writes the run to the database atomically, without a sync. The
 // Applier then holds no iterator and no reference to a request.
 func (a *Applier) Commit() error {
-	a.current = evaluation{}
+	defer a.memory.release()
+	a.current, a.runBytes = evaluation{}, 0
 	batch := a.metadata.batch
-	if err := a.writeSet.flush(batch); err != nil || batch.Empty() {
+	if err := errors.Join(a.saveFragments(), a.writeSet.flush(batch)); err != nil || batch.Empty() {
 		return err
 	}
 	err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
@@ -84,20 +91,25 @@ func (a *Applier) Commit() error {
 	for _, write := range a.uncommittedWrites {
 		write.markCommitted()
 	}
-	a.runBytes, a.uncommittedWrites = 0, a.uncommittedWrites[:0]
+	a.uncommittedWrites = a.uncommittedWrites[:0]
 	return err
 }
 
 // IsRunFull reports whether the caller must commit before the next request, to bound memory.
 // The size of the requests does not bound it: a small one can update a large row.
-func (a *Applier) IsRunFull() bool { return a.runBytes+a.metadata.batch.Len() >= fullRunBytes }
+func (a *Applier) IsRunFull() bool {
+	return a.runBytes+a.metadata.batch.Len() >= fullRunBytes || a.memory.isHeld()
+}
 
 // Apply evaluates request, whose key the partition must own, at the leader's
 // timestamp in UnixNano. It returns the change in the bytes of rows and index
 // entries. An error is a storage error, after which the Applier is unusable.
 func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
-	a.current = evaluation{state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes)}
-	a.writeSet.values = a.writeSet.values[:0]
+	a.current = evaluation{
+		state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes),
+		memory: &a.memory, budget: request.Budget,
+	}
+	a.writeSet.values, a.memory.usedBytes = a.writeSet.values[:0], 0
 	if a.current.firstWrite == 0 {
 		clear(state.lastRunKeys[:])
 	}
@@ -111,9 +123,12 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		response, err = a.evaluateOnce(state, request)
 	}
 	if err != nil {
+		a.memory.release()
 		return nil, 0, err
 	}
 	if response.Failure != nil {
+		// A replica that skips checks reads less, and could stay within the budget.
+		a.HasFailedCheck = a.HasFailedCheck || response.Detail.GetExceedsBudget()
 		a.writeSet.Truncate(a.current.firstWrite)
 	}
 	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
@@ -158,7 +173,7 @@ func IsValidation(request *protocol.WriteRequest) bool {
 // toWriteResponse turns a refusal into a response.
 func toWriteResponse(response *protocol.WriteResponse, err error) (*protocol.WriteResponse, error) {
 	if refused := toRefusal(err); refused != nil {
-		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail}, nil //nolint:nilerr // A refusal is a response.
+		return &protocol.WriteResponse{Failure: refused.failure, Detail: refused.detail, Cost: refused.cost}, nil //nolint:nilerr // A refusal is a response.
 	}
 	return response, err
 }
@@ -212,7 +227,9 @@ func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *pr
 	}
 	if !a.current.isPreparing {
 		for _, write := range a.current.increments {
-			a.finishIncrement(write, true)
+			if err := a.finishIncrement(write, true); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -297,22 +314,28 @@ func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	value, err := e.writeSet.get(e.state, key)
+	if err != nil {
+		return nil, err
+	}
 	if e.inserter != nil && value != nil {
 		e.inserter.HasFailedCheck = true
 	}
-	return value, err
+	return value, e.chargeRead(value)
 }
 
 // Set implements mutation.Storage.
-func (e *evaluation) Set(_ *rowcodec.Schema, key, oldValue, value []byte) error {
+func (e *evaluation) Set(schema *rowcodec.Schema, key, oldValue, value []byte) error {
 	if !e.partition.ContainsKey(key) {
 		return newInvalidRequest("index entry %x has a different hash vector from its row", key)
 	}
-	if err := e.checkLocks(key, locksKey); err != nil {
+	if err := e.checkLocks(key, e.state.locks.locksKey); err != nil {
 		return err
 	}
 	if e.writtenBytes += len(key) + len(value); e.writtenBytes > maxWrittenBytes {
 		return sqlerror.New(sqlerror.TransactionTooLarge, "statement writes more than %d bytes of rows and index entries; not applied", maxWrittenBytes)
+	}
+	if err := e.chargeWrite(schema, key, value); err != nil {
+		return err
 	}
 	e.writeSet.Add(key, value, getStoredSize(key, value)-getStoredSize(key, oldValue))
 	return nil

@@ -58,11 +58,14 @@ func (p ExportPlan) ReadPage(
 		bytes.Compare(request.Start, request.End) >= 0 || bytes.Compare(request.End, p.partition.End) > 0 {
 		return nil, newInvalidRequest("span [%x, %x) is not inside partition %d", request.Start, request.End, p.partition.PartitionId)
 	}
+	writes, err := p.listCommittedWrites(request)
+	if err != nil {
+		return nil, err
+	}
 	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: request.Start, UpperBound: request.End})
 	if err != nil {
 		return nil, err
 	}
-	writes := p.listCommittedWrites(request)
 	response := &protocol.ExportResponse{ResumeKey: request.End}
 	for valid, byteCount := iterator.First(), 0; (valid || len(writes) > 0) && err == nil; {
 		var row protocol.PackedRow
@@ -95,7 +98,7 @@ func (p ExportPlan) ReadPage(
 }
 
 // listCommittedWrites returns one write for each changed key inside the request's span, sorted by key.
-func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes []*protocol.PreparedWrite) {
+func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes []*protocol.PreparedWrite, err error) {
 	var increments []*protocol.PreparedWrite
 	incrementedRows := map[string][]byte{}
 	for _, fragment := range p.prepared {
@@ -120,11 +123,13 @@ func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes
 		if !found {
 			row = write.Value
 		}
-		incrementedRows[string(write.Key)] = applyIncrement(&evaluator, p.tables, row, write.Increment.Update)
+		if incrementedRows[string(write.Key)], err = applyIncrement(&evaluator, p.tables, row, write); err != nil {
+			return nil, err
+		}
 	}
 	for key, row := range incrementedRows {
 		writes = append(writes, &protocol.PreparedWrite{Key: []byte(key), Value: row})
 	}
 	slices.SortFunc(writes, compareWrites)
-	return writes
+	return writes, nil
 }

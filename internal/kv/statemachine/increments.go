@@ -2,6 +2,8 @@ package statemachine
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -93,6 +95,25 @@ func (b incrementBatch) admitsUpdate(e *expression.Evaluator, schema *rowcodec.S
 		})
 }
 
+// canApplyInPlace reports whether the resolution of update will succeed, and keep the row within the size
+// limit together with any members. The bounds do not show the size: a subset of the members can make more
+// values longer than all negative or all positive amounts do.
+func (b incrementBatch) canApplyInPlace(schema *rowcodec.Schema, stored []byte, update *protocol.Mutation) bool {
+	row := stored
+	if len(b) > 0 {
+		row = b.getCommittedRow()
+	}
+	if _, err := expression.ApplyIncrementsInPlace(schema, row, update.Increments); err != nil {
+		return false
+	}
+	// All members set the constants of update, so any further column gets a number.
+	growth, columns := expression.GetMaxGrowth(update.Increments), protocol.AddIncrements(nil, update.Increments, 0)
+	for _, member := range b {
+		columns = protocol.AddIncrements(columns, member.Increment.Update.Increments, 0)
+	}
+	return len(row)+growth+expression.GetMaxGrowth(columns) <= rowcodec.MaxRowBytes
+}
+
 // readCheckedRow returns the row of check. Prepared increments of other columns do not block it.
 func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowCheck) ([]byte, error) {
 	batch := a.current.state.locks.findBatch(check.Key)
@@ -104,7 +125,8 @@ func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowChe
 	if a.current.isPreparing {
 		a.current.readKeys = append(a.current.readKeys, check.Key)
 	}
-	return batch.getCommittedRow(), nil
+	row := batch.getCommittedRow()
+	return row, a.current.chargeRead(row)
 }
 
 // evaluateIncrement adds update to a.current.increments, and changes neither the rows nor the State.
@@ -115,7 +137,7 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 		return false, nil
 	}
 	if e.state.locks.mayExceed(key, len(batch)) {
-		if err := e.checkLocks(key, excludesIncrement); err != nil {
+		if err := e.checkLocks(key, e.state.locks.excludesIncrement); err != nil {
 			return false, err
 		}
 	}
@@ -133,7 +155,14 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 	if expression.HasNullOperand(schema, stored, update.Increments) {
 		return false, nil
 	}
-	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: startedAt}
+	isAppliedInPlace := e.budget != nil
+	if isAppliedInPlace && !batch.canApplyInPlace(schema, stored, update) {
+		return false, nil
+	}
+	if err := cmp.Or(e.chargeRead(stored), e.chargeWrite(schema, key, stored)); err != nil {
+		return false, err
+	}
+	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: startedAt, IsAppliedInPlace: isAppliedInPlace}
 	increment.Update.Key = nil
 	e.increments = append(e.increments, &protocol.PreparedWrite{Key: key, Value: stored, Increment: increment})
 	return true, nil
@@ -141,10 +170,10 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 
 // finishIncrement commits or discards an increment that is not, or no longer, in its batch.
 // The result goes to another member, or to the stored row if there is none.
-func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted bool) {
+func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted bool) (err error) {
 	row := write.Increment.CommittedRow
 	if len(row) == 0 && !isCommitted {
-		return
+		return nil
 	}
 	state, batch := a.current.state, a.current.state.locks.findBatch(write.Key)
 	if len(row) == 0 {
@@ -153,26 +182,40 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 		}
 	}
 	if isCommitted {
-		row = applyIncrement(&a.expressions, state.tables, row, write.Increment.Update)
+		if row, err = applyIncrement(&a.expressions, state.tables, row, write); err != nil {
+			return err
+		}
 	}
 	if len(batch) == 0 {
 		a.writeSet.Add(write.Key, row, int64(len(row)-len(write.Value)))
-		return
+		return nil
 	}
-	// An ExportPlan may share the original fragment.
-	carrier := batch.findCarrier()
-	updated := carrier.fragment.CloneVT()
-	updated.Writes[slices.Index(carrier.fragment.Writes, carrier.PreparedWrite)].Increment.CommittedRow = row
-	a.putFragment(state, updated)
+	a.makeExclusive(state, batch.findCarrier().fragment)
+	state.locks.findBatch(write.Key).findCarrier().Increment.CommittedRow = row
+	return nil
 }
 
-// applyIncrement returns row after a committed update. Schema changes only widen a column, so the
-// result is in the range that the prepare has checked. The row of a dropped table stays as it is.
-func applyIncrement(e *expression.Evaluator, tables map[uint32]table, row []byte, update *protocol.Mutation) []byte {
-	if schema := tables[update.TableId].schema; schema != nil {
-		if updated := e.ApplyIncrements(schema, row, update.Increments); updated != nil {
-			return updated
-		}
+// applyIncrement returns row after the committed increment of write. The row of a dropped table stays as it is.
+//
+// Invariant: it does not fail, because schema changes only widen a column that has values, so the result is
+// in the range that the prepare has checked. An error is therefore no refusal: it stops the replica, which
+// would otherwise lose an acknowledged write.
+func applyIncrement(e *expression.Evaluator, tables map[uint32]table, row []byte, write *protocol.PreparedWrite) ([]byte, error) {
+	update := write.Increment.Update
+	schema := tables[update.TableId].schema
+	if schema == nil {
+		return row, nil
 	}
-	return row
+	if !write.Increment.IsAppliedInPlace {
+		// Stores of cluster version 2 keep the row if the schema refuses the result, and all replicas must agree.
+		if updated := e.ApplyIncrements(schema, row, update.Increments); updated != nil {
+			return updated, nil
+		}
+		return row, nil
+	}
+	updated, err := expression.ApplyIncrementsInPlace(schema, row, update.Increments)
+	if err != nil {
+		return nil, fmt.Errorf("apply the committed increment of row %x: %s", write.Key, err.Error())
+	}
+	return updated, nil
 }

@@ -17,9 +17,9 @@ import (
 // lockFilter rules out most conflicts with one map lookup, instead of a search
 // in each fragment.
 type lockFilter struct {
-	keyCounts  map[uint64]int // The number of locks, by the hash of their key.
-	rangeCount int
-	batches    map[string]incrementBatch // By key.
+	keyCounts map[uint64]int                            // The number of locks, by the hash of their key.
+	ranges    map[*protocol.PreparedFragment]rangeIndex // For the fragments that have read ranges.
+	batches   map[string]incrementBatch                 // By key.
 }
 
 // countFragment adds delta, 1 or -1, for each lock of fragment.
@@ -41,8 +41,16 @@ func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta in
 	for _, key := range fragment.ReadKeys {
 		countKey(key)
 	}
-	if f.rangeCount += delta * len(fragment.ReadRanges); len(f.keyCounts) == 0 {
+	if len(f.keyCounts) == 0 {
 		f.keyCounts, f.batches = nil, nil // A map never shrinks.
+	}
+	if delta < 0 {
+		delete(f.ranges, fragment)
+	} else if len(fragment.ReadRanges) > 0 {
+		if f.ranges == nil {
+			f.ranges = map[*protocol.PreparedFragment]rangeIndex{}
+		}
+		f.ranges[fragment] = newRangeIndex(fragment.ReadRanges)
 	}
 }
 
@@ -50,7 +58,15 @@ func (f *lockFilter) mayLock(key []byte) bool { return f.mayExceed(key, 0) }
 
 // mayExceed reports whether key may have more than lockCount locks.
 func (f *lockFilter) mayExceed(key []byte, lockCount int) bool {
-	return f.rangeCount > 0 || f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > lockCount
+	if f.keyCounts != nil && f.keyCounts[xxh3.Hash(key)] > lockCount {
+		return true
+	}
+	for _, ranges := range f.ranges {
+		if ranges.isAffectedBy(key) {
+			return true
+		}
+	}
+	return false
 }
 
 func compareWrites(left, right *protocol.PreparedWrite) int {
@@ -74,21 +90,19 @@ func writesKey(fragment *protocol.PreparedFragment, key []byte) bool {
 }
 
 // locksKey reports whether fragment has any lock on key.
-func locksKey(fragment *protocol.PreparedFragment, key []byte) bool {
-	return writesKey(fragment, key) || readsKey(fragment, key)
+func (f *lockFilter) locksKey(fragment *protocol.PreparedFragment, key []byte) bool {
+	return writesKey(fragment, key) || f.readsKey(fragment, key)
 }
 
 // excludesIncrement reports whether fragment has a lock on key other than an increment.
-func excludesIncrement(fragment *protocol.PreparedFragment, key []byte) bool {
+func (f *lockFilter) excludesIncrement(fragment *protocol.PreparedFragment, key []byte) bool {
 	write := findWrite(fragment, key)
-	return write != nil && write.Increment == nil || readsKey(fragment, key)
+	return write != nil && write.Increment == nil || f.readsKey(fragment, key)
 }
 
-func readsKey(fragment *protocol.PreparedFragment, key []byte) bool {
-	if _, found := slices.BinarySearchFunc(fragment.ReadKeys, key, bytes.Compare); found {
-		return true
-	}
-	return slices.ContainsFunc(fragment.ReadRanges, func(selection *protocol.Selection) bool { return affectsSelection(key, selection) })
+func (f *lockFilter) readsKey(fragment *protocol.PreparedFragment, key []byte) bool {
+	_, found := slices.BinarySearchFunc(fragment.ReadKeys, key, bytes.Compare)
+	return found || f.ranges[fragment].isAffectedBy(key)
 }
 
 // affectsSelection reports whether a write of key may change the rows of
@@ -115,18 +129,15 @@ func getFirstVector(selection *protocol.Selection) []byte {
 	return selection.Start[:min(len(selection.Start), int(selection.VectorLength))]
 }
 
-// findWriteInSelection returns a key that fragment writes and that affects selection, or nil.
-func findWriteInSelection(fragment *protocol.PreparedFragment, selection *protocol.Selection) []byte {
-	first, _ := slices.BinarySearchFunc(fragment.Writes, getFirstVector(selection), compareWriteKey)
-	for _, prepared := range fragment.Writes[first:] {
-		if bytes.Compare(prepared.Key, selection.End) >= 0 {
-			break
-		}
-		if affectsSelection(prepared.Key, selection) {
-			return prepared.Key
+// findWriteInSelection returns the first key that fragment writes and that affects selection, or nil.
+func findWriteInSelection(fragment *protocol.PreparedFragment, selection *protocol.Selection) (first []byte) {
+	for _, bounds := range listAffectingRanges(selection) {
+		key := bounds.findWrite(fragment.Writes, int(selection.VectorLength))
+		if first == nil || key != nil && bytes.Compare(key, first) < 0 {
+			first = key
 		}
 	}
-	return nil
+	return first
 }
 
 func (e *evaluation) checkLocks(key []byte, conflicts func(*protocol.PreparedFragment, []byte) bool) error {

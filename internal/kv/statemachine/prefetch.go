@@ -19,8 +19,10 @@ const (
 	maxQueuedPrefetches   = 1024
 	// A worker claims keysPerChunk keys at a time, and reads them one after another.
 	keysPerChunk = 8
-	iteratorCost = 60 * time.Microsecond
-	seekCost     = 5 * time.Microsecond
+	// maxPrefetchBytes ends a job whose rows the cache would not keep. No budget limits a prefetch.
+	maxPrefetchBytes = 64 << 20
+	iteratorCost     = 60 * time.Microsecond
+	seekCost         = 5 * time.Microsecond
 )
 
 // Prefetcher loads the row cache with the rows that writes will read, and with the absence of
@@ -115,6 +117,7 @@ type prefetchJob struct {
 	layout           *protocol.KeyLayout
 	misses           []CacheMiss
 	claimedCount     atomic.Int64 // Of misses.
+	loadedBytes      atomic.Int64
 	unfinishedChunks sync.WaitGroup
 }
 
@@ -132,10 +135,11 @@ func (j *prefetchJob) loadChunks() {
 		}
 		for _, miss := range j.misses[first:min(first+keysPerChunk, len(j.misses))] {
 			// If the workers are behind, the write's run has loaded the key by now.
-			if !miss.isFillable() {
+			if !miss.isFillable() || j.loadedBytes.Load() > maxPrefetchBytes {
 				continue
 			}
 			if value, err := reader.getValue(miss.key); err == nil {
+				j.loadedBytes.Add(int64(len(value)))
 				miss.fill(j.layout, value)
 			}
 		}

@@ -12,12 +12,14 @@ import (
 type refusal struct {
 	failure *protocol.Failure
 	detail  *protocol.FailureDetail
+	cost    *protocol.WriteCost // Set if detail.ExceedsBudget is.
 }
 
 func (r *refusal) Error() string { return r.failure.Message }
 
+// isSQLError reports whether the evaluation of a row caused r.
 func (r *refusal) isSQLError() bool {
-	return r != nil && r.failure.Code == protocol.FailureCode_SQL_ERROR
+	return r != nil && r.failure.Code == protocol.FailureCode_SQL_ERROR && !r.detail.GetExceedsBudget()
 }
 
 func newRefusal(code protocol.FailureCode, format string, arguments ...any) *refusal {

@@ -25,6 +25,8 @@ type pageBuilder struct {
 	aggregator  *pageAggregator // Nil without scan.Aggregation.
 	rowKey      []byte          // Reused buffer.
 	response    *protocol.ReadResponse
+	// onRow, which may be nil, gets the value of each row inside the bounds. Its error ends readSelection.
+	onRow func(value []byte) error
 }
 
 func newPageBuilder(schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest) pageBuilder {
@@ -44,20 +46,27 @@ func scanPage(
 	iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest,
 	keyBudget int, onKey func(),
 ) (*protocol.ReadResponse, error) {
+	page := newPageBuilder(schema, selection, scan)
+	return page.readSelection(iterator, selection, keyBudget, onKey)
+}
+
+// readSelection is scanPage for a new pageBuilder.
+func (p *pageBuilder) readSelection(
+	iterator *pebble.Iterator, selection *protocol.Selection, keyBudget int, onKey func(),
+) (*protocol.ReadResponse, error) {
 	c, err := newCursor(iterator, selection, keyBudget)
 	if err != nil {
 		return nil, err
 	}
-	page := newPageBuilder(schema, selection, scan)
-	page.rowReader.source, c.onKey = iterator, onKey
-	c.visitsFirstKeys = scan.ComputeDigest && scan.Selection != nil // A commit's validation has none.
-	err = page.addInStorageOrder(c)
-	if closeErr := errors.Join(c.close(), page.rowReader.close()); closeErr != nil {
+	p.rowReader.source, c.onKey = iterator, onKey
+	c.visitsFirstKeys = p.scan.ComputeDigest && p.scan.Selection != nil // A commit's validation has none.
+	err = p.addInStorageOrder(c)
+	if closeErr := errors.Join(c.close(), p.rowReader.close()); closeErr != nil {
 		return nil, closeErr
 	}
-	page.response.ExaminedCount = uint64(c.visitedCount)
-	page.response.ValidationCost += uint64(protocol.SkippedVectorCost * c.skippedVectorCount)
-	return page.response, err
+	p.response.ExaminedCount = uint64(c.visitedCount)
+	p.response.ValidationCost += uint64(protocol.SkippedVectorCost * c.skippedVectorCount)
+	return p.response, err
 }
 
 func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
@@ -70,6 +79,9 @@ func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
 	for isAtMatch := c.moveToFirst(); isAtMatch; isAtMatch = c.moveToNext() {
 		p.response.ValidationCost++
 		row, err := p.readCurrentRow(c)
+		if err == nil && p.onRow != nil {
+			err = p.onRow(row.Value)
+		}
 		if err == nil {
 			err = p.addRow(row)
 		}

@@ -26,12 +26,11 @@ func compileTable(definition *protocol.Table) (table, error) {
 	return table{definition: definition, schema: schema}, err
 }
 
-func (s *State) loadTable(value []byte) (err error) {
-	definition := &protocol.Table{}
-	if err := definition.UnmarshalVT(value); err != nil {
-		return err
+func (s *State) loadTable(value []byte) error {
+	loaded, err := decodeTable(value)
+	if err == nil {
+		s.tables[loaded.definition.Id] = loaded
 	}
-	s.tables[definition.Id], err = compileTable(definition)
 	return err
 }
 
@@ -81,11 +80,7 @@ func (a *Applier) setSchema(state *State, definition *protocol.Table) error {
 		return nil
 	}
 	// CloneVT would share strings with the request's buffer, and keep it alive.
-	owned := &protocol.Table{}
-	if err := owned.UnmarshalVT(encodeMessage(definition)); err != nil {
-		return newInvalidRequest("decode schema of table %d: %v", definition.Id, err)
-	}
-	compiled, err := compileTable(owned)
+	compiled, err := decodeTable(encodeMessage(definition))
 	if err != nil {
 		return newInvalidRequest("compile schema of table %d: %v", definition.Id, err)
 	}

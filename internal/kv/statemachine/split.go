@@ -11,6 +11,10 @@ import (
 // Split returns one State for each piece; pieces[0] keeps the partition id, and
 // its State is state itself. Schemas, the barrier, deduplication
 // records and abort records are copied. Locks and commit records follow their keys.
+//
+// The copies grow with the number of pieces, so Split commits the metadata of children whenever the run
+// is full. The run must be empty before the call. Nothing reads that metadata until the caller commits
+// the children's descriptors with the rest, and a replay of the split writes the same keys again.
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
 	states := []*State{state}
 	state.restartChangeLog()
@@ -30,7 +34,11 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 		child.rows.shareEpoch(&state.rows)
 		a.copyMetadata(child, state, piece)
 		a.putBarrier(child, state.barrier)
-		states = append(states, child)
+		if states = append(states, child); a.IsRunFull() {
+			if err := a.Commit(); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for _, record := range state.records {
 		if !belongsTo(record, pieces[0]) {
@@ -47,6 +55,9 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 // Merge makes left the State of merged, which keeps its partition id, and returns it.
 // It deletes the metadata of right, which must not be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
+	if err := a.saveFragments(); err != nil { // The deletion of right's metadata must follow them.
+		return nil, err
+	}
 	left.restartChangeLog()
 	for id, recorded := range right.outcomes {
 		united := *recorded

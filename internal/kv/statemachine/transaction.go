@@ -83,7 +83,9 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 	if err != nil {
 		return nil, err
 	}
-	page, err := scanPage(iterator, schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true}, keyBudget, nil)
+	builder := newPageBuilder(schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true})
+	builder.onRow = a.current.chargeRead
+	page, err := builder.readSelection(iterator, selection, keyBudget, nil)
 	if closeErr := iterator.Close(); closeErr != nil {
 		return nil, closeErr
 	}
@@ -125,6 +127,9 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 			a.putRecord(state, (&protocol.TransactionRecord{Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans}).CloneVT())
 		} else {
 			a.prepareWrites(request)
+			if request.Budget != nil {
+				response.Cost = a.current.cost.CloneVT()
+			}
 		}
 	case protocol.TransactionStep_ABORT:
 		response.Committed = record.GetCommitted()
@@ -133,7 +138,10 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		}
 	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED, protocol.TransactionStep_RESOLVE_AND_FENCE:
 		response.ResumeKey = a.current.partition.End
-		a.resolveFragment(a.removeFragment(state, transaction.Id), action == protocol.TransactionStep_RESOLVE_COMMITTED)
+		isCommitted := action == protocol.TransactionStep_RESOLVE_COMMITTED
+		if err := a.resolveFragment(a.removeFragment(state, transaction.Id), isCommitted); err != nil {
+			return err
+		}
 		if action == protocol.TransactionStep_RESOLVE_AND_FENCE && record == nil {
 			a.putAbortRecord(state, transaction)
 		}
@@ -177,11 +185,16 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
 }
 
 // resolveFragment writes or discards what a transaction prepared. fragment may be nil.
-func (a *Applier) resolveFragment(fragment *protocol.PreparedFragment, isCommitted bool) {
+func (a *Applier) resolveFragment(fragment *protocol.PreparedFragment, isCommitted bool) error {
 	for _, prepared := range fragment.GetWrites() {
+		if isCommitted || prepared.Increment != nil {
+			a.memory.addBytes(len(prepared.Key) + len(prepared.Value) + writeMemoryBytes)
+		}
 		switch {
 		case prepared.Increment != nil:
-			a.finishIncrement(prepared, isCommitted)
+			if err := a.finishIncrement(prepared, isCommitted); err != nil {
+				return err
+			}
 		case !isCommitted:
 		case prepared.Deleted:
 			a.writeSet.Add(prepared.Key, nil, prepared.SizeDelta)
@@ -191,6 +204,7 @@ func (a *Applier) resolveFragment(fragment *protocol.PreparedFragment, isCommitt
 			a.writeSet.Add(prepared.Key, prepared.Value, prepared.SizeDelta)
 		}
 	}
+	return nil
 }
 
 func (s *State) findFragment(transactionID []byte) (index int, found bool) {
@@ -214,6 +228,7 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 	slices.SortStableFunc(fragment.Writes, compareWrites)
 	slices.SortFunc(fragment.ReadKeys, bytes.Compare)
 	fragment.ReadKeys = slices.CompactFunc(fragment.ReadKeys, bytes.Equal)
+	a.runBytes += fragment.SizeVT()
 	a.putFragment(state, fragment)
 }
 
@@ -221,12 +236,13 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 func (a *Applier) putFragment(state *State, fragment *protocol.PreparedFragment) {
 	if index, found := state.findFragment(fragment.Transaction.Id); found {
 		state.locks.countFragment(state.prepared[index], -1)
+		delete(a.unsavedFragments, state.prepared[index])
 		state.prepared[index] = fragment
 	} else {
 		state.prepared = slices.Insert(state.prepared, index, fragment)
 	}
 	state.locks.countFragment(fragment, 1)
-	a.metadata.set(state, kindPrepared, fragment.Transaction.Id, encodeMessage(fragment))
+	a.unsavedFragments[fragment] = unsavedFragment{state: state}
 }
 
 // removeFragment returns the removed fragment, or nil.
@@ -238,6 +254,7 @@ func (a *Applier) removeFragment(state *State, transactionID []byte) *protocol.P
 	fragment := state.prepared[index]
 	state.prepared = slices.Delete(state.prepared, index, index+1)
 	state.locks.countFragment(fragment, -1)
+	delete(a.unsavedFragments, fragment)
 	a.metadata.delete(state, kindPrepared, transactionID)
 	return fragment
 }

@@ -1,0 +1,44 @@
+package statemachine
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// maxWrittenBytes is the only limit of a request without a budget, as in cluster version 2.
+const maxWrittenBytes = 128 << 20
+
+// chargeWrite counts a write of a row or of an index entry. schema is nil for a raw key.
+func (e *evaluation) chargeWrite(schema *rowcodec.Schema, key, value []byte) error {
+	e.memory.addBytes(len(key) + len(value) + writeMemoryBytes)
+	if e.budget == nil {
+		return nil
+	}
+	counter := &e.cost.RowBytes
+	if schema != nil {
+		if id, _ := rowcodec.GetIndexID(schema.Table.Layout, key); id != schema.Table.Id {
+			counter = &e.cost.IndexBytes
+		}
+	}
+	*counter += uint64(len(key) + len(value) + protocol.KeyOverheadBytes)
+	return e.checkBudget()
+}
+
+// chargeRead counts a stored value that the request has read.
+func (e *evaluation) chargeRead(value []byte) error {
+	if e.budget == nil {
+		return nil
+	}
+	e.cost.ReadBytes += uint64(len(value))
+	return e.checkBudget()
+}
+
+func (e *evaluation) checkBudget() error {
+	if !e.cost.Exceeds(e.budget) {
+		return nil
+	}
+	refused := toRefusal(sqlerror.New(sqlerror.TransactionTooLarge, "request exceeds its budget; not applied"))
+	refused.detail.ExceedsBudget, refused.cost = true, e.cost.CloneVT()
+	return refused
+}

@@ -1,0 +1,118 @@
+package statemachine
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// listAffectingRanges returns the keys for which affectsSelection holds.
+func listAffectingRanges(selection *protocol.Selection) []keyBounds {
+	scanned := keyBounds{selection.Start, selection.End, selection.Lower, selection.Upper}
+	if getScannedID(selection) == selection.TableId {
+		return []keyBounds{scanned}
+	}
+	tablePrefix := binary.BigEndian.AppendUint32(nil, selection.TableId)
+	rows := keyBounds{getFirstVector(selection), selection.End, tablePrefix, hashvector.GetPrefixEnd(tablePrefix)}
+	return []keyBounds{scanned, rows}
+}
+
+// keyBounds is the keys "hash vector | suffix" in [start, end) with lower <= suffix < upper.
+type keyBounds struct{ start, end, lower, upper []byte }
+
+func (b *keyBounds) containsKey(key []byte, vectorLength int) bool {
+	return len(key) >= vectorLength &&
+		bytes.Compare(b.lower, key[vectorLength:]) <= 0 && bytes.Compare(key[vectorLength:], b.upper) < 0 &&
+		bytes.Compare(b.start, key) <= 0 && bytes.Compare(key, b.end) < 0
+}
+
+// enclose widens b over other.
+func (b *keyBounds) enclose(other *keyBounds) {
+	b.start = slices.MinFunc([][]byte{b.start, other.start}, bytes.Compare)
+	b.end = slices.MaxFunc([][]byte{b.end, other.end}, bytes.Compare)
+	b.lower = slices.MinFunc([][]byte{b.lower, other.lower}, bytes.Compare)
+	b.upper = slices.MaxFunc([][]byte{b.upper, other.upper}, bytes.Compare)
+}
+
+// findWrite returns the first key in b among writes, which are sorted, or nil. It searches
+// for the bounds under each hash vector, so it visits no other key.
+func (b *keyBounds) findWrite(writes []*protocol.PreparedWrite, vectorLength int) []byte {
+	var buffer []byte
+	for target := b.start; ; {
+		first, _ := slices.BinarySearchFunc(writes, target, compareWriteKey)
+		if writes = writes[first:]; len(writes) == 0 || bytes.Compare(writes[0].Key, b.end) >= 0 {
+			return nil
+		}
+		switch key := writes[0].Key; {
+		case b.containsKey(key, vectorLength):
+			return key
+		case len(key) < vectorLength || vectorLength == 0:
+			writes = writes[1:]
+		case bytes.Compare(key[vectorLength:], b.lower) < 0:
+			buffer = append(append(buffer[:0], key[:vectorLength]...), b.lower...)
+			target = buffer
+		default:
+			writes, target = writes[1:], hashvector.GetPrefixEnd(key[:vectorLength])
+		}
+	}
+}
+
+// rangeIndex finds out whether a key affects any of a fragment's read ranges, without visiting each.
+// It has one boundsTree for each vector length, which is a single one in a valid request.
+type rangeIndex map[int]boundsTree
+
+// boundsTree is a balanced search tree: its root is the middle element, and its subtrees are the rest of each half.
+type boundsTree []boundsNode
+
+type boundsNode struct {
+	own     keyBounds
+	subtree keyBounds // Encloses own and all descendants.
+}
+
+func newRangeIndex(selections []*protocol.Selection) rangeIndex {
+	index := rangeIndex{}
+	for _, selection := range selections {
+		vectorLength := int(selection.VectorLength)
+		for _, bounds := range listAffectingRanges(selection) {
+			index[vectorLength] = append(index[vectorLength], boundsNode{bounds, bounds})
+		}
+	}
+	for _, tree := range index {
+		slices.SortFunc(tree, func(left, right boundsNode) int {
+			return cmp.Or(bytes.Compare(left.own.start, right.own.start), bytes.Compare(left.own.lower, right.own.lower))
+		})
+		tree.computeBounds()
+	}
+	return index
+}
+
+func (i rangeIndex) isAffectedBy(key []byte) bool {
+	for vectorLength, tree := range i {
+		if tree.containsKey(key, vectorLength) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeBounds returns the bounds of the whole tree, which must not be empty.
+func (t boundsTree) computeBounds() *keyBounds {
+	middle := len(t) / 2
+	for _, child := range [...]boundsTree{t[:middle], t[middle+1:]} {
+		if len(child) > 0 {
+			t[middle].subtree.enclose(child.computeBounds())
+		}
+	}
+	return &t[middle].subtree
+}
+
+func (t boundsTree) containsKey(key []byte, vectorLength int) bool {
+	middle := len(t) / 2
+	return len(t) > 0 && t[middle].subtree.containsKey(key, vectorLength) &&
+		(t[middle].own.containsKey(key, vectorLength) ||
+			t[:middle].containsKey(key, vectorLength) || t[middle+1:].containsKey(key, vectorLength))
+}
