@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -112,6 +113,8 @@ type Client struct {
 	writeCount  atomic.Uint64 // Gives each write its sequence number.
 	slotIDPools [256]slotIDPool
 	pacer       stepPacer
+	// preparedBytes has maxPreparedBytes; see prepareBudget.
+	preparedBytes *semaphore.Weighted
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
@@ -178,6 +181,7 @@ func New(config Config) *Client {
 		timeoutWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	c.missCalls, c.refreshCalls = make(chan struct{}, maxLookupCalls), make(chan struct{}, maxLookupCalls)
+	c.preparedBytes = semaphore.NewWeighted(maxPreparedBytes)
 	c.lists = newListScheduler(metrics)
 	c.background, c.cancelBackground = context.WithCancel(context.Background())
 	c.pacer = newStepPacer(config.CountBackgroundSlots)

@@ -20,7 +20,7 @@ import (
 // Without other partitions, that entry is all there is.
 func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 	defer c.releaseCommitBuffers(buffers)
-	extraTimeout := buffers.size.getExtraTimeout()
+	extraTimeout := buffers.getExtraTimeout()
 	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
 	var blockedKey []byte
 	for {
@@ -79,6 +79,7 @@ type commitAttempt struct {
 	blockedKey        []byte                   // The first key of the part that a lock blocked in the previous attempt, or nil.
 	transaction       *protocol.TransactionRef // Nil until a part is prepared.
 	preparedSpans     []*protocol.KeySpan      // Including those whose outcome is unknown.
+	budget            *prepareBudget           // Nil before begin, and below cluster version 3.
 	hasPendingPrepare bool                     // A prepare may still be applied.
 }
 
@@ -97,6 +98,8 @@ func (a *commitAttempt) run(op *operation) (err error) {
 		case response.Failure == nil:
 			a.result.Add(Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
 			return nil
+		case response.Detail.GetExceedsBudget():
+			return newBudgetError(response.Cost, a.buffers.request.Budget)
 		case response.Failure.Code != protocol.FailureCode_SPANS_PARTITIONS:
 			return a.newRefusedPart(primary, response)
 		}
@@ -129,7 +132,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 	if len(a.preparedSpans) > 0 {
 		step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
 	}
-	a.locks.markRequest(work.fillRequest(&a.buffers.request, step))
+	a.locks.markRequest(work.fillRequest(&a.buffers.request, step)).Budget = a.getPrimaryBudget()
 	return work, nil
 }
 
@@ -141,6 +144,11 @@ func (a *commitAttempt) begin(primary *partitionmap.Entry) {
 		PrimaryKey: bytes.Clone(a.work.getFirstKey()),
 		StartedAt:  primary.AdjustTimestamp(a.client.config.Now().UnixNano()),
 	}
+	knownRowBytes := 0
+	if a.buffers != nil {
+		knownRowBytes = a.buffers.size.byteCount
+	}
+	a.budget = a.client.newPrepareBudget(&a.work, a.schemas, knownRowBytes)
 	a.work.rangeChecks = slices.Clone(a.work.rangeChecks)
 	for index, check := range a.work.rangeChecks {
 		a.work.rangeChecks[index] = &protocol.RangeCheck{Selection: check.Selection, Digest: check.Digest.CloneVT()}
@@ -203,6 +211,10 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 
 // prepareParts prepares parts in parallel, dividing those that span partitions.
 func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result error) {
+	shares, err := a.budget.divideAllowance(op, parts, a.schemas)
+	if err != nil {
+		return err
+	}
 	client, schemas, locks, shared := a.client, a.schemas, a.locks, *op
 	step := &protocol.TransactionStep{
 		Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction, OnlyLocksRanges: a.onlyLocksRanges,
@@ -214,13 +226,25 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 			own.extendDeadline(client.config.Timeout)
 		}
 		request := locks.markRequest(parts[index].fillRequest(&protocol.WriteRequest{}, step))
+		request.Budget = shares[index]
 		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		return errs[index]
 	})
+	for _, response := range responses { // Before recordPrepare divides the allowance again.
+		if a.budget != nil && response.GetFailure() == nil {
+			a.budget.spent.Add(response.GetCost())
+		}
+	}
+	var oversized []oversizedPart
 	for index, part := range parts {
-		if responses[index] != nil || errs[index] != nil {
+		if responses[index].GetDetail().GetExceedsBudget() {
+			oversized = append(oversized, oversizedPart{part, shares[index], responses[index]})
+		} else if responses[index] != nil || errs[index] != nil {
 			result = selectError(result, a.recordPrepare(op, part, responses[index], errs[index]))
 		}
+	}
+	if len(oversized) > 0 && (result == nil || isMutationError(result)) {
+		result = selectError(result, a.prepareOversizedParts(op, oversized, len(parts) == 1))
 	}
 	if result == nil && len(parts) > maxParallelRequests {
 		op.extendDeadline(client.config.Timeout)
@@ -293,7 +317,9 @@ func (a *commitAttempt) finish(err error) {
 			locks.recordCommit(keySpan{primary.Start, primary.End})
 		}
 	}
+	budget := a.budget
 	if len(a.preparedSpans) == 0 {
+		budget.release()
 		locks.finish()
 		return
 	}
@@ -308,7 +334,11 @@ func (a *commitAttempt) finish(err error) {
 	case a.hasPendingPrepare:
 		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
 	}
-	if !client.startTask(func() { client.finishTransaction(record, resolution, locks) }) {
+	if !client.startTask(func() {
+		defer budget.release()
+		client.finishTransaction(record, resolution, locks)
+	}) {
+		budget.release()
 		locks.finish()
 	}
 }

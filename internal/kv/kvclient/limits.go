@@ -3,6 +3,7 @@ package kvclient
 import (
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
@@ -16,7 +17,13 @@ const (
 	// the commit visits them again while the stores apply nothing else.
 	MaxScannedKeys = 250_000
 
-	keyOverheadBytes = 64
+	// MaxIndexBytes limits the entries of local indexes that are written or deleted, counting keyOverheadBytes
+	// more for each. The stores enforce it, as they do MaxReadBytes, and MaxTransactionBytes for the rows that they compute.
+	MaxIndexBytes = 64 << 20
+	// MaxReadBytes limits the stored rows that the commit reads, to change or to validate them.
+	MaxReadBytes = 1 << 30
+
+	keyOverheadBytes = protocol.KeyOverheadBytes
 )
 
 type transactionSize struct {
@@ -43,6 +50,11 @@ func (s transactionSize) check() error {
 
 // getExtraTimeout returns the time that a large commit gets beyond the
 // timeout. The sum stays below statemachine.RetentionPeriod.
-func (s transactionSize) getExtraTimeout() time.Duration {
+func (b *commitBuffers) getExtraTimeout() time.Duration {
+	s := b.size
+	if len(b.work.mutations) > maxPooledWriteCount {
+		indexBytes := min(b.work.estimateCost(b.schemas).IndexBytes, MaxIndexBytes)
+		s.byteCount = max(s.byteCount, int(indexBytes)/(MaxIndexBytes/MaxTransactionBytes))
+	}
 	return time.Duration(s.byteCount>>19)*250*time.Millisecond + time.Duration(s.scannedKeyCount>>16)*time.Second
 }

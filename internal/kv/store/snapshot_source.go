@@ -19,6 +19,8 @@ const (
 	maxSnapshotSessions = 256
 	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
 	snapshotIdleTimeout = time.Minute
+	// maxValuePartBytes is the most of one value in a chunk. A prepared fragment can exceed transport.MaxPayloadBytes.
+	maxValuePartBytes = 8 << 20
 )
 
 // snapshotSources holds the snapshots that other stores are copying from this one.
@@ -167,7 +169,14 @@ func (v viewReader) readChunk(ctx context.Context, request *protocol.SnapshotReq
 			continue
 		}
 		err := v.store.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
-			if len(reply.rows) >= int(request.ChunkBytes) {
+			isLarge := request.AcceptsValueParts && len(value) > maxValuePartBytes
+			if isLarge && len(reply.rows) == 0 {
+				rest := value[min(request.ValueOffset, uint64(len(value))):]
+				reply.ValuePart = &protocol.ValuePart{
+					Data: bytes.Clone(rest[:min(len(rest), maxValuePartBytes)]), IsLast: len(rest) <= maxValuePartBytes,
+				}
+			}
+			if isLarge || len(reply.rows) >= int(request.ChunkBytes) {
 				reply.ResumeKey = bytes.Clone(key)
 				return false
 			}

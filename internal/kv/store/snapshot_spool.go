@@ -35,6 +35,8 @@ type spool struct {
 	hasRows   bool
 	rowBytes  int64
 	decoded   []byte
+	// partialValue holds the parts of a large value that have arrived.
+	partialValue []byte
 	// relay is nil unless other learners may copy the files.
 	relay *relay
 	// relayedFile replaces writer if the chunks come from a relay.
@@ -107,6 +109,12 @@ func (s *spool) addChunk(chunk *protocol.SnapshotResponse) error {
 		err = s.startFile()
 	}
 	if err != nil {
+		return err
+	}
+	if part := chunk.ValuePart; part != nil {
+		if s.partialValue = append(s.partialValue, part.Data...); part.IsLast {
+			err, s.partialValue = s.addRow(chunk.ResumeKey, s.partialValue), nil
+		}
 		return err
 	}
 	burst := s.store.newBurst()
