@@ -221,7 +221,7 @@ func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica,
 func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, chunks chan<- *protocol.SnapshotResponse) error {
 	s := p.store
 	request := &protocol.SnapshotRequest{
-		ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, AcceptsCompression: true,
+		ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, AcceptsCompression: true, AcceptsValueParts: true,
 	}
 	for lastProgress, chunkBytes := time.Now(), s.config.SnapshotChunkBytes; ; {
 		if err := p.checkRequired(header.Applied.Index); err != nil {
@@ -272,6 +272,12 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 // advanceRequest makes request ask for what follows chunk, and reports whether anything does.
 func advanceRequest(request *protocol.SnapshotRequest, chunk *protocol.SnapshotResponse) bool {
 	switch file := chunk.File; {
+	case chunk.ValuePart.GetIsLast():
+		request.ResumeKey, request.ValueOffset = protocol.GetNextKey(chunk.ResumeKey), 0
+		return true
+	case chunk.ValuePart != nil:
+		request.ResumeKey, request.ValueOffset = chunk.ResumeKey, request.ValueOffset+uint64(len(chunk.ValuePart.Data))
+		return true
 	case file == nil:
 		request.ResumeKey = chunk.ResumeKey
 		return len(chunk.ResumeKey) > 0

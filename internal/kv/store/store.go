@@ -119,7 +119,8 @@ func Open(config Config) (*Store, error) {
 	s.seeker = statemachine.NewSeeker(s.db)
 	s.prefetcher = statemachine.NewPrefetcher(s.seeker, s.workers)
 	s.applier = statemachine.NewApplier(s.seeker)
-	s.writeRuns.New = func() any { return &writeRun{applier: statemachine.NewApplier(s.seeker)} }
+	applyGate := statemachine.NewMemoryGate(config.MemoryBytes*applyMemoryPercent/100, s.workers)
+	s.writeRuns.New = func() any { return newWriteRun(s.seeker, applyGate) }
 	s.pointReaders = s.workers.NewPool(pointReaderCount, math.MaxInt) // Admission bounds the queue.
 	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)

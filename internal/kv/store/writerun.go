@@ -6,6 +6,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
+// applyMemoryPercent of the memory budget is for the writes of large requests that are applied in
+// parallel. A run holds about three copies of them.
+const applyMemoryPercent = 3
+
 // writeRun applies consecutive entries with writes to one replica, as one Pebble batch. Between two
 // calls of apply it holds only buffers.
 type writeRun struct {
@@ -13,6 +17,12 @@ type writeRun struct {
 	replica   *replica
 	requests  runRequests
 	responses []*protocol.WriteResponse // For the writes that have proposals.
+}
+
+func newWriteRun(seeker *statemachine.Seeker, gate *statemachine.MemoryGate) *writeRun {
+	applier := statemachine.NewApplier(seeker)
+	applier.UseMemoryGate(gate)
+	return &writeRun{applier: applier}
 }
 
 // apply applies the first entries, answers their proposals, and returns their count.
