@@ -639,10 +639,12 @@ func (x *GetCatalogRequest) GetBinaryVersion() uint32 {
 type GetCatalogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the version is known_version.
-	Catalog       *Catalog `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	ClusterId     uint64   `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Catalog   *Catalog `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	ClusterId uint64   `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// No statement that revokes access has returned with a later privileges_version.
+	MinPrivilegesVersion uint64 `protobuf:"varint,20,opt,name=min_privileges_version,json=minPrivilegesVersion,proto3" json:"min_privileges_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetCatalogResponse) Reset() {
@@ -685,6 +687,13 @@ func (x *GetCatalogResponse) GetCatalog() *Catalog {
 func (x *GetCatalogResponse) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *GetCatalogResponse) GetMinPrivilegesVersion() uint64 {
+	if x != nil {
+		return x.MinPrivilegesVersion
 	}
 	return 0
 }
@@ -852,8 +861,10 @@ type SetPrivilegesRequest struct {
 	RequestId       uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ExpectedVersion uint64                 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	Privileges      []byte                 `protobuf:"bytes,3,opt,name=privileges,proto3" json:"privileges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The stores must refuse the routers that lack this change.
+	RevokesAccess bool `protobuf:"varint,4,opt,name=revokes_access,json=revokesAccess,proto3" json:"revokes_access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetPrivilegesRequest) Reset() {
@@ -907,11 +918,20 @@ func (x *SetPrivilegesRequest) GetPrivileges() []byte {
 	return nil
 }
 
+func (x *SetPrivilegesRequest) GetRevokesAccess() bool {
+	if x != nil {
+		return x.RevokesAccess
+	}
+	return false
+}
+
 type SetPrivilegesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Swapped       bool                   `protobuf:"varint,1,opt,name=swapped,proto3" json:"swapped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Swapped bool                   `protobuf:"varint,1,opt,name=swapped,proto3" json:"swapped,omitempty"`
+	// With revokes_access: stores that may still serve such routers. Repeat the request.
+	UnconfirmedStoreIds []uint64 `protobuf:"varint,2,rep,packed,name=unconfirmed_store_ids,json=unconfirmedStoreIds,proto3" json:"unconfirmed_store_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SetPrivilegesResponse) Reset() {
@@ -949,6 +969,13 @@ func (x *SetPrivilegesResponse) GetSwapped() bool {
 		return x.Swapped
 	}
 	return false
+}
+
+func (x *SetPrivilegesResponse) GetUnconfirmedStoreIds() []uint64 {
+	if x != nil {
+		return x.UnconfirmedStoreIds
+	}
+	return nil
 }
 
 // AllocateAutoIncrementRequest reserves count consecutive values, none below
@@ -3705,11 +3732,12 @@ const file_controller_proto_rawDesc = "" +
 	"\x11GetCatalogRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12!\n" +
 	"\faccepts_copy\x18\x1e \x01(\bR\vacceptsCopy\x12%\n" +
-	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersion\"`\n" +
+	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersion\"\x96\x01\n" +
 	"\x12GetCatalogResponse\x12+\n" +
 	"\acatalog\x18\x01 \x01(\v2\x11.hotsplit.CatalogR\acatalog\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\x90\x01\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x124\n" +
+	"\x16min_privileges_version\x18\x14 \x01(\x04R\x14minPrivilegesVersion\"\x90\x01\n" +
 	"\fWatchRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -3722,16 +3750,18 @@ const file_controller_proto_rawDesc = "" +
 	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x121\n" +
 	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\x80\x01\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\xa7\x01\n" +
 	"\x14SetPrivilegesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x1e\n" +
 	"\n" +
 	"privileges\x18\x03 \x01(\fR\n" +
-	"privileges\"1\n" +
+	"privileges\x12%\n" +
+	"\x0erevokes_access\x18\x04 \x01(\bR\rrevokesAccess\"e\n" +
 	"\x15SetPrivilegesResponse\x12\x18\n" +
-	"\aswapped\x18\x01 \x01(\bR\aswapped\"i\n" +
+	"\aswapped\x18\x01 \x01(\bR\aswapped\x122\n" +
+	"\x15unconfirmed_store_ids\x18\x02 \x03(\x04R\x13unconfirmedStoreIds\"i\n" +
 	"\x1cAllocateAutoIncrementRequest\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +

@@ -84,9 +84,11 @@ type CatalogCopy struct {
 	// In id order, without the forgotten ones.
 	Stores []*NodeAddress `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The controllers that vote.
-	VoterIds      []uint64 `protobuf:"varint,5,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterIds []uint64 `protobuf:"varint,5,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	// Stores refuse the routers whose accounts are older. From cluster version 3.
+	MinPrivilegesVersion uint64 `protobuf:"varint,6,opt,name=min_privileges_version,json=minPrivilegesVersion,proto3" json:"min_privileges_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CatalogCopy) Reset() {
@@ -152,6 +154,13 @@ func (x *CatalogCopy) GetVoterIds() []uint64 {
 		return x.VoterIds
 	}
 	return nil
+}
+
+func (x *CatalogCopy) GetMinPrivilegesVersion() uint64 {
+	if x != nil {
+		return x.MinPrivilegesVersion
+	}
+	return 0
 }
 
 // CatalogCopyVersion orders copies by its fields, from the first to the last.
@@ -434,13 +443,14 @@ const file_survey_proto_rawDesc = "" +
 	"\fsurvey.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\"B\n" +
 	"\vNodeAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf7\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xad\x02\n" +
 	"\vCatalogCopy\x126\n" +
 	"\aversion\x18\x01 \x01(\v2\x1c.hotsplit.CatalogCopyVersionR\aversion\x12+\n" +
 	"\acatalog\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\acatalog\x127\n" +
 	"\vcontrollers\x18\x03 \x03(\v2\x15.hotsplit.NodeAddressR\vcontrollers\x12-\n" +
 	"\x06stores\x18\x04 \x03(\v2\x15.hotsplit.NodeAddressR\x06stores\x12\x1b\n" +
-	"\tvoter_ids\x18\x05 \x03(\x04R\bvoterIds\"m\n" +
+	"\tvoter_ids\x18\x05 \x03(\x04R\bvoterIds\x124\n" +
+	"\x16min_privileges_version\x18\x06 \x01(\x04R\x14minPrivilegesVersion\"m\n" +
 	"\x12CatalogCopyVersion\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

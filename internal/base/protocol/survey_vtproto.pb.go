@@ -94,6 +94,11 @@ func (m *CatalogCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinPrivilegesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPrivilegesVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.VoterIds) > 0 {
 		var pksize2 int
 		for _, num := range m.VoterIds {
@@ -463,6 +468,9 @@ func (m *CatalogCopy) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MinPrivilegesVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPrivilegesVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -909,6 +917,25 @@ func (m *CatalogCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterIds", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPrivilegesVersion", wireType)
+			}
+			m.MinPrivilegesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPrivilegesVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
