@@ -173,19 +173,22 @@ func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol
 	if request.Scan == nil && len(request.MoreKeys) == 0 && !s.locks.mayLock(request.Key) {
 		return nil
 	}
-	horizon := request.Horizon
-	if horizon == nil || horizon.Generation != partition.Generation {
-		horizon = &protocol.LockHorizon{Generation: partition.Generation, PreparedAt: s.prepared[0].PreparedAt}
-		for _, fragment := range s.prepared {
-			horizon.PreparedAt = max(horizon.PreparedAt, fragment.PreparedAt)
-		}
-	}
+	return s.checkLocksUpTo(partition, request.Horizon, func(fragment *protocol.PreparedFragment) []byte {
+		return findWriteInRead(fragment, request)
+	})
+}
+
+// checkLocksUpTo refuses a read for the fragments within horizon in which findKey finds a lock.
+func (s *State) checkLocksUpTo(
+	partition *protocol.Descriptor, horizon *protocol.LockHorizon, findKey func(*protocol.PreparedFragment) []byte,
+) error {
+	hasHorizon := horizon != nil && horizon.Generation == partition.Generation
 	var holders []*protocol.LockHolder
 	for _, fragment := range s.prepared {
-		if len(holders) == maxReportedTransactions || isAfterHorizon(fragment, horizon) {
+		if len(holders) == maxReportedTransactions || hasHorizon && isAfterHorizon(fragment, horizon) {
 			continue
 		}
-		if key := findWriteInRead(fragment, request); key != nil {
+		if key := findKey(fragment); key != nil {
 			holders = append(holders, newLockHolder(fragment, key))
 		}
 	}
@@ -193,8 +196,23 @@ func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol
 		return nil
 	}
 	refused := newLocked(holders...)
-	refused.detail.Horizon = horizon
+	if refused.detail.Horizon = horizon; !hasHorizon {
+		refused.detail.Horizon = s.newHorizon(partition)
+	}
 	return refused
+}
+
+// newHorizon covers all fragments, of which there must be one, and all batches. A fragment
+// that unites two prepares keeps the time of one, so a batch can be newer than its members.
+func (s *State) newHorizon(partition *protocol.Descriptor) *protocol.LockHorizon {
+	horizon := &protocol.LockHorizon{Generation: partition.Generation, PreparedAt: s.prepared[0].PreparedAt}
+	for _, fragment := range s.prepared {
+		horizon.PreparedAt = max(horizon.PreparedAt, fragment.PreparedAt)
+	}
+	for _, batch := range s.locks.batches {
+		horizon.PreparedAt = max(horizon.PreparedAt, batch[0].Increment.BatchStartedAt)
+	}
+	return horizon
 }
 
 // isAfterHorizon is false for a late member of an earlier batch, which delays that batch's committed increments.

@@ -190,3 +190,20 @@ func TestIncrementsNeverExceedRowLimitTogether(t *testing.T) {
 		}
 	}
 }
+
+// The two prepares of transaction 1 unite in a fragment that is older than its batch, as they do in a merge.
+func TestReadWaitsForBatchOfUnitedFragment(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	f.allowLargeNotes()
+	for id := range int64(2) {
+		f.insertLargeOrder(id, 100)
+		f.timestamp++
+		require.Zero(t, f.prepareWithBudget(1, ampleBudget, f.newAddition(id, map[int]int64{amountColumn: -1})))
+	}
+	read := &protocol.ReadRequest{Key: f.getOrderKey(1), TableId: 20, TableVersion: 2}
+	read.Horizon = f.read(read).Detail.Horizon
+	f.timestamp++
+	require.Zero(t, f.prepareWithBudget(2, ampleBudget, f.newAddition(1, map[int]int64{amountColumn: -10})))
+	f.resolveCommitted(1)
+	require.Equal(t, protocol.FailureCode_LOCKED, f.read(read).Failure.GetCode(), "the stored row lacks a committed increment")
+}

@@ -42,30 +42,3 @@ func findTableLock(fragment *protocol.PreparedFragment, schema *rowcodec.Schema)
 	}
 	return nil
 }
-
-// checkLocksUpTo refuses a read for the fragments within horizon in which findKey finds a lock.
-func (s *State) checkLocksUpTo(
-	partition *protocol.Descriptor, horizon *protocol.LockHorizon, findKey func(*protocol.PreparedFragment) []byte,
-) error {
-	if len(s.prepared) > 0 && (horizon == nil || horizon.Generation != partition.Generation) {
-		horizon = &protocol.LockHorizon{Generation: partition.Generation, PreparedAt: s.prepared[0].PreparedAt}
-		for _, fragment := range s.prepared {
-			horizon.PreparedAt = max(horizon.PreparedAt, fragment.PreparedAt)
-		}
-	}
-	var holders []*protocol.LockHolder
-	for _, fragment := range s.prepared {
-		if len(holders) == maxReportedTransactions || isAfterHorizon(fragment, horizon) {
-			continue
-		}
-		if key := findKey(fragment); key != nil {
-			holders = append(holders, newLockHolder(fragment, key))
-		}
-	}
-	if holders == nil {
-		return nil
-	}
-	refused := newLocked(holders...)
-	refused.detail.Horizon = horizon
-	return refused
-}
