@@ -12,7 +12,7 @@ added columns. Its error was ignored, and the old row stayed.
 an increment only if the row has room for the longest values of all members; otherwise it is an ordinary update, which gets 1118 before the commit. A failure
 at the resolution now stops the replica. Encoding the row without its checks was rejected: backups refuse a row over 1 MiB.
 
-**Cost.** Increments of a row within a few hundred bytes of the limit are prepared one at a time. Old and new stores must agree, so the fix applies to
+**Cost.** Increments of a row within 113 bytes for each column of the limit are prepared one at a time. Old and new stores must agree, so the fix applies to
 increments that are prepared at cluster version 3 (`PreparedIncrement.is_applied_in_place`). Until then the old rule holds.
 
 **Tests.** `TestCommittedIncrementSurvivesSchemaChange`, `TestIncrementsNeverExceedRowLimitTogether`, `TestReplaceColumnChangesOnlyThatColumn`.

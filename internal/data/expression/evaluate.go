@@ -11,9 +11,16 @@ import (
 // keepScale is the attribute of an opRescale that has no effect.
 const keepScale = 0xff
 
+// meteredValueBytes is what each value counts for Evaluator.Meter, in addition to its text.
+const meteredValueBytes = 4
+
 // Evaluator evaluates code with reusable buffers. The zero value is ready. It
-// is not safe for concurrent use. All its errors are *sqlerror.Error.
+// is not safe for concurrent use. All its own errors are *sqlerror.Error.
 type Evaluator struct {
+	// Meter, if not nil, gets the size of each value that is evaluated, which the time of an evaluation
+	// is proportional to. Its error ends the evaluation. Replicas must agree on these sizes, so they never change.
+	Meter func(byteCount int) error
+
 	schema *rowcodec.Schema
 	// Match decodes columns from encodedRow on demand. Assign uses row instead.
 	encodedRow, encodedInsertedRow []byte
@@ -91,7 +98,15 @@ func (e *Evaluator) readUvarint(code *[]byte) uint64 {
 func (e *Evaluator) hasOperand(operands []byte) bool { return len(operands) > 0 && e.err == nil }
 
 // evaluate consumes one expression of code.
-func (e *Evaluator) evaluate(code *[]byte, depth int) (value rowcodec.Value) {
+func (e *Evaluator) evaluate(code *[]byte, depth int) rowcodec.Value {
+	value := e.evaluateUnmetered(code, depth)
+	if e.Meter != nil && e.err == nil {
+		e.err = e.Meter(meteredValueBytes + len(value.Text()))
+	}
+	return value
+}
+
+func (e *Evaluator) evaluateUnmetered(code *[]byte, depth int) (value rowcodec.Value) {
 	if !e.requireWellFormed(len(*code) > 0 && depth <= MaxDepth) {
 		return value
 	}

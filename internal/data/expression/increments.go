@@ -129,14 +129,6 @@ func ApplyIncrementsInPlace(schema *rowcodec.Schema, row []byte, increments []*p
 	return row, nil
 }
 
-// GetMaxGrowth bounds the bytes that ApplyIncrementsInPlace adds to a row, however often it applies increments.
-func GetMaxGrowth(increments []*protocol.ColumnIncrement) (byteCount int) {
-	for _, increment := range increments {
-		byteCount += len(increment.Constant) + rowcodec.MaxNumberBytes
-	}
-	return byteCount
-}
-
 func getWholeSum(sum *protocol.ColumnIncrement) int64 { return sum.NegativeSum + sum.PositiveSum }
 
 // ApplyIncrements returns row after increments, or nil if it is malformed, a value is out of range, or

@@ -63,6 +63,9 @@ type Evaluator struct {
 	oldKey, newKey, row  []byte
 }
 
+// SetMeter sets the expression.Evaluator.Meter of filters and assignments.
+func (e *Evaluator) SetMeter(meter func(byteCount int) error) { e.expressions.Meter = meter }
+
 // Apply evaluates m. After an error the caller must undo the writes to storage.
 // Errors are those of storage, or *sqlerror.Error.
 func (e *Evaluator) Apply(storage Storage, m *Mutation) (Result, error) {

@@ -42,7 +42,7 @@ func newBudgetError(cost, budget *protocol.WriteCost) error {
 	if cost.GetIndexBytes() > budget.GetIndexBytes() {
 		limit, subject = maxCost.IndexBytes, "index entries"
 	} else if cost.GetReadBytes() > budget.GetReadBytes() {
-		verb, limit = "reads", maxCost.ReadBytes
+		verb, limit, subject = "reads", maxCost.ReadBytes, "rows and operands"
 	}
 	return sqlerror.New(sqlerror.TransactionTooLarge,
 		"transaction %s more than %d bytes of %s; not applied, use smaller transactions", verb, limit, subject)
@@ -133,6 +133,7 @@ func (b *prepareBudget) reserveAllowance(op *operation) error {
 		return cmp.Or[error](op.checkDeadline("other large transactions are committing"), sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err))
 	}
 	b.reservedBytes = byteCount
+	op.extendDeadline(b.client.config.Timeout)
 	return nil
 }
 

@@ -20,7 +20,8 @@ const (
 	// MaxIndexBytes limits the entries of local indexes that are written or deleted, counting keyOverheadBytes
 	// more for each. The stores enforce it, as they do MaxReadBytes, and MaxTransactionBytes for the rows that they compute.
 	MaxIndexBytes = 64 << 20
-	// MaxReadBytes limits the stored rows that the commit reads, to change or to validate them.
+	// MaxReadBytes limits the stored rows that the commit reads, to change or to validate them, plus the values
+	// of the expressions that it evaluates on them. Their partitions apply nothing else meanwhile.
 	MaxReadBytes = 1 << 30
 
 	keyOverheadBytes = protocol.KeyOverheadBytes

@@ -61,12 +61,14 @@ type evaluation struct {
 
 // NewApplier returns an Applier for the database of seeker.
 func NewApplier(seeker *Seeker) *Applier {
-	return &Applier{
+	a := &Applier{
 		metadata: metadataWriter{batch: seeker.db.NewBatch()},
 		writeSet: writeSet{reader: keyReader{seeker: seeker}},
 
 		unsavedFragments: unsavedFragments{},
 	}
+	a.evaluator.SetMeter(a.current.chargeRead)
+	return a
 }
 
 // UseMemoryGate makes large requests wait for gate. Call it before the first request.
@@ -320,7 +322,7 @@ func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
 	if e.inserter != nil && value != nil {
 		e.inserter.HasFailedCheck = true
 	}
-	return value, e.chargeRead(value)
+	return value, e.chargeRead(len(value))
 }
 
 // Set implements mutation.Storage.

@@ -13,7 +13,9 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 func TestReadsCountAgainstBudget(t *testing.T) {
@@ -155,5 +157,32 @@ func TestManyRangesAndManyWritesDoNotMultiply(t *testing.T) {
 			}
 			require.Equal(t, protocol.FailureCode_LOCKED, f.write(newRequest(newInsert(f.orders, 1, 1, count))).Failure.GetCode())
 		})
+	}
+}
+
+func TestExpressionsCountAgainstBudget(t *testing.T) {
+	const rowCount, listLength = 100, 2000
+	f := newFixture(t, smallMemTable)
+	operands := []*expression.Node{expression.NewColumn(amountColumn)}
+	for number := range int64(listLength) {
+		operands = append(operands, expression.NewConstant(rowcodec.NewInt(1+number)))
+	}
+	filter, err := expression.CompileFilter(nil, f.orders, expression.NewCall(expression.In, operands...), nil)
+	require.NoError(t, err)
+	var updates []*protocol.Mutation
+	for id := range int64(rowCount) {
+		require.Nil(t, f.write(newRequest(newInsert(f.orders, 1, id, 0))).Failure)
+		update := f.newIncrement(1, id)
+		update.Filter = filter
+		updates = append(updates, update)
+	}
+	selection := f.newSellerScan(1, protocol.ScanOrder_ORDER_STORAGE, 0).Scan.Selection
+	selection.Filter = filter
+	validation := &protocol.WriteRequest{RangeChecks: []*protocol.RangeCheck{{Selection: selection}}}
+	for _, request := range []*protocol.WriteRequest{validation, newRequest(updates...)} {
+		request.Budget = &protocol.WriteCost{ReadBytes: rowCount * listLength}
+		require.True(t, f.write(request).Detail.GetExceedsBudget())
+		request.Budget.ReadBytes *= 5
+		require.Nil(t, f.write(request).Failure)
 	}
 }

@@ -25,12 +25,12 @@ func (e *evaluation) chargeWrite(schema *rowcodec.Schema, key, value []byte) err
 	return e.checkBudget()
 }
 
-// chargeRead counts a stored value that the request has read.
-func (e *evaluation) chargeRead(value []byte) error {
+// chargeRead counts a stored value that the request has read, or an operand of one of its expressions.
+func (e *evaluation) chargeRead(byteCount int) error {
 	if e.budget == nil {
 		return nil
 	}
-	e.cost.ReadBytes += uint64(len(value))
+	e.cost.ReadBytes += uint64(byteCount)
 	return e.checkBudget()
 }
 

@@ -106,12 +106,12 @@ func (b incrementBatch) canApplyInPlace(schema *rowcodec.Schema, stored []byte, 
 	if _, err := expression.ApplyIncrementsInPlace(schema, row, update.Increments); err != nil {
 		return false
 	}
-	// All members set the constants of update, so any further column gets a number.
-	growth, columns := expression.GetMaxGrowth(update.Increments), protocol.AddIncrements(nil, update.Increments, 0)
-	for _, member := range b {
-		columns = protocol.AddIncrements(columns, member.Increment.Update.Increments, 0)
+	// All members set the constants of update, so any other column that changes gets a number.
+	growth := len(schema.Columns) * rowcodec.MaxNumberBytes
+	for _, increment := range update.Increments {
+		growth += len(increment.Constant)
 	}
-	return len(row)+growth+expression.GetMaxGrowth(columns) <= rowcodec.MaxRowBytes
+	return len(row)+growth <= rowcodec.MaxRowBytes
 }
 
 // readCheckedRow returns the row of check. Prepared increments of other columns do not block it.
@@ -126,7 +126,7 @@ func (a *Applier) readCheckedRow(schema *rowcodec.Schema, check *protocol.RowChe
 		a.current.readKeys = append(a.current.readKeys, check.Key)
 	}
 	row := batch.getCommittedRow()
-	return row, a.current.chargeRead(row)
+	return row, a.current.chargeRead(len(row))
 }
 
 // evaluateIncrement adds update to a.current.increments, and changes neither the rows nor the State.
@@ -159,7 +159,7 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 	if isAppliedInPlace && !batch.canApplyInPlace(schema, stored, update) {
 		return false, nil
 	}
-	if err := cmp.Or(e.chargeRead(stored), e.chargeWrite(schema, key, stored)); err != nil {
+	if err := cmp.Or(e.chargeRead(len(stored)), e.chargeWrite(schema, key, stored)); err != nil {
 		return false, err
 	}
 	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: startedAt, IsAppliedInPlace: isAppliedInPlace}

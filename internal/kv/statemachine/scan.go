@@ -25,8 +25,6 @@ type pageBuilder struct {
 	aggregator  *pageAggregator // Nil without scan.Aggregation.
 	rowKey      []byte          // Reused buffer.
 	response    *protocol.ReadResponse
-	// onRow, which may be nil, gets the value of each row inside the bounds. Its error ends readSelection.
-	onRow func(value []byte) error
 }
 
 func newPageBuilder(schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest) pageBuilder {
@@ -79,8 +77,8 @@ func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
 	for isAtMatch := c.moveToFirst(); isAtMatch; isAtMatch = c.moveToNext() {
 		p.response.ValidationCost++
 		row, err := p.readCurrentRow(c)
-		if err == nil && p.onRow != nil {
-			err = p.onRow(row.Value)
+		if meter := p.evaluator.Meter; err == nil && meter != nil { // It also counts the rows.
+			err = meter(len(row.Value))
 		}
 		if err == nil {
 			err = p.addRow(row)

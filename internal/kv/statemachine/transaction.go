@@ -84,7 +84,7 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 		return nil, err
 	}
 	builder := newPageBuilder(schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true})
-	builder.onRow = a.current.chargeRead
+	builder.evaluator.Meter = a.current.chargeRead
 	page, err := builder.readSelection(iterator, selection, keyBudget, nil)
 	if closeErr := iterator.Close(); closeErr != nil {
 		return nil, closeErr
