@@ -146,7 +146,8 @@ func (d *destroyer) releaseSpans(destroyed []*replica) error {
 	}
 	for _, r := range destroyed {
 		d.store.logger.Debug("excising the rows of a destroyed replica", "partition", r.id)
-		if err := d.store.db.Excise(d.store.ctx, getRowSpan(r.getPartition())); err != nil {
+		excise := func() error { return d.store.db.Excise(d.store.ctx, getRowSpan(r.getPartition())) }
+		if err := d.store.excises.runExcise(excise); err != nil {
 			return err
 		}
 	}

@@ -157,6 +157,7 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 // engine is the store's Pebble database. It shares flushes between callers, and paces scans.
 type engine struct {
 	*lifecycle
+	excises exciseGuard
 	db      *pebble.DB
 	flusher flusher
 	bursts  burstSizer

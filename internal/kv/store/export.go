@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -32,7 +30,7 @@ type exports struct {
 
 // pin is the state of all replicas of the store at one moment.
 type pin struct {
-	snapshot       *pebble.EventuallyFileOnlySnapshot
+	snapshot       *spanSnapshot
 	replicas       []*protocol.PinnedReplica          // In key order.
 	plans          map[uint64]statemachine.ExportPlan // By partition id.
 	referenceCount atomic.Int64

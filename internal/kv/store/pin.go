@@ -104,7 +104,7 @@ func (e *exports) pinReplicas(backupID uint64) error {
 			HasAppliedLog: r.hasAppliedLog() && !isIncomplete[r.id], Transactions: r.machine.DescribeTransactions(),
 		})
 	}
-	added.snapshot = e.engine.db.NewEventuallyFileOnlySnapshot(spans)
+	added.snapshot = e.engine.openSnapshot(spans)
 	e.addPin(backupID, added)
 	return nil
 }

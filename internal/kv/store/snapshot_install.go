@@ -161,7 +161,10 @@ func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol
 		err = i.store.flush(i.store.ctx)
 	}
 	if err == nil {
-		_, err = i.store.db.IngestAndExcise(i.store.ctx, spool.paths, nil, nil, getRowSpan(replaced))
+		err = i.store.excises.runExcise(func() error {
+			_, err := i.store.db.IngestAndExcise(i.store.ctx, spool.paths, nil, nil, getRowSpan(replaced))
+			return err
+		})
 	}
 	if err == nil {
 		err = i.store.node.RunOnApplier(func() error {

@@ -3,8 +3,6 @@ package store
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -13,9 +11,7 @@ type view struct {
 	state        *protocol.ReplicaState
 	applied      *protocol.AppliedState
 	recountCount int
-	// This kind of snapshot stays whole when a span is excised, and does not keep
-	// compactions from dropping overwritten rows.
-	snapshot *pebble.EventuallyFileOnlySnapshot
+	snapshot     *spanSnapshot
 }
 
 func (r *replica) openView() (view, error) {
@@ -33,7 +29,7 @@ func (r *replica) openView() (view, error) {
 // openViewLocked requires applyMu.
 func (r *replica) openViewLocked() view {
 	state := r.state.Load()
-	snapshot := r.store.db.NewEventuallyFileOnlySnapshot(getReplicatedSpans(state.Partition))
+	snapshot := r.store.openSnapshot(getReplicatedSpans(state.Partition))
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return view{state, r.getAppliedState(), r.recountCount, snapshot}
