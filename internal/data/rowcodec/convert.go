@@ -27,6 +27,9 @@ func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 	}
 	converted, code := c.convert(value)
 	if code != noError {
+		if value.isFloatingZero() {
+			value = NewInt(0) // The message is replicated too, and has no sign for -0.
+		}
 		return Value{}, c.newConversionError(code, value, rowNumber)
 	}
 	return converted, nil
@@ -187,7 +190,7 @@ func (t *Type) convertDecimal(value Value) (Value, sqlerror.Code) {
 }
 
 func (t *Type) convertString(value Value) (Value, sqlerror.Code) {
-	if value.kind == KindDouble && value.Float() == 0 {
+	if value.isFloatingZero() {
 		value = NewString("0") // Also for -0.
 	} else if !value.kind.IsString() {
 		value = NewString(value.String())
@@ -262,4 +265,8 @@ func (t *Type) convertTime(value Value) (Value, sqlerror.Code) {
 		microseconds = -microseconds
 	}
 	return Value{kind: KindTime, scale: uint8(t.Scale), number: uint64(microseconds)}, noError
+}
+
+func (v Value) isFloatingZero() bool {
+	return (v.kind == KindFloat || v.kind == KindDouble) && v.Float() == 0
 }

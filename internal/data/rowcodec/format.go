@@ -59,8 +59,16 @@ func (v Value) String() string {
 	return string(v.AppendText(nil))
 }
 
-// formatPlainNumber spells a number without an exponent. A double is rounded to nine fractional digits.
+// formatPlainNumber spells a number without an exponent. Convert depends on it, so it never changes.
 func (v Value) formatPlainNumber() string {
+	if v.kind.IsExact() {
+		return v.String()
+	}
+	return strconv.FormatFloat(v.Float(), 'f', -1, 64)
+}
+
+// formatRoundedNumber is formatPlainNumber with a double rounded to nine fractional digits.
+func (v Value) formatRoundedNumber() string {
 	if v.kind.IsExact() {
 		return v.String()
 	}

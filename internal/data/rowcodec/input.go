@@ -175,7 +175,7 @@ func (v Value) ReadDateTime(location *time.Location) (Value, temporal.Status) {
 	case v.kind.IsString():
 		parsed, status = temporal.ParseDateTime(v.getUnquotedText(jsondoc.Date, jsondoc.DateTime), location)
 	case v.kind.IsNumber():
-		parsed, status = temporal.ParseDateTimeNumber(v.formatPlainNumber())
+		parsed, status = temporal.ParseDateTimeNumber(v.formatRoundedNumber())
 	}
 	switch {
 	case v.IsJSON() && status != temporal.Valid:
@@ -199,7 +199,7 @@ func (v Value) ReadTime(location *time.Location) (Value, temporal.Status) {
 	case v.kind.IsString():
 		parsed, status = temporal.ParseTime(v.getUnquotedText(jsondoc.Time), location)
 	default:
-		parsed, status = temporal.ParseTimeNumber(v.formatPlainNumber())
+		parsed, status = temporal.ParseTimeNumber(v.formatRoundedNumber())
 	}
 	if v.IsJSON() && (status != temporal.Valid || !strings.Contains(v.text, ":")) {
 		status = temporal.Invalid
