@@ -16,7 +16,7 @@ import (
 )
 
 func TestRevocationHoldsThroughAnUpgrade(t *testing.T) {
-	c := clustertest.Start(t, cluster.Options{Executable: buildPreviousRelease(t), ControllerCount: 1, RouterCount: 2})
+	c := clustertest.Start(t, cluster.Options{Executable: buildRelease(t, clusterversion.V1), ControllerCount: 1, RouterCount: 2})
 	upgrade := func(nodes ...*cluster.Node) {
 		for _, node := range nodes {
 			require.NoError(t, node.Stop())

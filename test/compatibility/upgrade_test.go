@@ -20,26 +20,27 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/chaos"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 )
 
-const (
-	// previousRelease is the last commit of the previous cluster version.
-	previousRelease = "f897b38"
-	// stageDuration is how long each mix of the two releases carries the load.
-	stageDuration = 2 * time.Second
-)
+// stageDuration is how long each mix of the two releases carries the load.
+const stageDuration = 2 * time.Second
 
-// buildPreviousRelease returns $HOTSPLIT_PREVIOUS_BINARY, or builds previousRelease from git.
-func buildPreviousRelease(t *testing.T) string {
-	if path := os.Getenv("HOTSPLIT_PREVIOUS_BINARY"); path != "" {
+// releaseCommits has the last commit of each earlier cluster version.
+var releaseCommits = map[clusterversion.Version]string{clusterversion.V1: "f897b38", clusterversion.V2: "55885d9"}
+
+// buildRelease returns $HOTSPLIT_V1_BINARY or $HOTSPLIT_V2_BINARY, or builds that release from git.
+func buildRelease(t *testing.T, version clusterversion.Version) string {
+	variable := fmt.Sprintf("HOTSPLIT_V%d_BINARY", version)
+	if path := os.Getenv(variable); path != "" {
 		return path
 	}
-	directory := t.TempDir()
-	export := exec.Command("git", "-C", "../..", "archive", "-o", filepath.Join(directory, "source.tar"), previousRelease)
+	directory, commit := t.TempDir(), releaseCommits[version]
+	export := exec.Command("git", "-C", "../..", "archive", "-o", filepath.Join(directory, "source.tar"), commit)
 	if output, err := export.CombinedOutput(); err != nil {
-		t.Skipf("commit %s is not available; set $HOTSPLIT_PREVIOUS_BINARY: %v: %s", previousRelease, err, output)
+		testenv.SkipOutsideCI(t, "commit %s is not available; set $%s: %v: %s", commit, variable, err, output)
 	}
-	build := exec.Command("sh", "-c", "tar -xf source.tar && go build -tags gms_pure_go -o hotsplit ./cmd/hotsplit")
+	build := exec.Command("sh", "-c", "tar -xf source.tar && CGO_ENABLED=0 go build -trimpath -tags gms_pure_go -o hotsplit ./cmd/hotsplit")
 	build.Dir = directory
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -47,7 +48,13 @@ func buildPreviousRelease(t *testing.T) string {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	oldBinary := buildPreviousRelease(t)
+	for version, commit := range releaseCommits {
+		t.Run(commit, func(t *testing.T) { runRollingUpgrade(t, version) })
+	}
+}
+
+func runRollingUpgrade(t *testing.T, oldVersion clusterversion.Version) {
+	oldBinary := buildRelease(t, oldVersion)
 	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 4, RouterCount: 2})
 	db := c.OpenDatabase(0, "shop")
 	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
@@ -55,9 +62,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	stopLoad, stopInserts := startLoad(t, c), startInserts(t, db)
 
 	upgradeNodes(t, c, slices.Concat(c.Controllers, c.Stores[1:])...)
-	waitForVersion(t, c, clusterversion.V1, 2) // A store and the routers.
+	waitForVersion(t, c, oldVersion, 2) // A store and the routers.
 	upgradeNodes(t, c, c.Stores[0])
-	waitForVersion(t, c, clusterversion.V1, 1)
+	waitForVersion(t, c, oldVersion, 1)
 	rowCount := stopInserts() // A router's clients must reconnect.
 	upgradeNodes(t, c, c.Routers...)
 	waitForVersion(t, c, clusterversion.Latest, 0)

@@ -634,12 +634,15 @@ func (*Describe) Descriptor() ([]byte, []int) {
 }
 
 type ReplicaChecksum struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	KeyCount      uint64                 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Digest    []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	KeyCount  uint64                 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Like digest, but of a saved refusal it covers only the code: its details depend on the release
+	// that applied it. Releases before cluster version 3 leave it empty.
+	PortableDigest []byte `protobuf:"bytes,4,opt,name=portable_digest,json=portableDigest,proto3" json:"portable_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaChecksum) Reset() {
@@ -691,6 +694,13 @@ func (x *ReplicaChecksum) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *ReplicaChecksum) GetPortableDigest() []byte {
+	if x != nil {
+		return x.PortableDigest
+	}
+	return nil
 }
 
 // CopyProgress describes a replica that is catching up.
@@ -986,12 +996,13 @@ const file_admin_proto_rawDesc = "" +
 	"\vchecksum_id\x18\x01 \x01(\x04R\n" +
 	"checksumId\"\n" +
 	"\n" +
-	"\bDescribe\"e\n" +
+	"\bDescribe\"\x8e\x01\n" +
 	"\x0fReplicaChecksum\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x8e\x01\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
+	"\x0fportable_digest\x18\x04 \x01(\fR\x0eportableDigest\"\x8e\x01\n" +
 	"\fCopyProgress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1f\n" +

@@ -12,6 +12,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 )
 
 const browserTimeout = time.Minute
@@ -26,7 +28,7 @@ type page struct {
 func startBrowser(t *testing.T) context.Context {
 	program, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not on PATH; run scripts/install-test-dependencies.sh")
+		testenv.SkipOutsideCI(t, "chromium is not on PATH; run scripts/install-test-dependencies.sh")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.WSURLReadTimeout(browserTimeout),

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -56,6 +57,20 @@ func (a *Applier) saveOutcome(state *State, id slotID, o *outcome) {
 	a.metadata.set(state, kindDeduplication, id[:], a.metadata.value)
 }
 
+// GetPortableValue returns the part of a replicated pair's value that is equal in all releases.
+// That is all of it, except for a saved refusal, of which only the code decides anything.
+func GetPortableValue(key, value []byte) []byte {
+	if len(key) != len(metadataPrefix)+8+1+len(slotID{}) || !bytes.HasPrefix(key, metadataPrefix) ||
+		key[len(metadataPrefix)+8] != kindDeduplication || len(value) < 16 {
+		return value
+	}
+	var response protocol.WriteResponse
+	if response.UnmarshalVTUnsafe(value[16:]) != nil || response.Failure == nil {
+		return value
+	}
+	return binary.BigEndian.AppendUint32(value[:16:16], uint32(response.Failure.Code))
+}
+
 // evaluateOnce evaluates a request that has an id, unless it was evaluated before.
 // A refusal is recorded like a result, so a delayed copy of a refused request
 // can never be applied.
@@ -78,9 +93,14 @@ func (a *Applier) evaluateOnce(state *State, request *protocol.WriteRequest) (*p
 		state.outcomes[id] = recorded
 	}
 	recorded.sequence, recorded.issuedAt = request.Sequence, max(recorded.issuedAt, request.IssuedAt)
-	size := response.SizeVT()
+	saved := response
+	if state.SavesFirstHolder && len(response.GetDetail().GetHolders()) > 1 {
+		saved = response.CloneVT()
+		saved.Detail.Holders = saved.Detail.Holders[:1]
+	}
+	size := saved.SizeVT()
 	recorded.response = slices.Grow(recorded.response[:0], size)[:size]
-	if _, err := response.MarshalToSizedBufferVT(recorded.response); err != nil {
+	if _, err := saved.MarshalToSizedBufferVT(recorded.response); err != nil {
 		return nil, err
 	}
 	a.saveOutcome(state, id, recorded)

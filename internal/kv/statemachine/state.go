@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,8 +29,14 @@ const (
 	kindTable         = 't' // Table id.
 )
 
+var metadataPrefix = append(hashvector.AppendGroupPrefix(nil, hashvector.LocalGroupID), 'm')
+
 // State is the in-memory copy of a partition's metadata span.
 type State struct {
+	// SavesFirstHolder makes a saved refusal name one lock holder, as the stores of cluster version 1
+	// do, so that their checksums agree. It changes no outcome. The store sets it before each entry.
+	SavesFirstHolder bool
+
 	prefix []byte // The start of the metadata span.
 	tables map[uint32]table
 
@@ -57,8 +64,7 @@ type State struct {
 // GetMetadataSpan returns the span of all persisted state of a partition other
 // than its rows.
 func GetMetadataSpan(partitionID uint64) (start, end []byte) {
-	start = append(hashvector.AppendGroupPrefix(nil, hashvector.LocalGroupID), 'm')
-	start = binary.BigEndian.AppendUint64(start, partitionID)
+	start = binary.BigEndian.AppendUint64(slices.Clone(metadataPrefix), partitionID)
 	return start, hashvector.GetPrefixEnd(start)
 }
 

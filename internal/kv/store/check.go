@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
 const (
@@ -52,14 +53,18 @@ func (r *replica) startChecksum(checksumID uint64) {
 }
 
 func (s *Store) computeChecksum(ctx context.Context, v view) (*protocol.ReplicaChecksum, error) {
-	result, hasher := &protocol.ReplicaChecksum{}, xxh3.New()
+	result, hasher, portableHasher := &protocol.ReplicaChecksum{}, xxh3.New(), xxh3.New()
 	var record []byte
+	hashPair := func(hasher *xxh3.Hasher, key, value []byte) {
+		record = append(binary.AppendUvarint(record[:0], uint64(len(key))), key...)
+		record = append(binary.AppendUvarint(record, uint64(len(value))), value...)
+		_, _ = hasher.Write(record) // Never fails.
+	}
 	for _, span := range getReplicatedSpans(v.state.Partition) {
 		result.KeyCount, result.SizeBytes = 0, 0 // Only the last span, the rows, is counted.
 		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
-			record = append(binary.AppendUvarint(record[:0], uint64(len(key))), key...)
-			record = append(binary.AppendUvarint(record, uint64(len(value))), value...)
-			_, _ = hasher.Write(record) // Never fails.
+			hashPair(hasher, key, value)
+			hashPair(portableHasher, key, statemachine.GetPortableValue(key, value))
 			result.KeyCount++
 			result.SizeBytes += uint64(len(key) + len(value))
 			return true
@@ -68,8 +73,8 @@ func (s *Store) computeChecksum(ctx context.Context, v view) (*protocol.ReplicaC
 			return nil, err
 		}
 	}
-	digest := hasher.Sum128().Bytes()
-	result.Digest = digest[:]
+	digest, portableDigest := hasher.Sum128().Bytes(), portableHasher.Sum128().Bytes()
+	result.Digest, result.PortableDigest = digest[:], portableDigest[:]
 	return result, nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -96,6 +97,7 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 	r, applier := run.replica, run.applier
 	// The writes that were applied before a restart have no proposals, and may have failed a check.
 	firstIndex := r.partialWriteCount
+	r.machine.SavesFirstHolder = r.store.GetClusterVersion() == clusterversion.V1
 	applier.SkipsChecks, applier.HasFailedCheck = r.canSkipChecks(entry), firstIndex > 0
 	for index := firstIndex; index < len(requests); index++ {
 		if applier.IsRunFull() {

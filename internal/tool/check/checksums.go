@@ -73,7 +73,7 @@ func (c *checker) comparePartition(ctx context.Context, route *protocol.Route) e
 		if err != nil {
 			return err
 		}
-		if !actual.EqualVT(expected) {
+		if !isSameState(actual, expected) {
 			return fmt.Errorf("%w: store %d has %d keys with digest %x, store %d has %d keys with digest %x",
 				errMismatch, leader.StoreId, expected.KeyCount, expected.Digest, replica.StoreId, actual.KeyCount, actual.Digest)
 		}
@@ -85,6 +85,14 @@ func (c *checker) comparePartition(ctx context.Context, route *protocol.Route) e
 	c.report.ReplicaCount += replicaCount
 	c.report.KeyCount += expected.KeyCount
 	return nil
+}
+
+// isSameState compares the digests that both replicas' releases compute.
+func isSameState(left, right *protocol.ReplicaChecksum) bool {
+	if len(left.PortableDigest) > 0 && len(right.PortableDigest) > 0 {
+		return bytes.Equal(left.PortableDigest, right.PortableDigest)
+	}
+	return bytes.Equal(left.Digest, right.Digest)
 }
 
 func (c *checker) fetchChecksum(ctx context.Context, partition *protocol.Descriptor, replica *protocol.Replica, checksumID uint64, timeout time.Duration) (*protocol.ReplicaChecksum, error) {

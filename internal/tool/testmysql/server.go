@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 )
 
 // strictMode is hotsplit's sql_mode: the default of MySQL 8 without ONLY_FULL_GROUP_BY.
@@ -21,7 +23,7 @@ func Start(t testing.TB) string {
 	program, err := exec.LookPath("mariadbd")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/mariadbd"); err != nil {
-			t.Skip("mariadbd is not installed; run scripts/install-test-dependencies.sh")
+			testenv.SkipOutsideCI(t, "mariadbd is not installed; run scripts/install-test-dependencies.sh")
 		}
 	}
 	return newServer(t, program).start(t, "--skip-grant-tables", "--sql-mode="+strictMode+",TIME_ROUND_FRACTIONAL",
@@ -40,7 +42,7 @@ func StartMySQL(t testing.TB, options ...string) string {
 	}
 	program, err := exec.LookPath(filepath.Join(cacheDirectory, "hotsplit", "mysql-8.4", "bin", "mysqld"))
 	if err != nil {
-		t.Skip("MySQL 8.4 is not installed; run scripts/install-test-dependencies.sh")
+		testenv.SkipOutsideCI(t, "MySQL 8.4 is not installed; run scripts/install-test-dependencies.sh")
 	}
 	s := newServer(t, program, "--lower-case-table-names=1", "--skip-log-bin", "--innodb-redo-log-capacity=8M",
 		"--innodb-doublewrite=OFF", "--innodb-flush-method=nosync", "--innodb-use-native-aio=OFF",
