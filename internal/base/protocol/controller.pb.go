@@ -1122,7 +1122,9 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_DropIndex
 	//	*ChangeSchemaRequest_UpdateTable
 	//	*ChangeSchemaRequest_RevokeBlocks
-	Operation     isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
+	Operation isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
+	// If set, the change is refused with error 1146 unless this table still has this name.
+	ExpectedName  *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1286,13 @@ func (x *ChangeSchemaRequest) GetRevokeBlocks() *RevokeBlocks {
 		if x, ok := x.Operation.(*ChangeSchemaRequest_RevokeBlocks); ok {
 			return x.RevokeBlocks
 		}
+	}
+	return nil
+}
+
+func (x *ChangeSchemaRequest) GetExpectedName() *RenameTable {
+	if x != nil {
+		return x.ExpectedName
 	}
 	return nil
 }
@@ -3769,7 +3778,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\x82\x06\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xbe\x06\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -3788,7 +3797,8 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"drop_index\x18\f \x01(\v2\x13.hotsplit.DropIndexH\x00R\tdropIndex\x124\n" +
 	"\fupdate_table\x18\r \x01(\v2\x0f.hotsplit.TableH\x00R\vupdateTable\x12=\n" +
-	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocksB\v\n" +
+	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocks\x12:\n" +
+	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedNameB\v\n" +
 	"\toperation\"?\n" +
 	"\fRevokeBlocks\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x14\n" +
@@ -4084,35 +4094,36 @@ var file_controller_proto_depIdxs = []int32{
 	22, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
 	54, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
 	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	54, // 15: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	55, // 16: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	56, // 17: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	25, // 18: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	26, // 19: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	27, // 20: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 21: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 22: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	57, // 23: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	58, // 24: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 25: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	30, // 26: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	29, // 27: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	31, // 28: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	35, // 29: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	34, // 30: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	49, // 31: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	59, // 32: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	37, // 33: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	40, // 34: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	42, // 35: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	60, // 36: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	49, // 37: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	60, // 38: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	19, // 15: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	54, // 16: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	55, // 17: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	56, // 18: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	25, // 19: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	26, // 20: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	27, // 21: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 22: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	0,  // 23: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	57, // 24: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	58, // 25: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 26: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	30, // 27: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	29, // 28: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	31, // 29: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	35, // 30: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	34, // 31: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	49, // 32: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	59, // 33: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	37, // 34: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	40, // 35: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	42, // 36: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	60, // 37: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	49, // 38: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	60, // 39: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
