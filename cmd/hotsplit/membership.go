@@ -26,11 +26,28 @@ func newStoreAdminCommands() []*cobra.Command {
 		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_REMOVE, "was removed; delete its data directory once its process has exited", &cobra.Command{
 			Use: "remove STORE", Short: "Remove a store that has no replicas from the cluster",
 		}),
-		newStoreChangeCommand(protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt", &cobra.Command{
-			Use: "forget STORE", Short: "Declare a stopped store gone for good",
-			Long: "Declare a stopped store gone for good and rebuild its replicas at once.\n" + forgetWarning,
-		}),
+		newStoreForgetCommand(),
 	}
+}
+
+func newStoreForgetCommand() *cobra.Command {
+	var isForced bool
+	command := &cobra.Command{
+		Use: "forget STORE", Short: "Declare a stopped store gone for good", Args: cobra.ExactArgs(1),
+		Long: "Declare a stopped store gone for good and rebuild its replicas at once. This is\n" +
+			"refused if one of its partitions would have no majority of running voters.\n" + forgetWarning,
+	}
+	command.Flags().BoolVar(&isForced, "force", false, "accept that partitions without a majority may be lost for good")
+	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
+		action, outcome := protocol.StoreAction_STORE_ACTION_FORGET, "its replicas are being rebuilt"
+		if isForced {
+			action, outcome = protocol.StoreAction_STORE_ACTION_FORCE_FORGET, "only partitions with a majority are rebuilt"
+		}
+		if err := session.changeStore(ctx, arguments[0], action); err != nil {
+			return err
+		}
+		return session.printMessage("store %s is gone for good; %s", arguments[0], outcome)
+	})
 }
 
 func newStoreChangeCommand(action protocol.StoreAction, outcome string, command *cobra.Command) *cobra.Command {
@@ -122,7 +139,10 @@ func newControllerAdminCommands() []*cobra.Command {
 		if hasSuccessor {
 			return session.printMessage("the earlier disk of controller %s is gone for good; the running controller replaces it", arguments[0])
 		}
-		return session.removeController(ctx, arguments[0])
+		if err := session.removeController(ctx, arguments[0]); err != nil {
+			return fmt.Errorf("%w; controller %s is not removed, and its peers ignore it only until it returns", err, arguments[0])
+		}
+		return nil
 	})
 	return []*cobra.Command{remove, forget}
 }
@@ -150,6 +170,8 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 	addresses, request := s.controller.GetAddresses(), &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}}
 	var recipients []string
 	var memberIDs []uint64 // At address.
+	var group *protocol.Descriptor
+	isUp := map[uint64]bool{}
 	for index := 0; index < len(addresses); index++ {
 		probe, err := s.controller.ProbeController(ctx, addresses[index], &protocol.ProbeControllerRequest{})
 		if err != nil {
@@ -158,7 +180,10 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 		if addresses[index] == address {
 			hasSuccessor, request.SuccessorId = true, probe.Identity.GetStoreId()
 		}
-		recipients = append(recipients, addresses[index])
+		recipients, isUp[probe.Identity.GetStoreId()] = append(recipients, addresses[index]), true
+		if known := probe.Route.GetPartition(); known.GetGeneration() > group.GetGeneration() {
+			group = known
+		}
 		for _, member := range probe.Route.GetPartition().GetReplicas() {
 			if member.Address == address {
 				memberIDs = append(memberIDs, member.StoreId)
@@ -173,6 +198,11 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 	}
 	if !slices.ContainsFunc(memberIDs, func(memberID uint64) bool { return memberID != request.SuccessorId }) {
 		return false, fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
+	}
+	isForgotten := func(memberID uint64) bool { return !isUp[memberID] && slices.Contains(memberIDs, memberID) }
+	if !group.HasQuorumWithProxies(func(memberID uint64) bool { return isUp[memberID] }, isForgotten) {
+		return false, fmt.Errorf("forget controller %s: the running voters would be no majority; not forgotten. %s",
+			address, "Start another controller, or restore a backup")
 	}
 	var errs []error
 	for _, recipient := range recipients {

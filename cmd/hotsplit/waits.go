@@ -21,6 +21,9 @@ import (
 // leaderSearchInterval is how long status waits for a leader before it asks the controllers why there is none.
 const leaderSearchInterval = time.Second
 
+// noMajorityRemedy replaces forget where that would be refused.
+const noMajorityRemedy = "start another one, or restore a backup"
+
 var errControllersWaiting = fmt.Errorf("%w until the missing one returns or is forgotten",
 	controlclient.ErrUnavailable)
 
@@ -30,7 +33,8 @@ type waitView struct {
 	Address      string `json:"address"`
 	ReplicaCount uint32 `json:"waiting_replicas"`
 	// Remedy ends the wait if the node is gone for good.
-	Remedy string `json:"remedy"`
+	Remedy  string `json:"remedy"`
+	storeID uint64
 }
 
 func newWaitView(node *protocol.NodeAddress) waitView {
@@ -39,7 +43,7 @@ func newWaitView(node *protocol.NodeAddress) waitView {
 	}
 	return waitView{
 		Node: fmt.Sprint("store ", node.StoreId), Address: node.Address,
-		Remedy: fmt.Sprint("hotsplit store forget ", node.StoreId),
+		Remedy: fmt.Sprint("hotsplit store forget ", node.StoreId), storeID: node.StoreId,
 	}
 }
 
@@ -81,11 +85,18 @@ func (s *adminSession) listStoreWaits(ctx context.Context, status *protocol.Clus
 	for _, store := range status.Stores {
 		isUp[store.StoreId] = store.State == protocol.StoreState_STORE_UP ||
 			store.State == protocol.StoreState_STORE_DRAINING
-		if isUp[store.StoreId] && store.Statistics.GetRecoveringCount() > 0 {
+		if isUp[store.StoreId] && (store.Statistics.GetRecoveringCount() > 0 || status.UnavailableCount > 0) {
 			nodes = append(nodes, &protocol.NodeAddress{StoreId: store.StoreId, Address: store.Address})
 		}
 	}
-	return s.listWaits(ctx, status.ClusterId, nodes, isUp)
+	waits := s.listWaits(ctx, status.ClusterId, nodes, isUp)
+	for _, store := range status.Stores {
+		index := slices.IndexFunc(waits, func(view waitView) bool { return view.storeID == store.StoreId })
+		if index >= 0 && store.RequiredReplicaCount > 0 {
+			waits[index].Remedy = noMajorityRemedy
+		}
+	}
+	return waits
 }
 
 // leaderlessView is the status of a cluster whose controllers wait for a missing one.
@@ -153,8 +164,12 @@ func (s *adminSession) surveyCluster(ctx context.Context) *leaderlessView {
 		}
 	}
 	waits := slices.Concat(s.listWaits(ctx, identity.ClusterId, controllers, isUp), s.listWitnessWaits(ctx, probe))
-	if len(waits) == 0 {
-		waits = listQuorumWaits(probe.Route.Partition, isUp)
+	// Without a majority, ending a replica's wait would not help.
+	if quorumWaits := listQuorumWaits(probe.Route.Partition, isUp); len(quorumWaits) > 0 {
+		waits = slices.DeleteFunc(waits, func(view waitView) bool {
+			return slices.ContainsFunc(quorumWaits, func(other waitView) bool { return other.Address == view.Address })
+		})
+		waits = append(quorumWaits, waits...)
 	}
 	if len(waits) == 0 {
 		return nil
@@ -180,7 +195,7 @@ func listQuorumWaits(group *protocol.Descriptor, isUp map[uint64]bool) (waits []
 		if slices.Contains(voterIDs, node.StoreId) && !isUp[node.StoreId] {
 			view := newWaitView(node)
 			if view.ReplicaCount = uint32(len(isUp)); len(voterIDs) > 2 {
-				view.Remedy = "start another one, or restore a backup"
+				view.Remedy = noMajorityRemedy
 			}
 			waits = append(waits, view)
 		}

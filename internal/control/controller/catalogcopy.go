@@ -79,6 +79,18 @@ func hasWriteQuorum(written *protocol.CatalogCopy, sharedStoreID uint64, hasSave
 	return 2*countVoters(written, hasSaved) > len(written.VoterIds)
 }
 
+// markSaved records that a node has saved written. A store also counts for the lost ones at its address.
+// Only one of them can answer a reader, and a lost one that returns is an old disk of that address.
+func markSaved(written *protocol.CatalogCopy, storeID uint64, hasSaved map[uint64]bool) {
+	hasSaved[storeID] = true
+	index := slices.IndexFunc(written.Stores, func(node *protocol.NodeAddress) bool { return node.StoreId == storeID })
+	for _, node := range written.Stores {
+		if index >= 0 && node.Address == written.Stores[index].Address {
+			hasSaved[node.StoreId] = true
+		}
+	}
+}
+
 // hasReadQuorum requires two controllers, half of the voters and a majority of the stores in the newest copy.
 func hasReadQuorum(newest *protocol.CatalogCopy, hasAnswered map[uint64]bool) bool {
 	return countNodes(newest.GetControllers(), hasAnswered) >= 2 &&
@@ -149,7 +161,7 @@ func (c *catalogCopier) sendCatalogCopy(
 	hasSaved, request := map[uint64]bool{}, &protocol.SurveyRequest{ClusterId: c.state.clusterID, NewCopy: written}
 	nodes := slices.Concat(written.Controllers, written.Stores)
 	for storeID := range c.state.controller.client.SurveyNodes(ctx, nodes, request) {
-		if hasSaved[storeID] = true; hasWriteQuorum(written, sharedStoreID, hasSaved) {
+		if markSaved(written, storeID, hasSaved); hasWriteQuorum(written, sharedStoreID, hasSaved) {
 			reportQuorum()
 		}
 	}

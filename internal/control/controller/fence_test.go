@@ -365,7 +365,7 @@ func TestDropGivesUpAPartitionOnlyAfterForget(t *testing.T) {
 }
 
 func (c *testCluster) forgetStore(node *testNode) {
-	require.NoError(c.t, c.client.ChangeStore(c.ctx, node.address, protocol.StoreAction_STORE_ACTION_FORGET))
+	require.NoError(c.t, c.client.ChangeStore(c.ctx, node.address, protocol.StoreAction_STORE_ACTION_FORCE_FORGET))
 }
 
 func TestUnfinishedUniqueIndexDeletesAndSkipsNoRow(t *testing.T) {

@@ -44,6 +44,7 @@ type manualJob struct {
 // run starts one operator after another until the job's goal holds.
 func (j *manualJob) run() error {
 	record := j.state.getJobRecord(j.job)
+	var previous *protocol.OperatorRecord // The job's last operator.
 	for failureCount := 0; ; {
 		var awaited *operator
 		var isReached, isOwn bool
@@ -56,6 +57,9 @@ func (j *manualJob) run() error {
 				return nil
 			}
 			if err := cmp.Or(j.state.checkRequiredStores(next, storeDownTimeout), j.state.stores.checkNoRepairDue(next.Voters)); err != nil {
+				return newManualJobError(record, err)
+			}
+			if err := j.state.stores.checkNotSlow(next.LeaderStoreId); err != nil {
 				return newManualJobError(record, err)
 			}
 			busyPartitions := j.state.mapBusyPartitions()
@@ -82,14 +86,35 @@ func (j *manualJob) run() error {
 		case <-j.state.ctx.Done():
 			return errNotLeader
 		}
-		if !isOwn || awaited.err == nil {
+		if err = awaited.err; isOwn {
+			err, previous = cmp.Or(err, checkNotRepeated(previous, awaited.record)), awaited.record
+		}
+		if !isOwn || err == nil {
 			failureCount = 0
 		} else if failureCount++; failureCount == maxManualFailureCount {
-			return newManualJobError(record, awaited.err)
+			return newManualJobError(record, err)
 		} else {
 			_ = wait.Sleep(j.state.ctx, retryInterval<<(failureCount-1))
 		}
 	}
+}
+
+// checkNotSlow fails if a store gives up its leaderships. A move to it would succeed without the
+// transfer of the leadership. storeID is 0 for a move without one. The caller holds mu.
+func (t *storeTable) checkNotSlow(storeID uint64) error {
+	if state := t.byID[storeID]; state != nil && state.statistics.GetSlowReason() != "" {
+		return fmt.Errorf("store %d gives up its leaderships: %s", storeID, state.statistics.SlowReason)
+	}
+	return nil
+}
+
+// checkNotRepeated fails if current transferred the same leadership as previous, which may be nil.
+func checkNotRepeated(previous, current *protocol.OperatorRecord) error {
+	if storeID := current.LeaderStoreId; storeID != 0 && previous.GetLeaderStoreId() == storeID &&
+		previous.Partition.PartitionId == current.Partition.PartitionId {
+		return fmt.Errorf("store %d does not keep the leadership of partition %d", storeID, current.Partition.PartitionId)
+	}
+	return nil
 }
 
 // isRepair reports whether a move adds a voter, or starts with a dead or lost one. The caller holds mu.

@@ -81,8 +81,9 @@ func (s *clusterState) setSettings(ctx context.Context, request *protocol.Cluste
 		if proto.Equal(settings, s.cluster.Settings) {
 			return nil
 		}
-		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > len(s.stores.byID) {
-			return sqlerror.New(sqlerror.WrongArguments, "replication factor %d exceeds the store count %d; add stores first", factor, len(s.stores.byID))
+		storeCount := s.stores.countUsableStores(nil)
+		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > storeCount {
+			return sqlerror.New(sqlerror.WrongArguments, "replication factor %d exceeds the store count %d; add stores first", factor, storeCount)
 		}
 		u.editCluster().Settings = settings
 		u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: FormatSettings(settings)})

@@ -153,6 +153,9 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 				storeStatus.LaggingCount++
 			}
 		}
+		if !isRunning && t.isRequired(partition, replica) {
+			storeStatus.RequiredReplicaCount++
+		}
 		storeStatus.ReplicaCount++
 		storeStatus.SizeBytes += entry.sizeBytes
 		if isRunning {

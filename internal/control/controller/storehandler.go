@@ -71,8 +71,11 @@ func (h *storeHandler) changeStore(ctx context.Context, request *protocol.Change
 			record.Draining, outcome, err = true, "is draining", h.state.stores.checkSpareStores(state)
 		case protocol.StoreAction_STORE_ACTION_UNDRAIN:
 			record.Draining, outcome = false, "accepts replicas again"
-		case protocol.StoreAction_STORE_ACTION_FORGET:
+		case protocol.StoreAction_STORE_ACTION_FORGET, protocol.StoreAction_STORE_ACTION_FORCE_FORGET:
 			record.Forgotten, outcome, err = true, "was declared gone for good", h.state.stores.checkStoreStopped(state)
+			if err == nil && request.Action == protocol.StoreAction_STORE_ACTION_FORGET && !state.record.Forgotten {
+				err = h.state.checkQuorumsWithout(record.StoreId)
+			}
 		case protocol.StoreAction_STORE_ACTION_REMOVE:
 			return u.removeStore(state)
 		default:

@@ -119,15 +119,22 @@ func (t *storeTable) updateForgottenStores() {
 	slices.Sort(t.forgottenIDs)
 }
 
-// checkSpareStores refuses a drain that could never finish.
-func (t *storeTable) checkSpareStores(drained *storeState) error {
-	spareCount := 0
+// countUsableStores counts the stores other than excluded, which may be nil, that can receive replicas.
+// One that is down may only be restarting.
+func (t *storeTable) countUsableStores(excluded *storeState) (count int) {
 	for _, state := range t.byID {
-		if state != drained && !state.record.Draining && !isLost(state.record) {
-			spareCount++
+		liveness := t.getLiveness(state)
+		isGone := liveness == protocol.StoreState_STORE_DEAD || liveness == protocol.StoreState_STORE_LOST
+		if state != excluded && !state.record.Draining && !isGone {
+			count++
 		}
 	}
-	if factor := int(t.getCluster().Settings.ReplicationFactor); spareCount < factor {
+	return count
+}
+
+// checkSpareStores refuses a drain that could never finish.
+func (t *storeTable) checkSpareStores(drained *storeState) error {
+	if spareCount, factor := t.countUsableStores(drained), int(t.getCluster().Settings.ReplicationFactor); spareCount < factor {
 		return sqlerror.New(sqlerror.WrongArguments, "drain store %d: %d stores would remain, fewer than the replication factor %d; add a store first", drained.record.StoreId, spareCount, factor)
 	}
 	return nil

@@ -24,6 +24,10 @@ func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
 		if requested == nil || !s.acceptDescriptor(partition, nil) {
 			continue
 		}
+		// The other voter may already answer for a forgotten one, having seen no grant.
+		if s.stores.isForgotten(partition.FindReplica(requested.VoterId).GetStoreId()) {
+			continue
+		}
 		entry := s.directory.mergeRoute(&protocol.Route{Partition: partition})
 		granted := s.substitutions[partition.PartitionId].GetSubstitution()
 		isFree := granted == nil || (granted.VoterId == requested.VoterId && granted.LearnerId == requested.LearnerId)

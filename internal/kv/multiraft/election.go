@@ -32,11 +32,11 @@ func (g *Group) tick(now time.Time) bool {
 	if g.tickRecovery(now) && g.recovery.waiting {
 		return true
 	}
-	awaitsGrant := g.tickSubstitution(now)
+	awaitsCheck, awaitsGrant := g.tickProxy(now), g.tickSubstitution(now)
 	if g.state == raft.StateLeader {
-		return g.tickLeader() || awaitsGrant
+		return g.tickLeader() || awaitsCheck || awaitsGrant
 	}
-	return g.tickElection(now) || g.recovery.isActive() || awaitsGrant
+	return g.tickElection(now) || g.recovery.isActive() || awaitsCheck || awaitsGrant
 }
 
 // tickLeader sends heartbeats until all live followers have the whole log and
@@ -113,13 +113,21 @@ func (g *Group) tickElection(now time.Time) bool {
 	if g.electionDeadline.IsZero() {
 		g.electionDeadline = now.Add(time.Duration(g.getElectionRank()) * electionStagger)
 	}
+	// A campaign's time starts when its vote requests leave. On a slow disk it would otherwise end first.
+	if g.state == raft.StateCandidate && g.durableTerm < g.hardState.Term {
+		g.electionDeadline = now.Add(g.drawElectionTimeout())
+	}
 	if !now.Before(g.electionDeadline) && !g.isBoundByLease() {
 		g.electionCount = min(g.electionCount+1, maxElectionRetries)
-		interval := time.Duration(g.electionCount) * electionRetryInterval
-		g.electionDeadline, g.hasYielded = now.Add(interval+rand.N(interval)), false
+		g.electionDeadline, g.hasYielded = now.Add(g.drawElectionTimeout()), false
 		g.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	return true
+}
+
+func (g *Group) drawElectionTimeout() time.Duration {
+	interval := time.Duration(max(g.electionCount, 1)) * electionRetryInterval
+	return interval + rand.N(interval)
 }
 
 // resolveConcurrentPreVote decides which of two pre-candidates continues.

@@ -81,6 +81,8 @@ type member struct {
 	copiedBytes uint64
 	totalBytes  uint64
 	lag         lagTracker
+	// responseTime is when its last response to a heartbeat arrived.
+	responseTime time.Time
 	// hasStartedPull is set by the first progress report, which precedes the first chunk.
 	hasStartedPull bool
 }
@@ -112,10 +114,10 @@ type Group struct {
 	members   []*member
 	// pendingPartitions holds the memberships in the log that are not applied.
 	pendingPartitions []*protocol.Descriptor
-	// loadedGeneration is the highest generation that an entry of the stored log could give.
-	loadedGeneration uint64
-	// newcomer is the last sender that is newer than partition.
-	newcomer  *member
+	// logGeneration is the highest generation that an entry of the log could give.
+	logGeneration uint64
+	// newcomers holds the senders that are newer than partition, at most one for each store.
+	newcomers []*member
 	hardState raftlog.HardState
 	leaderID  uint64
 	state     raft.StateType
@@ -133,6 +135,8 @@ type Group struct {
 	leaderHint       LeaderHint
 	writeCount       int // Log writes in progress.
 	substitution     substitution
+	proxy            proxy
+	catchUp          catchUpState
 	recovery         recovery
 
 	pending  []*Proposal
@@ -220,10 +224,11 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 
 	g.lease.grant(n.ticks.startTime) // The previous process may have granted one.
 	if previous := config.Predecessor; previous != nil && previous.replicaID == g.replicaID && !previous.recovery.waiting {
-		g.recovery, g.lease.grantTime = previous.recovery, previous.lease.grantTime
+		g.recovery, g.lease.grantTime, g.catchUp = previous.recovery, previous.lease.grantTime, previous.catchUp
 		g.broadcastNotice(protocol.NoticeKind_NOTICE_PING, g.hardState.Term)
 	} else if config.Recover {
 		g.lease.grant(g.startTime)
+		g.catchUp.isPending = true
 		g.startRecovery()
 	} else if config.Campaign {
 		g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})

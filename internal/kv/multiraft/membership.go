@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -57,6 +58,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 	}
 	g.releaseMembers()
 	g.partition, g.members = partition, members
+	g.newcomers = slices.DeleteFunc(g.newcomers, func(m *member) bool { return m.ReplicaId < partition.NextReplicaId })
 	if g.substitution.learnerID != 0 {
 		g.setSubstitute(g.substitution.learnerID)
 	}
@@ -77,8 +79,10 @@ func (g *Group) findMember(replicaID uint64) *member {
 			return m
 		}
 	}
-	if g.newcomer != nil && g.newcomer.ReplicaId == replicaID && replicaID >= g.partition.NextReplicaId {
-		return g.newcomer
+	for _, m := range g.newcomers {
+		if m.ReplicaId == replicaID {
+			return m
+		}
 	}
 	return nil
 }
@@ -179,6 +183,8 @@ type MemberProgress struct {
 	TotalBytes   uint64
 	// IsSlow is set if the member's store hands over its leaderships.
 	IsSlow bool
+	// ResponseTime is when the member last answered a heartbeat. Live lasts for a timeout beyond a crash.
+	ResponseTime time.Time
 }
 
 // A node answers at most maxPollRate calls of PollProgress a second with heartbeats of their own.
@@ -208,7 +214,7 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 	}
 	for _, m := range g.members {
 		isSlow := m.peer != nil && m.peer.live && m.peer.performance.isSlow
-		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes, isSlow}
+		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes, isSlow, m.responseTime}
 		if m.peer == nil && m.ReplicaId != g.replicaID {
 			progress.Live = false
 		} else if m.peer == nil {

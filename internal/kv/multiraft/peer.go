@@ -247,11 +247,7 @@ func (n *Node) notifyGroups(p *peer, restarted bool) {
 		n.logAfterUnlock(slog.LevelInfo, "peer changed", "peer", p.storeID, "live", p.live, "restarted", restarted)
 	}
 	for _, g := range n.listGroups() {
-		members := g.members
-		if g.newcomer != nil { // It may be the leader.
-			members = append(slices.Clip(members), g.newcomer)
-		}
-		for _, m := range members {
+		for _, m := range append(slices.Clip(g.members), g.newcomers...) { // A newcomer may be the leader.
 			if m.peer != p {
 				continue
 			}

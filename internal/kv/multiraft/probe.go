@@ -28,33 +28,22 @@ func (g *Group) PrepareSplit(index uint64, childIDs []uint64) {
 	g.node.lineage.inheritClaim(g.id, index, childIDs)
 }
 
-// ForgetStores stops waiting for reports from stores that are gone for good.
-func (n *Node) ForgetStores(storeIDs []uint64) {
-	n.mu.Lock()
-	defer n.unlock()
-	for _, storeID := range storeIDs {
-		if n.forgotten[storeID] {
-			continue
-		}
-		n.forgotten[storeID] = true
-		for _, g := range n.listGroups() {
-			g.recovery.discardWitness()
-			if g.partition.FindReplicaOnStore(storeID) != nil {
-				g.setMembers(g.partition)
-				g.wake()
-			}
-		}
-	}
-}
-
-// ReceiveWitnesses delivers the answers to Host.RequestWitness.
-func (n *Node) ReceiveWitnesses(witnesses []*protocol.MembershipWitness) {
+// ReceiveWitnesses delivers the answers to Host.RequestWitness. forgottenCount is the result of
+// CountForgottenStores from before the request: a store that was forgotten since may have outdated them.
+func (n *Node) ReceiveWitnesses(forgottenCount int, witnesses []*protocol.MembershipWitness) {
 	n.mu.Lock()
 	defer n.unlock()
 	for _, witness := range witnesses {
-		if g := n.groups[witness.PartitionId]; g != nil && g.recovery.waiting {
+		g := n.groups[witness.PartitionId]
+		if g == nil || forgottenCount != len(n.forgotten) {
+			continue
+		}
+		if g.proxy.check != nil {
+			g.proxy.check.answers.witness, g.proxy.lastProbe = proto.CloneOf(witness), time.Time{}
+		}
+		if g.recovery.waiting {
 			g.executeRecovery(g.recovery.receiveWitness(g.getLocalState(), proto.CloneOf(witness), time.Now()))
-		} else if g != nil && witness.Substitution != nil {
+		} else if witness.Substitution != nil {
 			g.receiveGrant(witness.Substitution)
 		}
 	}
@@ -69,7 +58,7 @@ func (g *Group) startRecovery() {
 	claim := marker.GetReplica(g.id)
 	g.recovery = newRecovery(recoveryConfig{
 		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now, startTerm: g.hardState.Term,
-		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.loadedGeneration),
+		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.logGeneration),
 		claim: claim, hasLostRecords: claim.ReplicaID == 0 && marker.HasLostRecords(),
 	})
 	g.tickRecovery(now)
@@ -84,7 +73,12 @@ func (g *Group) tickRecovery(now time.Time) bool {
 }
 
 func (g *Group) receiveReport(p *peer, report *protocol.RaftNotice) {
-	if g.recovery.isActive() {
+	if g.proxy.check != nil && report.BootId == g.proxy.checkID {
+		g.proxy.check.answers.reports[p.storeID] = report
+	} else if g.recovery.isActive() && report.BootId == g.node.bootID {
+		if report.From != 0 && report.Partition.GetPartitionId() == g.id {
+			g.catchUp.commitIndex = max(g.catchUp.commitIndex, report.CommitIndex)
+		}
 		g.executeRecovery(g.recovery.receiveReport(g.getLocalState(), p.storeID, report, time.Now()))
 	}
 }
@@ -121,15 +115,20 @@ func (g *Group) addClaim() {
 }
 
 func (g *Group) sendProbes() {
-	n, local := g.node, g.getLocalState()
-	for _, replica := range g.recovery.listProbeTargets(local) {
-		n.sendNotice(n.getPeer(replica.StoreId, replica.Address), &protocol.RaftNotice{
-			PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PROBE, To: replica.ReplicaId, From: g.replicaID,
-			Term: g.recovery.fenceTerm, BootId: n.bootID,
-		})
-	}
+	local := g.getLocalState()
+	g.probeReplicas(g.recovery.listProbeTargets(local), g.node.bootID, g.recovery.fenceTerm)
 	if g.recovery.needsWitness(local) {
 		g.requestWitness(nil)
+	}
+}
+
+// probeReplicas asks for reports, which return probeID as their BootId.
+func (g *Group) probeReplicas(replicas []*protocol.Replica, probeID, fenceTerm uint64) {
+	for _, replica := range replicas {
+		g.node.sendNotice(g.node.getPeer(replica.StoreId, replica.Address), &protocol.RaftNotice{
+			PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PROBE, To: replica.ReplicaId, From: g.replicaID,
+			Term: fenceTerm, BootId: probeID,
+		})
 	}
 }
 
@@ -203,7 +202,7 @@ func isRemovedBy(tombstone *protocol.Descriptor, probe *protocol.RaftNotice) boo
 	return probe.To < tombstone.NextReplicaId && tombstone.FindReplica(probe.To) == nil
 }
 
-// recordEntries remembers the end of the log and the membership changes in it.
+// recordEntries remembers the end of the log and the changes of the descriptor in it.
 func (g *Group) recordEntries(entries []*raftpb.Entry) {
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
@@ -211,16 +210,13 @@ func (g *Group) recordEntries(entries []*raftpb.Entry) {
 	}
 	for _, entry := range entries {
 		var payload protocol.LogEntry
-		isLoading := g.raw == nil
-		if (!isLoading && entry.GetType() != raftpb.EntryConfChangeV2) || decodeEntry(entry, &payload) != nil {
+		if hasWrites(entry) || decodeEntry(entry, &payload) != nil {
 			continue
 		}
 		if membership := payload.Control.GetMembership(); membership != nil {
 			g.pendingPartitions = append(g.pendingPartitions, membership)
 		}
-		if isLoading {
-			g.loadedGeneration = max(g.loadedGeneration, payload.Control.GetNextGeneration())
-		}
+		g.logGeneration = max(g.logGeneration, payload.Control.GetNextGeneration())
 	}
 }
 
@@ -250,19 +246,27 @@ func (n *Node) ListWaits() []*protocol.RecoveryWait {
 	defer n.unlock()
 	waits := map[uint64]*protocol.RecoveryWait{}
 	for _, g := range n.groups {
-		if !g.recovery.waiting {
-			continue
-		}
-		for _, replica := range g.recovery.listProbeTargets(g.getLocalState()) {
-			if g.recovery.isSilent(replica) {
-				waits[replica.StoreId] = &protocol.RecoveryWait{
-					Node:         &protocol.NodeAddress{StoreId: replica.StoreId, Address: replica.Address},
-					ReplicaCount: waits[replica.StoreId].GetReplicaCount() + 1,
-				}
+		for _, replica := range g.listAwaitedReplicas() {
+			waits[replica.StoreId] = &protocol.RecoveryWait{
+				Node:         &protocol.NodeAddress{StoreId: replica.StoreId, Address: replica.Address},
+				ReplicaCount: waits[replica.StoreId].GetReplicaCount() + 1,
 			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(waits), func(a, b *protocol.RecoveryWait) int {
 		return cmp.Compare(a.Node.StoreId, b.Node.StoreId)
 	})
+}
+
+// listAwaitedReplicas returns the replicas whose reports the recovery or the proxy check lacks.
+func (g *Group) listAwaitedReplicas() []*protocol.Replica {
+	var targets []*protocol.Replica
+	answers := &g.recovery
+	if g.recovery.waiting {
+		targets = g.recovery.listProbeTargets(g.getLocalState())
+	} else if g.proxy.check != nil {
+		answers = &g.proxy.check.answers
+		targets, _ = g.proxy.check.listSources(g.getLocalState())
+	}
+	return slices.DeleteFunc(targets, func(replica *protocol.Replica) bool { return !answers.isSilent(replica) })
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -117,6 +118,19 @@ func (g *Group) proposeEntry(proposals []*Proposal) (bool, error) {
 	change := describeChange(g.partition, membership)
 	change.Context = data
 	return true, g.raw.ProposeConfChange(change)
+}
+
+// hasWrites reports whether entry is a batch of writes, without the allocations of decodeEntry.
+func hasWrites(entry *raftpb.Entry) bool {
+	const writesField = 2 // Of protocol.LogEntry.
+	for data := entry.Data; entry.GetType() == raftpb.EntryNormal; {
+		number, _, length := protowire.ConsumeField(data)
+		if length < 0 || number == writesField {
+			return length >= 0
+		}
+		data = data[length:]
+	}
+	return false
 }
 
 // decodeEntry returns the payload of a log entry; it is empty at the start of a term.

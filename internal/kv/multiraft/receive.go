@@ -41,7 +41,7 @@ func (n *Node) handleBatch(call transport.Call) {
 	}
 	n.lockWithTombstones(&batch)
 	defer n.unlock()
-	if n.halted {
+	if n.halted || n.forgotten[batch.FromStoreId] && !n.admitForgottenStore(batch.FromStoreId) {
 		return
 	}
 	p := n.peers[batch.FromStoreId]
@@ -111,9 +111,12 @@ func (g *Group) identifySender(p *peer, replicaID uint64) *member {
 	if replicaID >= g.partition.NextReplicaId {
 		p.lastRequired = g.node.lastTick
 		if sender == nil || sender.peer != p {
-			g.newcomer = &member{Replica: &protocol.Replica{ReplicaId: replicaID, StoreId: p.storeID}, peer: p}
+			sender = &member{Replica: &protocol.Replica{ReplicaId: replicaID, StoreId: p.storeID}, peer: p}
+			g.newcomers = append(slices.DeleteFunc(g.newcomers, func(m *member) bool {
+				return m.StoreId == p.storeID || m.ReplicaId == replicaID
+			}), sender)
 		}
-		return g.newcomer
+		return sender
 	}
 	if sender == nil || sender.peer != p {
 		g.node.sendNotice(p, &protocol.RaftNotice{PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_DESCRIPTOR, Partition: g.partition})
@@ -152,7 +155,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		g.leaderHint = LeaderHint{wire.Applied, wire.Hint}
 		return g.admitHeartbeat(wire)
 	case raftpb.MsgHeartbeatResp:
-		sender.applied = wire.Applied
+		sender.applied, sender.responseTime = wire.Applied, time.Now()
 		sender.lag.needsSnapshot = sender.lag.needsSnapshot && wire.Applied < g.storage.baseIndex
 		g.sendEmptyAppends = true
 		return true
@@ -240,7 +243,7 @@ func (n *Node) receiveNotice(p *peer, notice *protocol.RaftNotice) {
 			g.checkFollowers()
 		}
 	case protocol.NoticeKind_NOTICE_REPORT:
-		if g != nil && notice.BootId == n.bootID {
+		if g != nil {
 			g.receiveReport(p, notice)
 		}
 	default:
@@ -273,7 +276,7 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 		g.forgetLeader(notice.From)
 		// A voter of a new group is about to be created by its own store.
 		isDue := sender.Role == protocol.ReplicaRole_ROLE_LEARNER || g.node.lastTick.Sub(g.startTime) > earlyMessageTimeout
-		if isDue && sender != g.newcomer && notice.Partition.GetGeneration() <= g.partition.Generation {
+		if isDue && !slices.Contains(g.newcomers, sender) && notice.Partition.GetGeneration() <= g.partition.Generation {
 			g.requestPull(sender)
 			g.wake()
 		}

@@ -39,3 +39,23 @@ func (n *Node) hasBacklog() bool {
 	}
 	return n.appliers.queuedBytes > applyWindowBytes || len(n.logReader.applier.groups) > 0
 }
+
+// catchUpState follows a replica from its recovery until its log has first reached that of its leader.
+type catchUpState struct {
+	isPending   bool
+	commitIndex uint64 // The highest that a peer reported during the recovery.
+}
+
+// HasLaggingVoter reports whether a voter has not yet received the entries that were committed while
+// it was stopped. Until then the store does not make up for the loss of another one.
+func (n *Node) HasLaggingVoter() (isLagging bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, g := range n.groups {
+		if state := &g.catchUp; state.isPending {
+			state.isPending = g.recovery.waiting || g.lastQueued.index < max(state.commitIndex, g.leaderHint.AppliedIndex)
+			isLagging = isLagging || state.isPending && g.partition.FindReplica(g.replicaID).IsNewVoter()
+		}
+	}
+	return isLagging
+}

@@ -63,6 +63,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 	defer r.isBusy.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
 	defer cancel()
+	var readyTime time.Time
 	for pollPeriod := minProgressPoll; ; pollPeriod = min(pollPeriod*3/2, maxProgressPoll) {
 		partition, isTransferBlocked := r.getPartition(), false
 		if status := r.group.GetStatus(); !status.Leading {
@@ -71,7 +72,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 				return isAtTarget(partition, target) && cmp.Or(target.LeaderStoreId, status.LeaderStoreID) == status.LeaderStoreID, nil, nil
 			}
 		} else {
-			step := reconfigureStep{replica: r, target: target, partition: partition}
+			step := reconfigureStep{replica: r, target: target, partition: partition, readyTime: &readyTime}
 			if status.SubstituteID != 0 { // No other step can restore the quorum.
 				step.target = newSettledTarget(partition, status.SubstituteID)
 			}
@@ -138,6 +139,8 @@ type reconfigureStep struct {
 	partition   *protocol.Descriptor
 	commitIndex uint64
 	members     []multiraft.MemberProgress
+	// readyTime outlasts the step. It is when the request first lacked only isConfirmedByVoters, or zero.
+	readyTime *time.Time
 }
 
 func (s *reconfigureStep) findTarget(storeID uint64) *protocol.Replica {
@@ -245,7 +248,38 @@ func (s *reconfigureStep) enterJoint(next *protocol.Descriptor) bool {
 			liveBalance--
 		}
 	}
-	return isReady && liveBalance > 0 && len(s.members) == len(next.Replicas)
+	if !isReady || liveBalance <= 0 || len(s.members) != len(next.Replicas) {
+		*s.readyTime = time.Time{}
+		return false
+	}
+	return s.isConfirmedByVoters(next)
+}
+
+// isConfirmedByVoters reports whether the change to joint may begin although Live can be true of a store that
+// has just crashed. A joint configuration cannot be undone without a majority of its new voters. So if those
+// tolerate fewer crashes than the old ones, or none, a majority of them must first answer once more.
+func (s *reconfigureStep) isConfirmedByVoters(joint *protocol.Descriptor) bool {
+	if s.readyTime.IsZero() {
+		*s.readyTime = time.Now()
+	}
+	var oldCount, newCount, liveCount, answerCount int
+	for _, progress := range s.members {
+		member := joint.FindReplica(progress.ReplicaId)
+		if member.IsOldVoter() {
+			oldCount++
+		}
+		if !member.IsNewVoter() {
+			continue
+		}
+		if newCount++; progress.Live {
+			liveCount++
+		}
+		if member.ReplicaId == s.replicaID || progress.ResponseTime.After(*s.readyTime) {
+			answerCount++
+		}
+	}
+	toleratedCrashCount := liveCount - (newCount/2 + 1)
+	return toleratedCrashCount >= max((oldCount-1)/2, 1) || 2*answerCount > newCount
 }
 
 // transferLeadership hands over to the target's leader if it is a live voter, and

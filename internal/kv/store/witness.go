@@ -69,7 +69,7 @@ func (s *Store) runWitnessRequests() {
 			firstRequestDue = time.After(witnessTimeout / 4)
 		case <-s.witnesses.wakeup:
 		}
-		identity := s.config.Identity
+		identity, forgottenCount := s.config.Identity, s.node.CountForgottenStores()
 		request := &protocol.WitnessRequest{
 			ClusterId: identity.ClusterId, Queries: s.witnesses.takeQueries(),
 			Node: &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}, BootId: s.node.GetBootID(),
@@ -85,6 +85,6 @@ func (s *Store) runWitnessRequests() {
 			firstRequestDue = nil
 			s.installer.firstNewPartitionID.Store(response.NextPartitionId)
 		}
-		s.node.ReceiveWitnesses(response.Witnesses)
+		s.node.ReceiveWitnesses(forgottenCount, response.Witnesses)
 	}
 }

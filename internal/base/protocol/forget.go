@@ -1,0 +1,36 @@
+package protocol
+
+import "slices"
+
+var voterSets = [...]func(*Replica) bool{(*Replica).IsOldVoter, (*Replica).IsNewVoter}
+
+// CanProxy reports whether the other voters may answer in place of member: it is on a forgotten store,
+// and is one of exactly two old voters or of exactly two new ones, of which the other is not forgotten.
+func (d *Descriptor) CanProxy(member *Replica, isForgotten func(storeID uint64) bool) bool {
+	return isForgotten(member.StoreId) && slices.ContainsFunc(voterSets[:], func(isVoter func(*Replica) bool) bool {
+		isRemaining := func(replica *Replica) bool { return isVoter(replica) && !isForgotten(replica.StoreId) }
+		return isVoter(member) && d.countReplicas(isVoter) == 2 && d.countReplicas(isRemaining) == 1
+	})
+}
+
+// HasQuorumWithProxies reports whether the running stores that are not forgotten can elect a leader and,
+// in a joint configuration, keep one after its end.
+func (d *Descriptor) HasQuorumWithProxies(isRunning, isForgotten func(storeID uint64) bool) bool {
+	isWorking := func(replica *Replica) bool { return isRunning(replica.StoreId) && !isForgotten(replica.StoreId) }
+	hasMajority := func(isVoter func(*Replica) bool, canCountProxies bool) bool {
+		return d.countReplicas(isVoter) < 2*d.countReplicas(func(replica *Replica) bool {
+			return isVoter(replica) && (isWorking(replica) || canCountProxies && d.CanProxy(replica, isForgotten))
+		})
+	}
+	return hasMajority((*Replica).IsOldVoter, true) &&
+		hasMajority((*Replica).IsNewVoter, d.countReplicas((*Replica).IsNewVoter) == 2)
+}
+
+func (d *Descriptor) countReplicas(isCounted func(*Replica) bool) (count int) {
+	for _, replica := range d.GetReplicas() {
+		if isCounted(replica) {
+			count++
+		}
+	}
+	return count
+}

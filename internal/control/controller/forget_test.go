@@ -1,0 +1,124 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
+)
+
+func (c *testCluster) changeSettings(change func(*protocol.ClusterSettings)) error {
+	settings := c.getStatus().Settings
+	change(settings)
+	return c.client.SetSettings(c.ctx, settings)
+}
+
+func (c *testCluster) waitForStoreState(node *testNode, state protocol.StoreState) {
+	c.waitForStatus("the store is "+state.String(), func(status *protocol.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Stores, func(store *protocol.StoreStatus) bool {
+			return store.Address == node.address && store.State == state
+		})
+	})
+}
+
+func TestForgetThatLeavesNoMajorityIsRefused(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 3))
+		c.stores[1].kill()
+		c.stores[2].kill()
+		c.waitForStoreState(c.stores[1], protocol.StoreState_STORE_DOWN)
+		c.waitForStoreState(c.stores[2], protocol.StoreState_STORE_DOWN)
+		for index := 1; index <= 2; index++ {
+			require.ErrorContains(c.t, c.changeStore(c.stores[index], protocol.StoreAction_STORE_ACTION_FORGET), "3 partitions would have no majority")
+			require.EqualValues(c.t, 3, c.getStatus().Stores[index].RequiredReplicaCount)
+		}
+
+		c.startStore(c.stores[1])
+		c.waitForStoreState(c.stores[1], protocol.StoreState_STORE_UP)
+		require.Zero(c.t, c.getStatus().Stores[2].RequiredReplicaCount)
+		require.NoError(c.t, c.changeStore(c.stores[2], protocol.StoreAction_STORE_ACTION_FORGET))
+		c.addStore()
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
+
+func TestForcedForgetGivesUpAMajority(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.createTable("orders", "", 1)
+		c.stores[1].kill()
+		c.stores[2].kill()
+		c.waitForStoreState(c.stores[2], protocol.StoreState_STORE_DOWN)
+		require.ErrorContains(c.t, c.changeStore(c.stores[0], protocol.StoreAction_STORE_ACTION_FORCE_FORGET), "stop it first")
+		require.NoError(c.t, c.changeStore(c.stores[2], protocol.StoreAction_STORE_ACTION_FORCE_FORGET))
+		c.waitForStoreState(c.stores[2], protocol.StoreState_STORE_LOST)
+	})
+}
+
+// The first controller is told to forget the second, whose removal never follows.
+func TestForgottenControllerThatReturnsCountsAgain(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		first, second, third := c.controllers[0], c.controllers[1], c.controllers[2]
+		forget := func(recipient, forgotten *testNode) {
+			request := &protocol.ProbeControllerRequest{ForgetAddresses: []string{forgotten.address}}
+			_, err := c.client.ProbeController(c.ctx, recipient.address, request)
+			require.NoError(c.t, err)
+		}
+		second.kill()
+		forget(first, second)
+		c.startController(second)
+		c.waitForVoters(c.controllers...)
+		require.NoError(c.t, c.client.RemoveController(c.ctx, third.address))
+		third.kill()
+		time.Sleep(time.Second)
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+
+		first.kill()
+		forget(second, first)
+		require.True(c.t, sqlerror.HasCode(c.changeSchema(newCreateDatabase("shop")), sqlerror.DatabaseExists))
+	})
+}
+
+func TestLowerReplicationFactorKeepsNoCrashedMajority(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		require.NoError(c.t, c.changeSettings(func(settings *protocol.ClusterSettings) { settings.ReplicationFactor = 5 }))
+		c.fillTable(c.createTable("orders", "", 40))
+		c.waitUntilSettled()
+		c.stores[0].kill()
+		c.stores[1].kill()
+		require.NoError(c.t, c.changeSettings(func(settings *protocol.ClusterSettings) { settings.ReplicationFactor = 3 }))
+		time.Sleep(10 * time.Second)
+		require.Zero(c.t, c.getStatus().UnavailableCount)
+	})
+}
+
+func TestDeadAndLostStoresAreNoSpares(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		c.stores[3].kill()
+		c.stores[4].kill()
+		c.waitForStoreState(c.stores[3], protocol.StoreState_STORE_DEAD)
+		require.NoError(c.t, c.changeStore(c.stores[4], protocol.StoreAction_STORE_ACTION_FORGET))
+		require.ErrorContains(c.t, c.changeStore(c.stores[0], protocol.StoreAction_STORE_ACTION_DRAIN), "add a store first")
+		err := c.changeSettings(func(settings *protocol.ClusterSettings) { settings.ReplicationFactor = 5 })
+		require.ErrorContains(c.t, err, "exceeds the store count 3")
+	})
+}
+
+func TestReplacedDisksDoNotBlockSchemaChanges(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.waitForStatus("the cluster version has risen", func(status *protocol.ClusterStatus) bool { return status.ClusterVersion > 1 })
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("first")))
+		c.controllers[2].kill()
+		for _, node := range c.stores[:2] {
+			node.kill()
+			node.disk = simdisk.New()
+			c.startStore(node)
+		}
+		c.waitForStatus("the new disks have joined", func(status *protocol.ClusterStatus) bool { return len(status.Stores) == 5 })
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("second")))
+	})
+}

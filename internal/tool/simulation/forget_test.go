@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+const substitutionMessage = "a learner substitutes for the absent voter"
+
+// votingPair is a cluster of three stores, of which one is stopped and has been demoted.
+type votingPair struct {
+	*scenario
+	leader, follower, learner *node
+}
+
+func runWithVotingPair(t *testing.T, quickSeedCount uint64, script func(*votingPair)) {
+	runWithControllers(t, quickSeedCount, shortenDeadTimeout, func(s *scenario) {
+		s.getStore(3).kill()
+		s.waitForVoters(2)
+		time.Sleep(time.Second) // The other partitions demote it too.
+		leader := s.waitForVoters(2)
+		script(&votingPair{s, leader, s.getStore(3 - s.getStoreID(leader)), s.getStore(3)})
+	})
+}
+
+func (s *scenario) getStoreID(n *node) uint64 { return uint64(slices.Index(s.stores, n) + 1) }
+
+// changeStore repeats a "hotsplit store" command until the controller accepts it.
+func (s *scenario) changeStore(n *node, action protocol.StoreAction) {
+	logf("%v %s", action, n.name)
+	waitUntil(action.String(), recoveryTimeout, func() error {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		return s.control.ChangeStore(ctx, strconv.FormatUint(s.getStoreID(n), 10), action)
+	})
+}
+
+func (n *node) loseDisk() {
+	n.kill()
+	n.replaceDisk(simdisk.New())
+}
+
+func (p *votingPair) forgetLeader() {
+	p.leader.loseDisk()
+	p.changeStore(p.leader, protocol.StoreAction_STORE_ACTION_FORGET)
+}
+
+// cutFollower leaves the follower connected to the controllers.
+func (p *votingPair) cutFollower() (heal func()) { return p.cut([]*node{p.follower}, p.stores) }
+
+func (p *votingPair) readFromFollower() { p.readDirectly(4*time.Second, p.getStoreID(p.follower)) }
+
+func TestVoterThatMissedASubstitutionDoesNotLeadAfterForget(t *testing.T) {
+	runWithVotingPair(t, 1, func(p *votingPair) {
+		defer p.cutFollower()()
+		p.learner.start()
+		p.writeWatchedRow()
+		p.forgetLeader()
+		p.readFromFollower()
+	})
+}
+
+func TestVoterThatMissedASubstitutionDoesNotLeadAfterRemove(t *testing.T) {
+	runWithVotingPair(t, 1, func(p *votingPair) {
+		added := p.createNode("store4", runStore)
+		p.stores = append(p.stores, added)
+		defer p.cutFollower()()
+		p.learner.start()
+		p.writeWatchedRow()
+		added.start()
+		p.changeStore(p.leader, protocol.StoreAction_STORE_ACTION_DRAIN)
+		p.changeStore(p.leader, protocol.StoreAction_STORE_ACTION_REMOVE)
+		p.leader.loseDisk()
+		p.readFromFollower()
+	})
+}
+
+// The follower acknowledges the end of the joint configuration, but never learns that it is committed.
+func TestVoterWithAStaleJointDescriptorDoesNotLeadAfterForget(t *testing.T) {
+	runWithVotingPair(t, 1, func(p *votingPair) {
+		changeIndexes := map[uint64]bool{}
+		p.intercept = func(frame simnet.Frame) bool {
+			if len(changeIndexes) == 2 {
+				return isRaftTo(p.follower.name)(frame)
+			}
+			hasMessage(frame, func(m *protocol.RaftMessage) bool {
+				for _, entry := range m.Entries {
+					isChange := raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2
+					if isChange && m.PartitionId == p.parentID && frame.To == p.follower.name {
+						changeIndexes[entry.Index] = true
+					}
+				}
+				return false
+			})
+			return false
+		}
+		p.learner.start()
+		p.waitForVoters(3)
+		p.writeWatchedRow()
+		if route, _ := p.follower.getLocalRoute(p.parentID); !route.Partition.IsJoint() {
+			failf("%s has %v, expected a joint configuration", p.follower.name, route.Partition)
+		}
+		p.forgetLeader()
+		p.readFromFollower()
+	})
+}
+
+// The operator needs to forget only the lost voter, not the dead learner.
+func TestSurvivorOfTwoVotersLeadsWithoutItsLearner(t *testing.T) {
+	runWithVotingPair(t, 1, func(p *votingPair) {
+		p.forgetLeader()
+		requireWithin("a write after forget", restartTimeout, p.writeWatchedRow)
+	})
+}
+
+// The leader is lost at a random step of the learner's promotion, which is a substitution in most runs.
+func TestRandomForgetsDuringPromotions(t *testing.T) {
+	runWithVotingPair(t, 6, func(p *votingPair) {
+		p.insertOrders(rand.IntN(100))
+		heal, hasStarted := func() {}, false
+		if rand.IntN(4) == 0 {
+			p.intercept = func(frame simnet.Frame) bool {
+				hasStarted = hasStarted || hasMessage(frame, func(m *protocol.RaftMessage) bool {
+					return frame.To == p.follower.name && slices.ContainsFunc(m.Entries, func(entry *protocol.RaftEntry) bool {
+						return raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2
+					})
+				})
+				return false
+			}
+		} else {
+			heal = p.cutFollower()
+			p.leader.onLog = func(message string) { hasStarted = hasStarted || message == substitutionMessage }
+		}
+		p.learner.start()
+		waitFor("start the promotion", func() bool { return hasStarted })
+		time.Sleep(rand.N(chooseOne(10*time.Millisecond, 300*time.Millisecond, 2*time.Second)))
+		p.forgetLeader()
+		p.readDirectly(rand.N(3*time.Second), p.getStoreID(p.follower))
+		heal()
+	})
+}
