@@ -2,7 +2,7 @@
 // group exactly once, the replicas of each partition have equal checksums, no
 // store holds keys that it does not own, and each global index equals its table.
 //
-// It runs beside live traffic, splits and moves. A discrepancy that one of those
+// It runs beside live traffic, splits, moves and drops. A discrepancy that one of those
 // could explain is reported only if it outlasts Config.SettleTimeout.
 package check
 
@@ -81,7 +81,7 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 		}
 		c.report.GroupCount++
 		var partitions []*protocol.PartitionStatus
-		c.addProblem("table group "+group.Name, c.retryUntilSettled(ctx, func() (err error) {
+		c.addProblem("table group "+group.Name, c.retryUnlessDropped(ctx, group.Id, func() (err error) {
 			if partitions, err = c.Controller.ListPartitions(ctx, group.Id); err != nil {
 				return err
 			}
@@ -98,7 +98,9 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 		if store.State != protocol.StoreState_STORE_LOST {
 			c.report.StoreCount++
 			tasks.Go(func() error {
-				c.addProblem(fmt.Sprintf("store %d", store.StoreId), c.retryUntilSettled(ctx, func() error { return c.inspectStore(ctx, store) }))
+				inspection := &storeInspection{checker: c, store: store}
+				err := c.retryUntilSettled(ctx, func() error { return inspection.inspectStore(ctx) })
+				c.addProblem(fmt.Sprintf("store %d", store.StoreId), err)
 				return nil
 			})
 		}
@@ -121,6 +123,21 @@ func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) e
 	return wait.Retry(ctx, c.SettleTimeout, retryInterval, attempt)
 }
 
+// retryUnlessDropped is retryUntilSettled, except that it accepts a failure once the table group is dropped.
+func (c *checker) retryUnlessDropped(ctx context.Context, groupID uint32, attempt func() error) error {
+	return c.retryUntilSettled(ctx, func() error {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		catalog, catalogErr := c.Controller.GetCatalog(ctx)
+		if catalogErr == nil && !slices.ContainsFunc(catalog.Groups, func(group *protocol.TableGroup) bool { return group.Id == groupID }) {
+			return nil
+		}
+		return err
+	})
+}
+
 // CheckCoverage verifies that partitions, in key order, cover a table group
 // without a gap or an overlap.
 func CheckCoverage(groupID uint32, partitions []*protocol.PartitionStatus) error {
@@ -141,9 +158,19 @@ func CheckCoverage(groupID uint32, partitions []*protocol.PartitionStatus) error
 	return nil
 }
 
+// storeInspection is the repeated inspection of one store.
+type storeInspection struct {
+	*checker
+	store *protocol.StoreStatus
+	// unassignedIDs holds the partitions that every complete attempt has reported. It is nil before the first.
+	// Under a series of drops or moves, each attempt finds other replicas that are about to be deleted.
+	unassignedIDs map[uint64]bool
+}
+
 // inspectStore verifies that each of a store's keys belongs to one of its
 // replicas, and each replica to a current partition that lists the store.
-func (c *checker) inspectStore(ctx context.Context, store *protocol.StoreStatus) error {
+func (c *storeInspection) inspectStore(ctx context.Context) error {
+	store := c.store
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
 	response := &protocol.InspectResponse{}
@@ -153,16 +180,23 @@ func (c *checker) inspectStore(ctx context.Context, store *protocol.StoreStatus)
 	if response.UnownedKeyCount > 0 {
 		return fmt.Errorf("%d keys are outside all its replicas", response.UnownedKeyCount)
 	}
+	var problem error
+	unassignedIDs := map[uint64]bool{}
 	for _, route := range response.Routes {
 		held := route.Partition
+		if c.unassignedIDs != nil && !c.unassignedIDs[held.PartitionId] {
+			continue
+		}
 		owners, err := c.Controller.ListRoutes(ctx, held.Start, held.End, 1)
 		if err != nil {
 			return err
 		}
 		if len(owners) == 0 || owners[0].Partition.PartitionId != held.PartitionId ||
 			!bytes.Equal(owners[0].Partition.End, held.End) || owners[0].Partition.FindReplicaOnStore(store.StoreId) == nil {
-			return fmt.Errorf("it holds generation %d of p%d, which the directory does not assign to it", held.Generation, held.PartitionId)
+			unassignedIDs[held.PartitionId] = true
+			problem = fmt.Errorf("it holds generation %d of p%d, which the directory does not assign to it", held.Generation, held.PartitionId)
 		}
 	}
-	return nil
+	c.unassignedIDs = unassignedIDs
+	return problem
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 // checksumTimeout allows a replica to read a very large partition.
@@ -24,7 +25,7 @@ func (c *checker) compareSpan(ctx context.Context, route *protocol.Route) {
 	for bytes.Compare(cursor, end) < 0 {
 		var current *protocol.Route
 		var mismatch error
-		err := c.retryUntilSettled(ctx, func() error {
+		err := c.retryUnlessDropped(ctx, hashvector.GetGroupID(cursor), func() error {
 			routes, err := c.Controller.ListRoutes(ctx, cursor, end, 1)
 			if err != nil {
 				return err

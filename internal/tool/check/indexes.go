@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
@@ -20,7 +21,11 @@ func (c *checker) checkGlobalIndexes(ctx context.Context, definition *protocol.C
 				continue
 			}
 			err := c.compareIndex(ctx, rows, table.Id, index.Id)
-			for errors.Is(err, kvclient.ErrStaleSchema) {
+			// The catalog has changed, or will once a DROP, TRUNCATE or RENAME has fenced the table.
+			for range c.SettleTimeout / retryInterval {
+				if !errors.Is(err, kvclient.ErrStaleSchema) || wait.Sleep(ctx, retryInterval) != nil {
+					break
+				}
 				err = c.compareIndex(ctx, rows, table.Id, index.Id)
 			}
 			c.report.GlobalIndexCount++
