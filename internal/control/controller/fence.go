@@ -10,6 +10,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 // Invariant: before a table's name is free or passes to another table, every partition refuses the
@@ -22,6 +23,11 @@ import (
 
 // beginChange applies request, or records it as pending if it must follow a fence.
 func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
+	if expected := request.ExpectedName; expected != nil {
+		if schema := u.state.catalog.GetTable(expected.Database, expected.Name); schema == nil || schema.Table.Id != expected.TableId {
+			return sqlerror.New(sqlerror.UnknownTable, "Table '%s.%s' doesn't exist", expected.Database, expected.Name)
+		}
+	}
 	if !needsFence(request) || u.state.getClusterVersion() < clusterversion.V3 {
 		if err := u.applyChange(record, request); err != nil {
 			return err

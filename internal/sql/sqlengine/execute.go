@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -18,6 +19,12 @@ import (
 
 // maxPlanAttempts limits how often one statement is planned with a newer catalog.
 const maxPlanAttempts = 10
+
+// A table is fenced before the catalog changes, so a refused statement polls for the new catalog.
+const (
+	fenceWaitTimeout  = 1500 * time.Millisecond
+	fencePollInterval = 20 * time.Millisecond
+)
 
 // RowSink receives a result set.
 type RowSink interface {
@@ -261,11 +268,15 @@ func (x *execution) refreshCatalog() {
 
 // retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
 func (x *execution) retryWithNewerCatalog(attempt func() error) error {
-	for attemptCount := 1; ; attemptCount++ {
+	var fenceDeadline time.Time
+	for attemptCount := 1; ; {
 		x.snapshot = x.engine.watcher.Get()
 		err := attempt()
 		if err == nil || !mayBeStale(err) {
 			return err
+		}
+		if fenceDeadline.IsZero() {
+			fenceDeadline = time.Now().Add(fenceWaitTimeout)
 		}
 		plannedVersion := x.snapshot.GetVersion()
 		x.refreshCatalog()
@@ -276,9 +287,14 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition has changed during the query, please retry")
 		case x.result.HasRows || attemptCount == maxPlanAttempts || !isNewer && !isRefused:
 			return err
-		case !isNewer:
-			// The stores learn of a change just before the controller publishes it.
-			time.Sleep(time.Duration(attemptCount) * 10 * time.Millisecond)
+		case isNewer:
+			attemptCount++
+		case time.Now().After(fenceDeadline):
+			return err
+		default:
+			if err := wait.Sleep(x.ctx, fencePollInterval); err != nil {
+				return err
+			}
 		}
 		x.discardAttempt()
 	}

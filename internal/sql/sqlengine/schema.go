@@ -28,7 +28,10 @@ func (x *execution) findSchemaChange(statement any) func() error {
 	case *syntax.AlterPartitions:
 		return func() error { return x.alterPartitions(node) }
 	case *syntax.AlterTable:
-		return func() error { return x.alterTable(node) }
+		if len(node.Clauses) > 1 { // Its first clauses must not be applied twice.
+			return func() error { return x.alterTable(node) }
+		}
+		return func() error { return x.retryIfReplaced(node.Table, func() error { return x.alterTable(node) }) }
 	case *syntax.CreateDatabase:
 		return func() error { return x.createDatabase(node) }
 	case *syntax.DropDatabase:
@@ -186,22 +189,29 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 
 // dropTables drops nothing if one of the tables cannot be dropped.
 func (x *execution) dropTables(node *syntax.DropTables) error {
+	tolerateMissing := func(name ast.TableName, err error) error {
+		if !sqlerror.HasCode(err, sqlerror.UnknownTable) {
+			return err
+		}
+		database, table := x.qualifyName(name)
+		return x.tolerateError(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%.100s.%.100s'", database, table), node.IfExists)
+	}
+	var names []ast.TableName
 	var tableIDs []uint32
 	for _, name := range node.Tables {
 		schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
-		if sqlerror.HasCode(err, sqlerror.UnknownTable) {
-			database, table := x.qualifyName(name)
-			err = x.tolerateError(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%.100s.%.100s'", database, table), node.IfExists)
-		} else if err == nil && !slices.Contains(tableIDs, schema.Table.Id) {
-			tableIDs = append(tableIDs, schema.Table.Id)
+		if err == nil && !slices.Contains(tableIDs, schema.Table.Id) {
+			names, tableIDs = append(names, name), append(tableIDs, schema.Table.Id)
 		}
-		if err != nil {
+		if err := tolerateMissing(name, err); err != nil {
 			return err
 		}
 	}
-	for _, tableID := range tableIDs {
-		operation := &protocol.ChangeSchemaRequest_DropTableId{DropTableId: tableID}
-		if err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfExists, sqlerror.UnknownTable); err != nil {
+	for _, name := range names {
+		err := x.changeNamedTable(name, accounts.PrivilegeDrop, func(tableID uint32) *protocol.ChangeSchemaRequest {
+			return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableId{DropTableId: tableID}}
+		})
+		if err := tolerateMissing(name, err); err != nil {
 			return err
 		}
 	}
@@ -209,22 +219,51 @@ func (x *execution) dropTables(node *syntax.DropTables) error {
 }
 
 func (x *execution) truncateTable(name ast.TableName) error {
-	schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
-	if err != nil {
-		return err
-	}
-	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_TruncateTableId{TruncateTableId: schema.Table.Id}}, false, 0)
+	return x.changeNamedTable(name, accounts.PrivilegeDrop, func(tableID uint32) *protocol.ChangeSchemaRequest {
+		return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_TruncateTableId{TruncateTableId: tableID}}
+	})
 }
 
 func (x *execution) renameTable(from, to ast.TableName) error {
-	schema, err := x.ResolveTable(from, accounts.PrivilegeAlter|accounts.PrivilegeDrop)
-	if err == nil {
-		err = x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert)
-	}
-	if err != nil {
+	const privileges = accounts.PrivilegeAlter | accounts.PrivilegeDrop
+	if _, err := x.ResolveTable(from, privileges); err != nil {
 		return err
 	}
-	rename := &protocol.RenameTable{TableId: schema.Table.Id}
-	rename.Database, rename.Name = x.qualifyName(to)
-	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_RenameTable{RenameTable: rename}}, false, 0)
+	if err := x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert); err != nil {
+		return err
+	}
+	return x.changeNamedTable(from, privileges, func(tableID uint32) *protocol.ChangeSchemaRequest {
+		rename := &protocol.RenameTable{TableId: tableID}
+		rename.Database, rename.Name = x.qualifyName(to)
+		return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_RenameTable{RenameTable: rename}}
+	})
+}
+
+// changeNamedTable applies newRequest to the table that has name when the controller starts the change.
+func (x *execution) changeNamedTable(
+	name ast.TableName, privilege Privilege, newRequest func(tableID uint32) *protocol.ChangeSchemaRequest,
+) error {
+	return x.retryIfReplaced(name, func() error {
+		schema, err := x.ResolveTable(name, privilege)
+		if err != nil {
+			return err
+		}
+		table := schema.Table
+		request := newRequest(table.Id)
+		request.ExpectedName = &protocol.RenameTable{TableId: table.Id, Database: table.Database, Name: table.Name}
+		return x.changeSchema(request, false, 0)
+	})
+}
+
+// retryIfReplaced repeats change while it fails because name has passed to another table, as in a TRUNCATE.
+func (x *execution) retryIfReplaced(name ast.TableName, change func() error) error {
+	for {
+		planned := x.snapshot.GetTable(x.qualifyName(name))
+		err := change()
+		current := x.snapshot.GetTable(x.qualifyName(name))
+		if !sqlerror.HasCode(err, sqlerror.UnknownTable) || planned == nil || current == nil ||
+			current.Table.Id == planned.Table.Id && current.Table.Version == planned.Table.Version {
+			return err
+		}
+	}
 }

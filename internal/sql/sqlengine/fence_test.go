@@ -1,0 +1,60 @@
+package sqlengine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+func TestFence(t *testing.T) {
+	f := startFixture(t)
+	t.Run("StatementWaitsForTheCatalog", func(t *testing.T) {
+		testStatementWaitsForTheCatalog(t, f, f.connectToNewDatabase(t, "waiting"))
+	})
+	t.Run("ChangeFollowsTheName", func(t *testing.T) { testChangeFollowsTheName(t, f, f.connectToNewDatabase(t, "naming")) })
+}
+
+func testStatementWaitsForTheCatalog(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
+	engine := f.engines[0]
+	require.NoError(t, engine.kv.DropTable(t.Context(), engine.watcher.Get().GetTable("waiting", "t").Table))
+	startTime := time.Now()
+	c.expect("INSERT INTO t VALUES (1)", "error 1213")
+	require.GreaterOrEqual(t, time.Since(startTime), fenceWaitTimeout)
+	c.mustRun("TRUNCATE t")
+	c.expect("INSERT INTO t VALUES (1)", "affected 1")
+}
+
+// A change that has waited for another one resolves its table again.
+func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
+	// runAfter resolves statement's table before the concurrent statements run, and sends it afterwards.
+	runAfter := func(statement string, concurrentStatements ...string) error {
+		parsed, err := syntax.Parse(statement, syntax.Options{})
+		require.NoError(t, err)
+		x := &execution{Session: c.Session, ctx: t.Context(), snapshot: f.engines[0].watcher.Get()}
+		for _, concurrent := range concurrentStatements {
+			c.mustRun(concurrent)
+		}
+		return x.findSchemaChange(parsed.Node)()
+	}
+	c.mustRun("CREATE TABLE a (id INT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
+	c.mustRun("INSERT INTO a VALUES (1)")
+	for statement, code := range map[string]sqlerror.Code{
+		"DROP TABLE a": sqlerror.DropUnknownTable, "TRUNCATE a": sqlerror.UnknownTable, "RENAME TABLE a TO c": sqlerror.UnknownTable,
+	} {
+		err := runAfter(statement, "RENAME TABLE a TO b")
+		require.True(t, sqlerror.HasCode(err, code), "%s: %v", statement, err)
+		c.expect("SELECT * FROM b", "1")
+		c.mustRun("RENAME TABLE b TO a")
+	}
+	require.NoError(t, runAfter("TRUNCATE a", "TRUNCATE a", "INSERT INTO a VALUES (2)"))
+	c.expect("SELECT * FROM a", "no rows")
+	require.NoError(t, runAfter("ALTER TABLE a ADD COLUMN n INT", "TRUNCATE a"))
+	c.expect("SELECT n FROM a", "no rows")
+	require.NoError(t, runAfter("DROP TABLE IF EXISTS a", "TRUNCATE a"))
+	c.expect("SHOW TABLES", "no rows")
+}
