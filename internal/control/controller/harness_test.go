@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,7 @@ type testNode struct {
 	close         func() // Nil while the node is stopped.
 	controller    *controller.Controller
 	identity      *protocol.StoreIdentity // Stores only.
+	isDiskFull    atomic.Bool             // Makes a store's disk report no free space.
 }
 
 // testCluster runs real controllers and stores in virtual time, with one client.
@@ -144,7 +146,7 @@ func (c *testCluster) startStore(node *testNode) {
 	node.identity, err = store.Join(c.ctx, node.disk, dataDirectory, node.address, client)
 	require.NoError(c.t, err)
 	running, err := store.Open(store.Config{
-		FS: node.disk, Directory: dataDirectory, Network: node.host, Server: server, Identity: node.identity, Machine: node.name,
+		FS: fillableDisk{node.disk, &node.isDiskFull}, Directory: dataDirectory, Network: node.host, Server: server, Identity: node.identity, Machine: node.name,
 		GetWitnesses: client.GetWitnesses,
 		Controller:   client, MemoryBytes: 32 << 20, LogSegmentBytes: 1 << 20, Logger: logger, GetCPUTime: func() time.Duration { return 0 },
 	})

@@ -38,6 +38,8 @@ type job struct {
 	// The latest error after which a step was repeated. Guarded by the state's mu.
 	delay     error
 	delayTime time.Time
+	// reclaimDeadline ends waitForReclaim. It is set before done is closed.
+	reclaimDeadline time.Time
 }
 
 // describe returns the job's line in the status. The caller holds mu.
@@ -133,7 +135,7 @@ func (r *jobRunner) waitForJob(ctx context.Context, requestID uint64) (*protocol
 	if record := r.state.getJobRecord(submitted); record.ErrorCode != 0 {
 		return nil, sqlerror.New(sqlerror.Code(record.ErrorCode), "%s", record.ErrorMessage)
 	}
-	return &protocol.JobResponse{Done: true}, nil
+	return &protocol.JobResponse{Done: r.waitForReclaim(ctx, submitted)}, nil
 }
 
 func (s *clusterState) getJobRecord(current *job) *protocol.JobRecord {
@@ -219,6 +221,7 @@ func (r *jobRunner) finishJob(current *job, jobErr error) error {
 		for _, groupID := range record.DroppedGroupIds {
 			u.deleteGroupRecords(groupID)
 		}
+		current.reclaimDeadline = u.state.getReclaimDeadline(record)
 		record.Done, record.ResumeKey, record.RenamedTables, record.PreviousName = true, nil, nil, nil
 		record.DroppedTables, record.SplitKeys, record.MergeSpan, record.MovedPartitions = nil, nil, nil, nil
 	})

@@ -141,6 +141,15 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	// lock keeps the persisted state, which is all that is used below, unchanged.
 	s.mu.Unlock()
 	placed, err := placement.PlaceGroup(view, group.Id, group.Layout, settings)
+	if err != nil { // Enough stores are up, so they lack disk space.
+		err = sqlerror.New(sqlerror.DiskFull, "%v", err)
+		if u.replacesGroups {
+			for index := range view.Stores {
+				view.Stores[index].Statistics = nil
+			}
+			placed, err = placement.PlaceGroup(view, group.Id, group.Layout, settings)
+		}
+	}
 	s.mu.Lock()
 	if err != nil {
 		return sqlerror.From(err)
@@ -209,6 +218,7 @@ func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error
 		return err
 	}
 	u.removeTable(record, table, true)
+	u.replacesGroups = true
 	record.Description = "truncate table " + table.FormatName()
 	return u.addTable(record, table.CloneVT())
 }

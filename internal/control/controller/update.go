@@ -30,6 +30,8 @@ type update struct {
 	effects []func()
 
 	deletesEndedOperators bool
+	// replacesGroups lets new table groups use full disks, because the update frees more than it adds.
+	replacesGroups bool
 }
 
 // recordWrite stores message under key, or deletes key if message is nil.
