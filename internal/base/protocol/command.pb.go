@@ -1596,7 +1596,7 @@ type WriteResponse struct {
 	AbandonedRecords []*TransactionRecord `protobuf:"bytes,8,rep,name=abandoned_records,json=abandonedRecords,proto3" json:"abandoned_records,omitempty"`
 	AbandonedLocks   []*LockHolder        `protobuf:"bytes,9,rep,name=abandoned_locks,json=abandonedLocks,proto3" json:"abandoned_locks,omitempty"`
 	Barrier          *BarrierResult       `protobuf:"bytes,10,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	// For PREPARE with a budget: the part of it that was spent.
+	// For PREPARE with a budget: the part of it that was spent. With exceeds_budget: the cost up to the refusal.
 	Cost          *WriteCost `protobuf:"bytes,15,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2671,11 +2671,13 @@ type PreparedFragment struct {
 	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	PreparedAt  int64                  `protobuf:"fixed64,2,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
 	// Both sorted by key.
-	Writes        []*PreparedWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
-	ReadKeys      [][]byte         `protobuf:"bytes,4,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
-	ReadRanges    []*Selection     `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writes     []*PreparedWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	ReadKeys   [][]byte         `protobuf:"bytes,4,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	ReadRanges []*Selection     `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
+	// Set by a prepare with a budget. A large encoding is then divided among several keys.
+	IsSavedInParts bool `protobuf:"varint,6,opt,name=is_saved_in_parts,json=isSavedInParts,proto3" json:"is_saved_in_parts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PreparedFragment) Reset() {
@@ -2741,6 +2743,13 @@ func (x *PreparedFragment) GetReadRanges() []*Selection {
 		return x.ReadRanges
 	}
 	return nil
+}
+
+func (x *PreparedFragment) GetIsSavedInParts() bool {
+	if x != nil {
+		return x.IsSavedInParts
+	}
+	return false
 }
 
 var File_command_proto protoreflect.FileDescriptor
@@ -2971,7 +2980,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x12.hotsplit.MutationR\x06update\x12(\n" +
 	"\x10batch_started_at\x18\x02 \x01(\x10R\x0ebatchStartedAt\x12#\n" +
 	"\rcommitted_row\x18\x03 \x01(\fR\fcommittedRow\x12-\n" +
-	"\x13is_applied_in_place\x18\x04 \x01(\bR\x10isAppliedInPlace\"\xf3\x01\n" +
+	"\x13is_applied_in_place\x18\x04 \x01(\bR\x10isAppliedInPlace\"\x9e\x02\n" +
 	"\x10PreparedFragment\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
@@ -2979,7 +2988,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06writes\x18\x03 \x03(\v2\x17.hotsplit.PreparedWriteR\x06writes\x12\x1b\n" +
 	"\tread_keys\x18\x04 \x03(\fR\breadKeys\x124\n" +
 	"\vread_ranges\x18\x05 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"readRanges*\xdc\x01\n" +
+	"readRanges\x12)\n" +
+	"\x11is_saved_in_parts\x18\x06 \x01(\bR\x0eisSavedInParts*\xdc\x01\n" +
 	"\fMutationKind\x12\x18\n" +
 	"\x14MUTATION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fMUTATION_INSERT\x10\x01\x12\x1a\n" +

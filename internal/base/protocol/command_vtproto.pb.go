@@ -880,6 +880,7 @@ func (m *PreparedFragment) CloneVT() *PreparedFragment {
 	r := new(PreparedFragment)
 	r.Transaction = m.Transaction.CloneVT()
 	r.PreparedAt = m.PreparedAt
+	r.IsSavedInParts = m.IsSavedInParts
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*PreparedWrite, len(rhs))
 		for k, v := range rhs {
@@ -2209,6 +2210,9 @@ func (this *PreparedFragment) EqualVT(that *PreparedFragment) bool {
 				return false
 			}
 		}
+	}
+	if this.IsSavedInParts != that.IsSavedInParts {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4467,6 +4471,16 @@ func (m *PreparedFragment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSavedInParts {
+		i--
+		if m.IsSavedInParts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.ReadRanges) > 0 {
 		for iNdEx := len(m.ReadRanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReadRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5487,6 +5501,9 @@ func (m *PreparedFragment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsSavedInParts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11176,6 +11193,26 @@ func (m *PreparedFragment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSavedInParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSavedInParts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16795,6 +16832,26 @@ func (m *PreparedFragment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSavedInParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSavedInParts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
