@@ -19,6 +19,9 @@ const (
 	initialBlockSize    = 1024
 	maxBlockSize        = 1 << 20
 	targetBlockLifetime = time.Minute
+	// A block that is discarded mostly unused halves the size of the next one, down to
+	// minBlockSize, so that frequent explicit values do not exhaust the column.
+	minBlockSize = 16
 	// A block takes at most this fraction of a narrow column's range.
 	minBlocksPerRange = 1024
 	// maxBlocksPerStatement limits the attempts of an insert whose generated values are used.
@@ -27,13 +30,15 @@ const (
 
 // sequence is this router's block of one table's AUTO_INCREMENT values.
 type sequence struct {
-	// lock guards all fields. It may be held across a controller call.
+	// lock guards all fields. It is held across the controller call that reserves a block.
 	lock chan struct{}
 	// Invariant: no other router generates a value in [start, end), and every one
 	// of them that this router has generated or observed is below next.
 	start, next, end uint64
 	blockSize        uint64
 	reserveTime      time.Time
+	// generatedCount is the number of values generated since reserveTime.
+	generatedCount uint64
 	// Invariant: of the values below horizon, routers can generate only those in
 	// [blocksStart, blocksEnd). The controller's next value never decreases, so
 	// this stays true however old it is.
@@ -63,6 +68,7 @@ func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Tabl
 	}
 	first = state.next
 	state.next += uint64(count)
+	state.generatedCount += uint64(count)
 	return first, nil
 }
 
@@ -130,11 +136,8 @@ func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequ
 // reserveBlock leaves at least count values in state.
 func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *sequence, count uint64) error {
 	maxValue := getMaxAutoIncrement(table)
-	if time.Since(state.reserveTime) < targetBlockLifetime && state.horizon <= state.end {
-		state.blockSize *= 2
-	}
-	state.blockSize = min(max(state.blockSize, initialBlockSize), maxBlockSize, maxValue/minBlocksPerRange+1)
-	size := min(count+state.blockSize-1, math.MaxUint64-max(state.horizon, state.end))
+	blockSize := min(state.getNextBlockSize(count), maxBlockSize, maxValue/minBlocksPerRange+1)
+	size := min(count+blockSize-1, math.MaxUint64-max(state.horizon, state.end))
 	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
 	first, err := e.controller.AllocateAutoIncrement(ctx, table.Id, size, 0)
@@ -148,12 +151,25 @@ func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state 
 	default:
 		state.start, state.next = first, first
 	}
-	state.end, state.reserveTime = first+size, time.Now()
+	state.end, state.blockSize, state.reserveTime, state.generatedCount = first+size, blockSize, time.Now(), 0
 	if state.end-state.next < count || state.next+count-1 > maxValue {
 		state.next = state.end
 		return sqlerror.New(sqlerror.AutoIncrementExhausted, "AUTO_INCREMENT of table '%s' has reached its maximum %d", table.Name, maxValue)
 	}
 	return nil
+}
+
+// getNextBlockSize returns the size of the block after one that lacks count values.
+func (s *sequence) getNextBlockSize(count uint64) uint64 {
+	switch demand := s.generatedCount + count; {
+	case s.blockSize == 0:
+		return initialBlockSize
+	case demand < s.blockSize/2:
+		return max(min(s.blockSize, initialBlockSize)/2, 2*demand, minBlockSize)
+	case s.blockSize < initialBlockSize, time.Since(s.reserveTime) < targetBlockLifetime && s.horizon <= s.end:
+		return 2 * s.blockSize
+	}
+	return s.blockSize
 }
 
 func convertSequenceError(err error, table *protocol.Table) error {

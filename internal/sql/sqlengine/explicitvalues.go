@@ -27,27 +27,58 @@ func (s *sequence) isFree(low, high uint64) bool {
 	return s.start <= low && high < s.end || high < s.horizon && (high < s.blocksStart || low >= s.blocksEnd)
 }
 
-// skipValues moves this router and all later blocks above count values in [low, high].
-func (e *Engine) skipValues(ctx context.Context, table *protocol.Table, state *sequence, low, high uint64, count int) error {
-	state.skipTo(high + 1)
-	state.explicitCount += uint64(count)
-	if high < state.horizon || state.isFree(low, high) {
-		return nil
+// withSequence calls use with the table's sequence locked.
+func (e *Engine) withSequence(ctx context.Context, table *protocol.Table, use func(*sequence)) error {
+	state, err := e.lockSequence(ctx, table)
+	if err != nil {
+		return err
 	}
-	margin := (max(state.explicitCount, exactValueCount) - exactValueCount) / marginDivisor
-	return e.raiseHorizon(ctx, table, state, high+1+min(margin, (getMaxAutoIncrement(table)-high)/minBlocksPerRange))
+	defer func() { <-state.lock }()
+	use(state)
+	return nil
+}
+
+// raiseAboveValues moves all later blocks above count values in [low, high], and then calls use. It
+// leaves the router's own block alone, which a value that is refused later must not discard.
+func (e *Engine) raiseAboveValues(ctx context.Context, table *protocol.Table, low, high uint64, count int, use func(*sequence)) error {
+	var minimum uint64
+	err := e.withSequence(ctx, table, func(state *sequence) {
+		if state.explicitCount += uint64(count); high < state.horizon || state.isFree(low, high) {
+			use(state)
+			return
+		}
+		margin := (max(state.explicitCount, exactValueCount) - exactValueCount) / marginDivisor
+		minimum = high + 1 + min(margin, (getMaxAutoIncrement(table)-high)/minBlocksPerRange)
+	})
+	if err != nil || minimum == 0 {
+		return err
+	}
+	return e.raiseHorizon(ctx, table, minimum, use)
 }
 
 // TryObserveAutoIncrement is ObserveAutoIncrement for count values in [low, high],
 // unless another router's block may hold one. high is below the maximum uint64.
 func (e *Engine) TryObserveAutoIncrement(ctx context.Context, table *protocol.Table, low, high uint64, count int) (isObserved bool, err error) {
-	state, err := e.lockSequence(ctx, table)
-	if err != nil {
-		return false, err
+	err = e.raiseAboveValues(ctx, table, low, high, count, func(state *sequence) {
+		if isObserved = state.isFree(low, high); isObserved {
+			state.skipTo(high + 1)
+		}
+	})
+	return isObserved, err
+}
+
+// IsAboveGeneratedValues reports whether value is in the unused part of this router's block, or
+// above all blocks and explicit values. Any other value may have been generated already.
+func (e *Engine) IsAboveGeneratedValues(ctx context.Context, table *protocol.Table, value uint64) (isAbove bool, err error) {
+	var isKnown bool
+	err = e.withSequence(ctx, table, func(state *sequence) {
+		isAbove = max(state.next, table.AutoIncrementFloor) <= value && value < state.end
+		isKnown = value < max(state.horizon, state.end)
+	})
+	if err == nil && !isKnown {
+		err = e.raiseHorizon(ctx, table, 0, func(state *sequence) { isAbove = value >= state.horizon })
 	}
-	defer func() { <-state.lock }()
-	err = e.skipValues(ctx, table, state, low, high, count)
-	return err == nil && state.isFree(low, high), err
+	return isAbove, err
 }
 
 // ObserveAutoIncrement keeps every router from generating the values that rows
@@ -68,19 +99,18 @@ func (e *Engine) ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Sche
 	if high == 0 {
 		return nil
 	}
-	state, err := e.lockSequence(ctx, table)
-	if err != nil {
-		return err
-	}
-	err = e.skipValues(ctx, table, state, low, high, len(rows))
 	var keys [][]byte
 	var values []uint64
-	for _, row := range rows {
-		if value := getValue(row); value != 0 && !state.isFree(value, value) {
-			keys, values = append(keys, schema.AppendKey(nil, row)), append(values, value)
+	err := e.raiseAboveValues(ctx, table, low, high, len(rows), func(state *sequence) {
+		for _, row := range rows {
+			if value := getValue(row); value != 0 && !state.isFree(value, value) {
+				keys, values = append(keys, schema.AppendKey(nil, row)), append(values, value)
+			}
 		}
-	}
-	<-state.lock
+		if len(keys) == 0 {
+			state.skipTo(high + 1)
+		}
+	})
 	if err != nil || len(keys) == 0 {
 		return err
 	}
@@ -90,19 +120,21 @@ func (e *Engine) ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Sche
 	if err != nil {
 		return err
 	}
-	high = 0
+	var highestNewValue uint64
 	for index, encoded := range storedRows {
 		if encoded != nil {
 			if stored, err := schema.DecodeColumn(encoded, columnIndex); err == nil && stored.Uint() == values[index] {
 				continue
 			}
 		}
-		high = max(high, values[index])
+		highestNewValue = max(highestNewValue, values[index])
 	}
-	if high == 0 {
-		return nil
+	if highestNewValue > 0 {
+		if err := e.revokeBlocks(ctx, table, highestNewValue); err != nil {
+			return err
+		}
 	}
-	if err := e.revokeBlocks(ctx, table, high); err != nil {
+	if err = e.withSequence(ctx, table, func(state *sequence) { state.skipTo(high + 1) }); err != nil || highestNewValue == 0 {
 		return err
 	}
 	return e.checkVersionAfterRevocation(table)
@@ -128,31 +160,35 @@ func (e *Engine) checkVersionAfterRevocation(table *protocol.Table) error {
 
 // setMinAutoIncrement keeps every router from generating a value below minimum.
 func (e *Engine) setMinAutoIncrement(ctx context.Context, table *protocol.Table, minimum uint64) error {
-	state, err := e.lockSequence(ctx, table)
-	if err != nil {
+	var contestedEnd uint64
+	err := e.raiseHorizon(ctx, table, minimum, func(state *sequence) {
+		state.skipTo(minimum)
+		if low, end := max(1, state.blocksStart), min(minimum, state.blocksEnd); low < end && !state.isFree(low, end-1) {
+			contestedEnd = end
+		}
+	})
+	if err != nil || contestedEnd == 0 {
 		return err
 	}
-	state.skipTo(minimum)
-	err = e.raiseHorizon(ctx, table, state, minimum)
-	low, end := max(1, state.blocksStart), min(minimum, state.blocksEnd)
-	isContested := low < end && !state.isFree(low, end-1)
-	<-state.lock
-	if err != nil || !isContested {
-		return err
-	}
-	return e.revokeBlocks(ctx, table, end-1)
+	return e.revokeBlocks(ctx, table, contestedEnd-1)
 }
 
-// raiseHorizon raises the table's next value to minimum and learns where the blocks below it lie.
-func (e *Engine) raiseHorizon(ctx context.Context, table *protocol.Table, state *sequence, minimum uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+// raiseHorizon raises the table's next value to minimum, learns where the blocks below it lie, and calls use.
+// The sequence is unlocked during the controller call, so that other sessions go on generating values.
+func (e *Engine) raiseHorizon(ctx context.Context, table *protocol.Table, minimum uint64, use func(*sequence)) error {
+	callContext, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
-	next, blocksStart, blocksEnd, err := e.controller.RaiseAutoIncrement(ctx, table.Id, minimum)
+	next, blocksStart, blocksEnd, err := e.controller.RaiseAutoIncrement(callContext, table.Id, minimum)
 	if err != nil {
 		return convertSequenceError(err, table)
 	}
-	state.horizon, state.blocksStart, state.blocksEnd = next, max(state.blocksStart, blocksStart), blocksEnd
-	return nil
+	return e.withSequence(ctx, table, func(state *sequence) {
+		// The answers of concurrent calls can arrive in any order.
+		if state.blocksStart = max(state.blocksStart, blocksStart); next >= state.horizon {
+			state.horizon, state.blocksEnd = next, blocksEnd
+		}
+		use(state)
+	})
 }
 
 // revokeBlocks returns once no router can generate a value up to high.
@@ -163,11 +199,5 @@ func (e *Engine) revokeBlocks(ctx context.Context, table *protocol.Table, high u
 	if err := e.watcher.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: operation}); err != nil {
 		return convertSequenceError(err, table)
 	}
-	state, err := e.lockSequence(ctx, table)
-	if err != nil {
-		return err
-	}
-	defer func() { <-state.lock }()
-	state.blocksStart = max(state.blocksStart, high+1)
-	return e.raiseHorizon(ctx, table, state, 0)
+	return e.raiseHorizon(ctx, table, 0, func(state *sequence) { state.blocksStart = max(state.blocksStart, high+1) })
 }
