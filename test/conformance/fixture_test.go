@@ -38,7 +38,8 @@ type fixture struct {
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	reference := testmysql.StartMySQL(t, "--mysql-native-password=ON", "--activate-all-roles-on-login=ON",
-		"--authentication-policy=mysql_native_password", "--max-connections=1000", "--max-prepared-stmt-count=1000000")
+		"--authentication-policy=mysql_native_password", "--max-connections=1000", "--max-prepared-stmt-count=1000000",
+		"--local-infile=ON")
 	f := &fixture{referenceAddress: strings.TrimPrefix(reference, "root@")}
 	for index, router := range clustertest.Start(t, cluster.Options{RouterCount: 2, ControllerCount: 1}).Routers {
 		f.routerAddresses[index] = "tcp(" + router.Address + ")"

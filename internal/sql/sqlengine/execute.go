@@ -329,29 +329,14 @@ func (x *execution) releaseMemory() {
 	x.statements = nil
 }
 
-// evaluate validates the reads of a subquery in node like those of any query.
-func (x *execution) evaluate(node ast.Expr) (value rowcodec.Value, err error) {
-	statement := x.newStatement()
-	if !ast.ContainsSubquery(node) {
-		return statement.Evaluate(node)
-	}
-	wrapper := &ast.Select{Items: []ast.SelectItem{{Expr: node}}}
-	relation, err := statement.CompileSelect(wrapper)
-	if err != nil {
-		return value, err
-	}
-	err = x.runQuery(wrapper, statement, relation, func(_ *query.Statement, result *scalar.Relation) error {
-		return result.Run(func(row []rowcodec.Value) error {
-			value = scalar.CloneValue(row[0])
-			return nil
-		})
-	})
+func (x *execution) evaluate(node ast.Expr) (rowcodec.Value, error) {
+	value, _, err := x.evaluateWithType(node)
 	return value, err
 }
 
 func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error) {
 	statement := x.newStatement()
-	value, err := statement.Evaluate(node)
+	value, _, err := statement.Evaluate(node)
 	if err != nil {
 		return value, err
 	}

@@ -111,7 +111,7 @@ func (x *execution) selectInto(relation *scalar.Relation, variables []string) er
 			return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
 		}
 		for index, name := range variables {
-			if err := x.setUserVariable(name, row[index]); err != nil {
+			if err := x.setUserVariable(name, scalar.NewVariable(row[index], relation.Fields[index].Type)); err != nil {
 				return err
 			}
 		}

@@ -60,7 +60,8 @@ type Session struct {
 type sessionState struct {
 	settings settings
 	// systemVariables holds the variables that differ from their defaults.
-	systemVariables, userVariables map[string]rowcodec.Value
+	systemVariables map[string]rowcodec.Value
+	userVariables   map[string]scalar.Variable
 	// namedStatements holds the statements of PREPARE by name.
 	namedStatements map[string]PreparedStatement
 

@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -25,8 +26,9 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 	}
 	assignments := statement.Assignments
 	values := make([]rowcodec.Value, len(assignments))
+	types := make([]scalar.Type, len(assignments))
 	for index, assignment := range assignments {
-		if values[index], err = x.evaluateAssignment(assignment); err != nil {
+		if values[index], types[index], err = x.evaluateAssignment(assignment); err != nil {
 			return err
 		}
 	}
@@ -56,7 +58,7 @@ func (x *execution) setVariables(statement *syntax.Set) (err error) {
 		if assignment.Scope != ast.ScopeUser {
 			continue
 		}
-		if err := x.setUserVariable(assignment.Name, values[index]); err != nil {
+		if err := x.setUserVariable(assignment.Name, scalar.NewVariable(values[index], types[index])); err != nil {
 			return err
 		}
 	}
@@ -78,11 +80,32 @@ func (x *execution) installSettings(changed settings, overrides map[string]rowco
 	return nil
 }
 
-func (x *execution) evaluateAssignment(assignment syntax.VariableAssignment) (rowcodec.Value, error) {
+func (x *execution) evaluateAssignment(assignment syntax.VariableAssignment) (rowcodec.Value, scalar.Type, error) {
 	if _, isDefault := assignment.Value.(*ast.Default); isDefault {
-		return expressionSession{x}.GetVariable(assignment.Name, ast.ScopeGlobal)
+		value, err := expressionSession{x}.GetVariable(assignment.Name, ast.ScopeGlobal)
+		return value, scalar.Type{}, err
 	}
-	return x.evaluate(assignment.Value)
+	return x.evaluateWithType(assignment.Value)
+}
+
+// evaluateWithType validates the reads of a subquery in node like those of any query.
+func (x *execution) evaluateWithType(node ast.Expr) (value rowcodec.Value, valueType scalar.Type, err error) {
+	statement := x.newStatement()
+	if !ast.ContainsSubquery(node) {
+		return statement.Evaluate(node)
+	}
+	wrapper := &ast.Select{QueryClauses: ast.QueryClauses{IsAssigned: true}, Items: []ast.SelectItem{{Expr: node}}}
+	relation, err := statement.CompileSelect(wrapper)
+	if err != nil {
+		return value, valueType, err
+	}
+	err = x.runQuery(wrapper, statement, relation, func(_ *query.Statement, result *scalar.Relation) error {
+		return result.Run(func(row []rowcodec.Value) error {
+			value = scalar.CloneValue(row[0])
+			return nil
+		})
+	})
+	return value, relation.Fields[0].Type, err
 }
 
 func (x *execution) setSystemVariable(

@@ -57,10 +57,7 @@ func (s *Session) getNumericVariable(name string) uint64 {
 
 func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (rowcodec.Value, error) {
 	getVariable := s.getSystemVariable
-	switch scope {
-	case ast.ScopeUser:
-		return s.getUserVariable(name), nil
-	case ast.ScopeGlobal:
+	if scope == ast.ScopeGlobal {
 		getVariable = getDefaultVariable
 	}
 	native, err := getVariable(name)
@@ -83,18 +80,15 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 	return rows
 }
 
-func (s *Session) getUserVariable(name string) rowcodec.Value {
-	return s.userVariables[name]
-}
+func (s expressionSession) GetUserVariable(name string) scalar.Variable { return s.userVariables[name] }
 
-func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
-	if value.IsJSON() {
-		value = rowcodec.NewString(value.String()) // A variable holds a document as text.
-	}
-	byteCount := len(value.Text())
+func (s *Session) getUserVariable(name string) rowcodec.Value { return s.userVariables[name].Value }
+
+func (s *Session) setUserVariable(name string, variable scalar.Variable) error {
+	byteCount := len(variable.Value.Text())
 	for otherName, other := range s.userVariables {
 		if otherName != name {
-			byteCount += len(other.Text())
+			byteCount += len(other.Value.Text())
 		}
 	}
 	if _, exists := s.userVariables[name]; !exists && len(s.userVariables) == maxUserVariableCount || byteCount > maxUserVariableBytes || len(name) > maxVariableNameLength {
@@ -105,14 +99,8 @@ func (s *Session) setUserVariable(name string, value rowcodec.Value) error {
 		return err
 	}
 	if s.userVariables == nil {
-		s.userVariables = map[string]rowcodec.Value{}
+		s.userVariables = map[string]scalar.Variable{}
 	}
-	switch value.Kind() {
-	case rowcodec.KindEnum, rowcodec.KindDate, rowcodec.KindDateTime, rowcodec.KindTime:
-		value = rowcodec.NewString(value.String())
-	case rowcodec.KindHex:
-		value = rowcodec.NewBytes(value.Bytes())
-	}
-	s.userVariables[strings.Clone(name)] = scalar.CloneValue(value)
+	s.userVariables[strings.Clone(name)] = variable
 	return nil
 }

@@ -11,6 +11,8 @@ type QueryClauses struct {
 	OrderBy []SortItem
 	// Limit and Offset are each a literal, a parameter or nil.
 	Limit, Offset Expr
+	// IsAssigned says that the result goes to variables, which keep all digits of a quotient.
+	IsAssigned bool
 }
 
 // GetClauses implements Query.
@@ -73,8 +75,6 @@ type SetOperation struct {
 	Operator    string
 	IsAll       bool
 	Left, Right Query
-	// RightTables are the unqualified table names in Right, at any depth.
-	RightTables []string
 }
 
 // TableExpr is a TableList, a *Table or a *Join.
@@ -89,6 +89,8 @@ type Table struct {
 	Query   Query
 	Alias   string
 	Columns []string
+	// HasAlias says that the text of a named table gives Alias.
+	HasAlias bool
 }
 
 // Join has the Side "left" or "right" if it is an outer join.

@@ -34,7 +34,7 @@ func ExpandClause(table *protocol.Table, clause any) (steps []any) {
 
 func appendUniqueIndex(steps []any, column *syntax.ColumnDefinition) []any {
 	if column.IsUnique {
-		return append(steps, getColumnIndexDefinition(column))
+		return append(steps, column.GetIndex())
 	}
 	return steps
 }

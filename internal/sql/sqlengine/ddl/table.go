@@ -36,31 +36,26 @@ func NewTable(
 		Table: table, GroupName: statement.GroupName, PartitionCount: statement.PartitionCount,
 		AutoIncrementStart: *cmp.Or(options.AutoIncrement, new(uint64)),
 	}
-	var indexes []*syntax.IndexDefinition
 	for _, node := range statement.Columns {
 		column, err := newColumn(node, table.Collation, evaluate)
 		if err != nil {
 			return nil, err
 		}
-		if appendColumn(table, column); node.IsPrimary || node.IsUnique {
-			indexes = append(indexes, getColumnIndexDefinition(node))
-		}
+		appendColumn(table, column)
 	}
 	if err := applyChecks(table, statement.Checks...); err != nil {
 		return nil, err
 	}
-	if err := defineKeys(table, statement, append(indexes, statement.Indexes...), isUpgraded); err != nil {
+	if err := defineKeys(table, statement, isUpgraded); err != nil {
 		return nil, err
 	}
 	return request, catalog.ValidateTable(table)
 }
 
 // defineKeys sets the primary key, the partitioning and the indexes of a new table.
-func defineKeys(
-	table *protocol.Table, statement *syntax.CreateTable, indexes []*syntax.IndexDefinition, isUpgraded bool,
-) error {
+func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded bool) error {
 	definitions := map[*protocol.Index]*syntax.IndexDefinition{}
-	for _, node := range indexes {
+	for _, node := range statement.Indexes {
 		if err := addIndexDefinition(table, node); err != nil {
 			return err
 		} else if !node.IsPrimary {
@@ -117,11 +112,6 @@ func findIndex(table *protocol.Table, name string) int {
 }
 
 // getColumnIndexDefinition returns the key that is part of a column definition.
-func getColumnIndexDefinition(node *syntax.ColumnDefinition) *syntax.IndexDefinition {
-	parts := []syntax.KeyPart{{Column: node.Name}}
-	return &syntax.IndexDefinition{Parts: parts, IsPrimary: node.IsPrimary, IsUnique: node.IsUnique}
-}
-
 func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) error {
 	index := &protocol.Index{Name: node.Name, Unique: node.IsUnique || node.IsPrimary, Public: true}
 	for _, field := range node.Parts {

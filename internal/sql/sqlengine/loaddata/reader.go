@@ -1,7 +1,7 @@
 // Package loaddata splits the file of LOAD DATA into records.
 //
 // It follows MySQL's FIELDS and LINES clauses. For files that spreadsheets save
-// it also honours a byte order mark and takes LF and CRLF for each other.
+// it also honours a byte order mark, takes CRLF for LF, and takes LF for CRLF in a file that has no CRLF.
 package loaddata
 
 import (
@@ -10,18 +10,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // MaxRecordBytes limits one record, counting one extra byte for each field.
 const MaxRecordBytes = 2 << 20
+
+// bufferBytes is also the part of a file that must have a CRLF if that is the line terminator.
+const bufferBytes = 64 << 10
+
+var byteOrderMarks = []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"}
 
 // maxDelimiterBytes keeps a delimiter within the reader's buffer.
 const maxDelimiterBytes = 256
@@ -34,17 +41,46 @@ type Format struct {
 	CharacterSet      string
 }
 
+// encodeAsLatin1 converts the delimiters that are text, and leaves those that are given as bytes.
+func (f Format) encodeAsLatin1() Format {
+	for _, delimiter := range []*string{&f.FieldTerminator, &f.LineTerminator, &f.LinePrefix} {
+		if utf8.ValidString(*delimiter) && Latin1.CanRepresent(*delimiter) {
+			*delimiter = string(Latin1.EncodeText(*delimiter))
+		}
+	}
+	return f
+}
+
 // Field is one value of a record.
 type Field struct {
 	Text   string
 	IsNull bool
+	// isLiteral says that the field has quotes or an escape, and isLatin1 that Text is decoded from latin1.
+	isLiteral, isLatin1 bool
 }
+
+// IsBlank reports whether the file has nothing but white space for the field.
+func (f Field) IsBlank() bool { return !f.isLiteral && strings.TrimSpace(f.Text) == "" }
+
+// GetBytes returns the field for a binary column, to which the file's character set does not apply.
+func (f Field) GetBytes() []byte {
+	if f.isLatin1 {
+		return Latin1.EncodeText(f.Text)
+	}
+	return []byte(f.Text)
+}
+
+// Latin1 is the collation of the fields of a file with CHARACTER SET latin1.
+var Latin1, _ = rowcodec.LookupCollation("latin1_swedish_ci")
 
 // Reader reads records.
 type Reader struct {
 	format          Format
 	input           *bufio.Reader
 	lineTerminators []string
+	isLatin1        bool
+	// refusesCRLF is set if LF stands for CRLF. A CRLF then shows that the earlier LFs were text.
+	refusesCRLF bool
 	// specialBytes marks the bytes that can start a delimiter or an escape.
 	specialBytes [256]bool
 	text         []byte
@@ -61,17 +97,19 @@ func NewReader(input io.Reader, format Format) (*Reader, error) {
 		len(format.FieldTerminator)+len(format.LineTerminator)+len(format.LinePrefix) > maxDelimiterBytes {
 		return nil, sqlerror.New(sqlerror.WrongFieldTerminators, "LOAD DATA needs short, non-empty terminators, and at most one character in ENCLOSED BY and ESCAPED BY")
 	}
-	switch strings.ToLower(format.CharacterSet) {
-	case "binary":
-	case "latin1":
-		input = transform.NewReader(input, unicode.BOMOverride(charmap.Windows1252.NewDecoder()))
-	case "", "utf8", "utf8mb3", "utf8mb4", "ascii":
-		input = transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder()))
-	default:
+	reader := &Reader{format: format, input: bufio.NewReaderSize(input, bufferBytes), lineTerminators: []string{format.LineTerminator}}
+	switch characterSet := strings.ToLower(format.CharacterSet); {
+	case characterSet == "binary":
+	case !slices.Contains([]string{"", "utf8", "utf8mb3", "utf8mb4", "ascii", "latin1"}, characterSet):
 		return nil, sqlerror.New(sqlerror.UnknownCharacterSet, "Unknown character set: '%.64s'; use utf8mb4, latin1 or binary", format.CharacterSet)
+	case slices.ContainsFunc(byteOrderMarks, reader.isAt):
+		reader.input = bufio.NewReaderSize(transform.NewReader(reader.input, unicode.BOMOverride(encoding.Nop.NewDecoder())), bufferBytes)
+	case characterSet == "latin1":
+		reader.isLatin1, format = true, format.encodeAsLatin1()
+		reader.format, reader.lineTerminators[0] = format, format.LineTerminator
 	}
-	reader := &Reader{format: format, input: bufio.NewReaderSize(input, 64<<10), lineTerminators: []string{format.LineTerminator}}
-	if format.LineTerminator == "\n" || format.LineTerminator == "\r\n" {
+	reader.refusesCRLF = format.LineTerminator == "\r\n" && !bytes.Contains(reader.peek(bufferBytes), []byte("\r\n"))
+	if format.LineTerminator == "\n" || reader.refusesCRLF {
 		reader.lineTerminators = []string{"\r\n", "\n"}
 	}
 	if format.Escape == format.Enclosure {
@@ -97,10 +135,50 @@ func (r *Reader) ReadRecord(fields []Field) ([]Field, error) {
 	if r.isAtEnd() && r.err == nil {
 		return nil, io.EOF
 	}
+	fields = r.readFields(fields)
+	return fields, r.err
+}
+
+func (r *Reader) readFields(fields []Field) []Field {
 	for isLast := false; !isLast && r.err == nil; {
 		var field Field
 		field, isLast = r.readField()
 		fields = append(fields, field)
+	}
+	return fields
+}
+
+// SkipLine consumes a line for IGNORE n LINES. As in MySQL, quotes and the line prefix mean nothing for
+// that. It appends the fields that the line would have as a header, and returns io.EOF at the end.
+func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
+	if r.lineNumber = r.newlineCount + 1; r.isAtEnd() && r.err == nil {
+		return nil, io.EOF
+	}
+	var line []byte
+	isTerminated := false
+	for ; r.err == nil && !r.isAtEnd(); line = append(line, r.readByte()) {
+		if isTerminated = r.acceptLineTerminator(); isTerminated {
+			break
+		} else if r.isAt(r.format.Escape) && len(r.peek(2)) == 2 {
+			line = append(line, r.readByte())
+		}
+		if len(line) > MaxRecordBytes {
+			r.fail("the ignored line is longer than %d bytes; check LINES TERMINATED BY", MaxRecordBytes)
+		}
+	}
+	header := Reader{
+		format: r.format, input: bufio.NewReader(bytes.NewReader(line)), lineTerminators: r.lineTerminators,
+		isLatin1: r.isLatin1, specialBytes: r.specialBytes,
+	}
+	header.accept(r.format.LinePrefix)
+	fields = header.readFields(fields)
+	// With the wrong terminator, one line holds many records.
+	for _, lineEnd := range []string{"\r", "\n"} {
+		hasLineEnd := func(field Field) bool { return !field.isLiteral && strings.Contains(field.Text, lineEnd) }
+		if bytes.Contains(bytes.Trim(line, "\r\n"), []byte(lineEnd)) &&
+			(!isTerminated || header.err != nil || slices.ContainsFunc(fields, hasLineEnd)) {
+			r.fail("the ignored line contains another line end; the file may need LINES TERMINATED BY %q", lineEnd[0])
+		}
 	}
 	return fields, r.err
 }
@@ -123,7 +201,7 @@ func (r *Reader) readField() (field Field, isLast bool) {
 		if !r.specialBytes[next[0]] {
 			r.text = append(r.text, r.readByte())
 		} else if r.accept(r.format.Escape) {
-			hasNullEscape = r.readEscape()
+			field.isLiteral, hasNullEscape = true, r.readEscape()
 		} else if isOpen && r.accept(r.format.Enclosure) {
 			// A doubled quote, or one that no terminator follows, is text.
 			isDoubled := r.accept(r.format.Enclosure)
@@ -139,7 +217,10 @@ func (r *Reader) readField() (field Field, isLast bool) {
 			r.text = append(r.text, r.readByte())
 		}
 	}
-	field.Text = string(r.text)
+	field.Text, field.isLiteral, field.isLatin1 = string(r.text), field.isLiteral || isEnclosed, r.isLatin1
+	if r.isLatin1 {
+		field.Text = Latin1.DecodeText(rowcodec.NewBytes(r.text))
+	}
 	field.IsNull = hasNullEscape && field.Text == "N" || !isEnclosed && r.format.Enclosure != "" && field.Text == "NULL"
 	return field, isLast
 }
@@ -214,5 +295,11 @@ func (r *Reader) accept(text string) bool {
 }
 
 func (r *Reader) acceptLineTerminator() bool {
+	if r.refusesCRLF && r.isAt("\r\n") {
+		if r.newlineCount > 0 {
+			r.fail(`the line ends with CRLF, but earlier ones end with LF; use LINES TERMINATED BY '\n' to accept both`)
+		}
+		r.refusesCRLF, r.lineTerminators = false, r.lineTerminators[:1]
+	}
 	return r.accept(r.lineTerminators[0]) || r.accept(r.lineTerminators[len(r.lineTerminators)-1])
 }

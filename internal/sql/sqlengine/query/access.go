@@ -119,7 +119,7 @@ func (t *table) expandIntegerRanges(alternatives []alternative) []alternative {
 			if first.Kind() == rowcodec.KindInt {
 				point.Value = rowcodec.NewInt(point.Value.Int())
 			}
-			result = append(result, append(slices.Clip(current), constraint{columnIndex, point, point}))
+			result = append(result, append(slices.Clip(current), constraint{columnIndex: columnIndex, lower: point, upper: point}))
 		}
 	}
 	return result

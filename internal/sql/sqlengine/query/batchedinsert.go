@@ -3,89 +3,101 @@ package query
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// batchedInsert runs an autocommit INSERT ... SELECT under @@hotsplit_insert_batch_rows: it streams
-// the query without validation, and commits each batch of rows by itself.
-type batchedInsert struct {
+// batchWriter writes the rows of LOAD DATA, or of INSERT ... SELECT under @@hotsplit_insert_batch_rows.
+type batchWriter struct {
 	*rowBuilder
-	kind              protocol.MutationKind
-	onDuplicate       *upsert
-	counts            kvclient.Result
-	committedRowCount int
+	kind        protocol.MutationKind
+	onDuplicate *upsert
+	// commitsBatches says that each batch has a transaction of its own, and not the statement's.
+	commitsBatches  bool
+	counts          kvclient.Result
+	writtenRowCount int
 }
 
-func (i *batchedInsert) run(addRows func() error) (WriteResult, error) {
-	i.IsReusable = false // The batches can change the schema of the plan.
-	for _, source := range i.storedTables {
-		if source.schema.Table.Id == i.schema.Table.Id {
-			return WriteResult{}, syntax.NewUnsupportedError(
-				"hotsplit_insert_batch_rows for a query of the target table, which would read its own batches")
-		}
-		source.isUnvalidated = true
+// enableBatches follows the session variable setting. In autocommit mode, the statement's
+// transaction then has no part: tables are read without validation, and each batch commits.
+func (w *batchWriter) enableBatches(setting string) error {
+	w.IsReusable, w.commitsBatches = false, w.IsAutocommit // The batches can change the schema of the plan.
+	if slices.ContainsFunc(w.storedTables, w.isTarget) {
+		return syntax.NewUnsupportedError("%s for a query of the target table, which would read its own batches", setting)
+	} else if w.IsLocking && w.commitsBatches {
+		return syntax.NewUnsupportedError("%s with FOR UPDATE or FOR SHARE", setting)
 	}
-	if i.IsLocking {
-		return WriteResult{}, syntax.NewUnsupportedError("hotsplit_insert_batch_rows with FOR UPDATE or FOR SHARE")
+	for _, source := range w.storedTables {
+		source.isUnvalidated = w.commitsBatches
 	}
-	i.afterRow = func() error {
-		if len(i.rows) < i.InsertBatchRowCount {
+	return nil
+}
+
+// insertInBatches runs an autocommit INSERT ... SELECT.
+func (w *batchWriter) insertInBatches(addRows func() error) (WriteResult, error) {
+	if err := w.enableBatches("hotsplit_insert_batch_rows"); err != nil {
+		return WriteResult{}, err
+	}
+	w.afterRow = func() error {
+		if len(w.rows) < w.InsertBatchRowCount {
 			return nil
 		}
-		return i.commitBatch()
+		return w.writeBatch()
 	}
 	err := addRows()
 	if err == nil {
-		err = i.commitBatch()
+		err = w.writeBatch()
 	}
-	if err != nil && i.committedRowCount > 0 {
-		i.GeneratedKeys = nil // They would make the session repeat the statement.
-		return WriteResult{}, newPartialWriteError(err, fmt.Sprintf("the first %d rows are committed", i.committedRowCount))
+	if err != nil && w.writtenRowCount > 0 {
+		w.GeneratedKeys = nil // They would make the session repeat the statement.
+		return WriteResult{}, newPartialWriteError(err, fmt.Sprintf("the first %d rows are committed", w.writtenRowCount))
 	} else if err != nil {
 		return WriteResult{}, err
 	}
-	return i.finishResult(i.kind, i.counts), nil
+	return w.finishResult(w.kind, w.counts), nil
 }
 
-func (i *batchedInsert) commitBatch() error {
-	rows, generatedID := i.rows, i.result.GeneratedID
-	i.generatedRows = nil
+// writeBatch writes the buffered rows. The input cannot be read again, so after a revocation
+// of AUTO_INCREMENT blocks the batch continues with the table's new version.
+func (w *batchWriter) writeBatch() error {
+	rows, generatedID := w.rows, w.result.GeneratedID
+	if w.ids = (generatedIDs{}); w.commitsBatches {
+		w.GeneratedKeys = nil
+	}
+	keyCount := len(w.GeneratedKeys)
 	var counts kvclient.Result
 	write := func(transaction *kvclient.Transaction) (err error) {
-		i.discardGeneratedValues(generatedID)
-		i.Transaction, i.rows = transaction, rows
-		counts, err = i.writeRows(i.kind, i.onDuplicate)
+		w.discardGeneratedValues(generatedID)
+		w.Transaction, w.rows, w.GeneratedKeys = transaction, rows, w.GeneratedKeys[:keyCount]
+		counts, err = w.writeRows(w.kind, w.onDuplicate)
 		return err
 	}
-	err := i.Client.RunTransaction(i.Context, write)
-	for revoked := (*RevokedError)(nil); errors.As(err, &revoked); err = i.Client.RunTransaction(i.Context, write) {
-		if i.schema = revoked.Schema; i.onDuplicate != nil {
-			i.onDuplicate.schema = revoked.Schema
+	attempt := func() error {
+		if w.commitsBatches {
+			return w.Client.RunTransaction(w.Context, write)
+		}
+		return write(w.Transaction)
+	}
+	err := attempt()
+	for revoked := (*RevokedError)(nil); errors.As(err, &revoked); err = attempt() {
+		if w.schema = revoked.Schema; w.onDuplicate != nil {
+			w.onDuplicate.schema = revoked.Schema
 		}
 	}
 	if err != nil {
 		return err
 	}
-	i.counts.Add(counts)
-	i.committedRowCount = i.rowCount
-	if i.onDuplicate != nil && i.onDuplicate.selected != nil {
-		i.onDuplicate.selected.rows = nil
+	w.counts.Add(counts)
+	w.writtenRowCount = w.rowCount
+	if w.onDuplicate != nil && w.onDuplicate.selected != nil {
+		w.onDuplicate.selected.rows = nil
 	}
-	i.reservation.Release()
+	w.reservation.Release()
 	return nil
-}
-
-// discardGeneratedValues prepares the rows of a failed writeRows for another attempt.
-func (b *rowBuilder) discardGeneratedValues(previousGeneratedID uint64) {
-	for _, row := range b.generatedRows {
-		row[b.autoIncrementIndex] = rowcodec.Value{}
-	}
-	b.generatedRows, b.result.GeneratedID = nil, previousGeneratedID
 }
 
 // newPartialWriteError appends progress to the error of a statement that has committed some batches.

@@ -38,10 +38,13 @@ func (s *scope) compileDelete(node *ast.Delete) Write {
 		tables = nil
 	}
 	for _, name := range node.Targets {
-		if found := s.from.findTable(name); found == nil {
+		switch found := s.findDeleteTargets(name); {
+		case len(found) == 0:
 			s.Fail(sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%s' in MULTI DELETE", name.Name))
-		} else if !slices.Contains(tables, found) {
-			tables = append(tables, found)
+		case len(found) > 1 || slices.Contains(tables, found[0]):
+			s.Fail(newDuplicateAliasError(name.Name))
+		default:
+			tables = append(tables, found[0])
 		}
 	}
 	for _, deleted := range tables {
@@ -54,6 +57,18 @@ func (s *scope) compileDelete(node *ast.Delete) Write {
 		s.Fail(sqlerror.New(sqlerror.NoTablesUsed, "No tables used"))
 	}
 	return c.compileMatches(&node.Matches, accounts.PrivilegeDelete)
+}
+
+// findDeleteTargets returns the tables of FROM that a target of DELETE matches. An unqualified target
+// is an alias or a table of the current database, never a table of that name in another database.
+func (s *scope) findDeleteTargets(name ast.TableName) []*table {
+	return slices.DeleteFunc(s.from.findTables(name), func(candidate *table) bool {
+		if candidate.hasAlias || candidate.schema == nil {
+			return name.Database != ""
+		}
+		schema, err := s.resolveTable(name, 0)
+		return err != nil || schema.Table.Id != candidate.schema.Table.Id
+	})
 }
 
 func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege) Write {
@@ -74,6 +89,9 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	}
 	if len(c.from.tables) > 1 && hasOrderOrLimit {
 		c.Fail(sqlerror.New(sqlerror.WrongUsage, "Incorrect usage of a multiple-table write and ORDER BY or LIMIT"))
+	}
+	for _, item := range node.Clauses.OrderBy {
+		c.FindPosition(item.Expr, 0, "order clause") // A write has no select list.
 	}
 	c.matches = c.compileOutput(&node.Clauses)
 	c.from.group.plan(false)

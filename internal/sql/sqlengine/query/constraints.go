@@ -16,6 +16,8 @@ const maxAlternativeCount = 100_000
 type constraint struct {
 	columnIndex  int
 	lower, upper rowcodec.Bound
+	// isSample says that the bounds only stand for values of another table, in EXPLAIN.
+	isSample bool
 }
 
 // alternative is a conjunction of constraints. A list of alternatives is a
@@ -144,14 +146,15 @@ func (t *table) analyzeComparison(operator expression.Operator, column, operand 
 		return unconstrained, nil
 	}
 	value, err := t.binding.evaluateOperand(operand)
-	if t.isExplained && !operand.IsConstant() {
+	isSample := t.isExplained && !operand.IsConstant()
+	if isSample {
 		value, err = getSampleValue(t.schema.Columns[column.ColumnIndex], operand), nil
 	}
 	if err != nil || value.IsNull() {
 		return nil, err
 	}
 	columnType := t.schema.Columns[column.ColumnIndex].Type
-	result := constraint{columnIndex: column.ColumnIndex}
+	result := constraint{columnIndex: column.ColumnIndex, isSample: isSample}
 	var match rowcodec.KeyMatch
 	switch operator {
 	case expression.Equal:
@@ -190,13 +193,19 @@ func (a alternative) getInterval(schema *rowcodec.Schema, columnIndex int) inter
 			*current = bound
 		}
 	}
+	hasSample := false
 	for _, part := range a {
-		if part.columnIndex == columnIndex {
-			tighten(&result.lower, part.lower, 1)
-			tighten(&result.upper, part.upper, -1)
+		if part.columnIndex != columnIndex {
+			continue
+		} else if part.isSample && part.lower == part.upper {
+			return interval{lower: part.lower, upper: part.upper, isPoint: true}
 		}
+		hasSample = hasSample || part.isSample
+		tighten(&result.lower, part.lower, 1)
+		tighten(&result.upper, part.upper, -1)
 	}
-	if !result.lower.Value.IsNull() && !result.upper.Value.IsNull() {
+	// The actual values that a sample stands for need not contradict the other constraints.
+	if !result.lower.Value.IsNull() && !result.upper.Value.IsNull() && !hasSample {
 		order := columnType.Compare(result.lower.Value, result.upper.Value)
 		result.isPoint = order == 0 && result.lower.Inclusive && result.upper.Inclusive
 		result.isEmpty = order >= 0 && !result.isPoint

@@ -23,21 +23,30 @@ type fromClause struct {
 	group  joinGroup
 }
 
-func (f *fromClause) findTable(name ast.TableName) *table {
+// findTables returns the tables that qualifier can stand for. Tables of different databases can share a name.
+func (f *fromClause) findTables(qualifier ast.TableName) (found []*table) {
 	for _, candidate := range f.tables {
-		if strings.EqualFold(candidate.source.Alias, name.Name) && (name.Database == "" ||
-			candidate.schema == nil || strings.EqualFold(candidate.schema.Table.Database, name.Database)) {
-			return candidate
+		if strings.EqualFold(candidate.source.Alias, qualifier.Name) && (qualifier.Database == "" ||
+			candidate.schema == nil || strings.EqualFold(candidate.getDatabase(), qualifier.Database)) {
+			found = append(found, candidate)
 		}
 	}
-	return nil
+	return found
 }
 
-func (f *fromClause) listQualifiedFields(qualifier ast.TableName) []scalar.Field {
-	if found := f.findTable(qualifier); found != nil {
-		return found.getVisibleFields()
+// getDatabase returns "" for a derived table.
+func (t *table) getDatabase() string {
+	if t.schema == nil {
+		return ""
 	}
-	return nil
+	return t.schema.Table.Database
+}
+
+func (f *fromClause) listQualifiedFields(qualifier ast.TableName) (fields []scalar.Field) {
+	for _, found := range f.findTables(qualifier) {
+		fields = append(fields, found.getVisibleFields()...)
+	}
+	return fields
 }
 
 // getVisibleFields omits the row id of a table without a declared primary key.
@@ -73,16 +82,33 @@ func (s *scope) compileTableExpression(node ast.TableExpr, privilege accounts.Pr
 	}
 	reference := node.(*ast.Table)
 	if reference.Query == nil {
-		return s.compileTableName(reference.Name, reference.Alias, privilege)
+		return s.compileTableName(reference, privilege)
 	}
-	relation := s.renameFields(s.compileSibling(reference.Query, s.commonTables), reference.Columns)
-	return newSingleTableClause(s.newDerivedTable(reference.Alias, relation))
+	return s.compileDerivedTable(reference.Alias, func() *scalar.Relation {
+		return s.renameFields(s.compileSibling(reference.Query), reference.Columns)
+	})
 }
 
-func (s *scope) compileTableName(name ast.TableName, alias string, privilege accounts.Privilege) fromClause {
+// compileDerivedTable makes a table of the relation that compile returns.
+//
+// Invariant: the block reads the same rows from a volatile table each time. Where the block can run
+// repeatedly, the table therefore keeps its rows, and does not make the enclosing subqueries volatile.
+func (s *scope) compileDerivedTable(alias string, compile func() *scalar.Relation) fromClause {
+	previousCount := s.VolatileNodeCount
+	derived := s.newDerivedTable(alias, compile())
+	derived.isVolatile = s.VolatileNodeCount > previousCount
+	if derived.isVolatile && len(derived.relation.OuterSources) == 0 && s.mayRunRepeatedly() {
+		derived.isMaterialized, s.VolatileNodeCount = true, previousCount
+		s.materializedCount++
+	}
+	return newSingleTableClause(derived)
+}
+
+func (s *scope) compileTableName(reference *ast.Table, privilege accounts.Privilege) fromClause {
+	name, alias := reference.Name, reference.Alias
 	if name.Database == "" {
-		if relation := s.compileCommonTable(name.Name); relation != nil {
-			return newSingleTableClause(s.newDerivedTable(alias, relation))
+		if found := s.findCommonTable(name.Name); found != nil {
+			return s.compileDerivedTable(alias, func() *scalar.Relation { return s.compileCommonTable(found) })
 		}
 		if strings.EqualFold(name.Name, "dual") {
 			return fromClause{}
@@ -102,6 +128,7 @@ func (s *scope) compileTableName(name ast.TableName, alias string, privilege acc
 		return fromClause{}
 	}
 	stored := s.newStoredTable(alias, schema)
+	stored.hasAlias = reference.HasAlias
 	s.storedTables = append(s.storedTables, stored)
 	return newSingleTableClause(stored)
 }
@@ -123,15 +150,17 @@ func (s *scope) renameFields(relation *scalar.Relation, names []string) *scalar.
 	return relation
 }
 
+func newDuplicateAliasError(alias string) error {
+	return sqlerror.New(sqlerror.DuplicateAlias, "Not unique table/alias: '%s'", alias)
+}
+
 // combineClauses joins two clauses, without a condition so far.
 func (s *scope) combineClauses(left, right fromClause, isRightOptional bool) fromClause {
 	for _, added := range right.tables {
-		name := ast.TableName{Name: added.source.Alias}
-		if added.schema != nil && strings.EqualFold(added.source.Alias, added.schema.Table.Name) {
-			name.Database = added.schema.Table.Database
-		}
-		if left.findTable(name) != nil {
-			s.Fail(sqlerror.New(sqlerror.DuplicateAlias, "Not unique table/alias: '%s'", added.source.Alias))
+		if slices.ContainsFunc(left.findTables(ast.TableName{Name: added.source.Alias}), func(other *table) bool {
+			return other.getDatabase() == added.getDatabase()
+		}) {
+			s.Fail(newDuplicateAliasError(added.source.Alias))
 		}
 		added.source.IsOptional = added.source.IsOptional || isRightOptional
 	}

@@ -18,6 +18,8 @@ type grouping struct {
 	scope      *scope
 	keys       []*scalar.Expression
 	aggregates []*scalar.Aggregate
+	// hasGroupBy is known before keys are compiled.
+	hasGroupBy bool
 	// results holds the aggregates' values for the current group.
 	results *scalar.Source
 	// retained lists the columns that are read after grouping. A group keeps
@@ -58,6 +60,9 @@ func (s *scope) CompileAggregate(node *ast.Call) *scalar.Expression {
 		return s.Fail(syntax.NewUnsupportedError("a subquery in an aggregate of only outer columns"))
 	}
 	g := s.grouping
+	if g.hasGroupBy {
+		aggregate.KeepOrdinal()
+	}
 	g.aggregates = append(g.aggregates, aggregate)
 	g.results.Row = append(g.results.Row, rowcodec.Value{})
 	return aggregate.NewReference(g.results, len(g.aggregates)-1)

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -41,6 +42,8 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	if kind == kvclient.Upsert {
 		onDuplicate = s.compileUpsert(node, schema)
 	}
+	// As in MySQL, a subquery of VALUES sees the earlier rows of the statement.
+	readsEarlierRows := hasValues && len(node.Rows) > 1 && slices.ContainsFunc(s.storedTables, builder.isTarget)
 	if hasValues {
 		s.buildTemplate = func(b *templateBuilder) {
 			b.buildInsert(kind, builder, columnIndexes, node.Rows, onDuplicate)
@@ -49,17 +52,23 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 
 	return func() (WriteResult, error) {
 		if !hasValues && s.IsAutocommit && s.InsertBatchRowCount > 0 {
-			return (&batchedInsert{rowBuilder: builder, kind: kind, onDuplicate: onDuplicate}).run(addRows)
+			return (&batchWriter{rowBuilder: builder, kind: kind, onDuplicate: onDuplicate}).insertInBatches(addRows)
 		}
-		if err := addRows(); err != nil {
+		var counts kvclient.Result
+		var err error
+		if readsEarlierRows {
+			counts, err = builder.writeEachRow(addRows, len(node.Rows), kind, onDuplicate)
+		} else if err = addRows(); err == nil {
+			counts, err = builder.writeRows(kind, onDuplicate)
+		}
+		if err != nil {
 			return WriteResult{}, err
 		}
-		counts, err := builder.writeRows(kind, onDuplicate)
 		result := builder.finishResult(kind, counts)
 		if hasValues && builder.rowCount == 1 {
 			result.Info = ""
 		}
-		return result, err
+		return result, nil
 	}
 }
 
@@ -142,31 +151,80 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 	}
 }
 
-// writeRows applies the buffered rows. onDuplicate is set for an upsert.
-func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) (kvclient.Result, error) {
-	var assignments []byte
-	if onDuplicate != nil {
-		if assignments = onDuplicate.compileForStores(b.rows); assignments == nil || b.hasKeyWithoutID() ||
-			onDuplicate.assigns(b.autoIncrementIndex) {
-			return onDuplicate.applyRows(b, assignments)
-		}
+// writeEachRow runs addRows, and writes each of its rowCount rows before the next is evaluated.
+func (b *rowBuilder) writeEachRow(
+	addRows func() error, rowCount int, kind protocol.MutationKind, onDuplicate *upsert,
+) (total kvclient.Result, err error) {
+	b.afterRow = func() error {
+		b.pendingRowCount = rowCount - b.rowCount
+		counts, err := b.writeRows(kind, onDuplicate)
+		total.Add(counts)
+		return err
 	}
-	mutations, err := b.takeMutations(kind, assignments)
-	if err != nil {
-		return kvclient.Result{}, err
-	}
-	mayIgnoreID := kind == kvclient.InsertIgnore && len(b.generatedRows) > 0 && b.hasKeyWithoutID()
-	if mayIgnoreID && b.rowCount > 1 && !b.isBatched {
-		counts, err := b.Transaction.Mutate(b.Context, mutations...)
-		if err == nil && int(counts.AffectedRows) < b.rowCount {
-			err = b.findFirstInsertedID()
-		}
+	err = addRows()
+	return total, err
+}
+
+// writeRows applies the buffered rows, and removes them if it succeeds. onDuplicate is set for an upsert.
+func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) (counts kvclient.Result, err error) {
+	previousID := b.result.GeneratedID
+	if err := b.assignAutoIncrement(); err != nil || len(b.rows) == 0 {
 		return counts, err
 	}
-	if len(b.storedTables) > 0 && len(mutations) > 0 {
+	if counts, err = b.applyRows(kind, onDuplicate, previousID); err == nil {
+		if b.skippedUpdateCount > 0 {
+			b.Session.AddWarnings(b.skippedUpdateCount, newSkippedRowWarning(b.schema.Table))
+		}
+		b.rows, b.skippedUpdateCount = nil, 0
+	}
+	return counts, err
+}
+
+// applyRows lets the stores evaluate the rows if it can. previousID is the GeneratedID of earlier rows.
+func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, previousID uint64) (kvclient.Result, error) {
+	var assignments []byte
+	apply := func(mutations []kvclient.Mutation) (kvclient.Result, error) {
 		return b.Transaction.Mutate(b.Context, mutations...)
 	}
-	return b.mutateBlindly(mutations)
+	maySkipID := kind == kvclient.InsertIgnore && len(b.ids.runs) > 0 && b.hasKeyWithoutID() &&
+		(b.rowCount > 1 || b.ReadsStoredTables()) && !b.isBatched
+	if onDuplicate != nil {
+		assignments = onDuplicate.compileForStores(b.rows)
+		if maySkipID = assignments == nil || b.hasKeyWithoutID() || onDuplicate.assigns(b.autoIncrementIndex); maySkipID {
+			apply = func(mutations []kvclient.Mutation) (kvclient.Result, error) {
+				return onDuplicate.applyRows(b, mutations)
+			}
+		}
+	}
+	keyCount := len(b.GeneratedKeys)
+	mutations, err := b.encodeRows(kind, assignments)
+	switch {
+	case err != nil:
+		return kvclient.Result{}, err
+	case !maySkipID && b.ReadsStoredTables():
+		return apply(mutations)
+	case !maySkipID:
+		return b.mutateBlindly(mutations)
+	case assignments != nil && b.rowCount == 1 && b.IsAutocommit && !onDuplicate.assigns(b.autoIncrementIndex):
+		if counts, isApplied, err := onDuplicate.applyAtStores(b, mutations); err != nil || isApplied {
+			return counts, err
+		}
+	}
+	start := b.Transaction.GetSavepoint()
+	counts, err := apply(mutations)
+	if err != nil {
+		return counts, err
+	}
+	firstID, isChanged, err := b.compactGeneratedValues()
+	if b.result.GeneratedID = cmp.Or(previousID, firstID); err != nil || !isChanged {
+		return counts, err
+	}
+	b.Transaction.RollbackTo(start)
+	b.GeneratedKeys = b.GeneratedKeys[:keyCount]
+	if mutations, err = b.encodeRows(kind, assignments); err != nil {
+		return counts, err
+	}
+	return apply(mutations)
 }
 
 func (b *rowBuilder) finishResult(kind protocol.MutationKind, counts kvclient.Result) WriteResult {
@@ -184,7 +242,11 @@ func SummarizeInsert(addWarnings func(int, *sqlerror.Error), kind protocol.Mutat
 	if kind == kvclient.InsertIgnore {
 		duplicateCount = rowCount - int(counts.AffectedRows)
 		warningCount = duplicateCount
-		addWarnings(warningCount, sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", table.Name))
+		addWarnings(warningCount, newSkippedRowWarning(table))
 	}
 	return fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", rowCount, duplicateCount, warningCount)
+}
+
+func newSkippedRowWarning(table *protocol.Table) *sqlerror.Error {
+	return sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", table.Name)
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -8,15 +9,16 @@ import (
 
 // An insert reports the first generated AUTO_INCREMENT value that it stored. If it stored none but
 // changed a row, it reports the value of the row that its last input row became or updated.
+//
+// Invariant: as in MySQL, the values that one statement generates and stores are consecutive, except
+// after an explicit value above all generated ones. Drivers count from the reported value.
 
-func listUniqueIndexes(schema *rowcodec.Schema) []*rowcodec.Index {
-	indexes := []*rowcodec.Index{schema.Primary}
-	for _, index := range schema.AllIndexes {
-		if index.Unique {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
+// generatedIDs holds the AUTO_INCREMENT values of an insert.
+type generatedIDs struct {
+	// runs holds the buffered rows that got a value. The values of one run are consecutive.
+	runs [][][]rowcodec.Value
+	// [next, end) is reserved for the pending rows.
+	next, end uint64
 }
 
 // hasKeyWithoutID reports whether a row can be the duplicate of one with another AUTO_INCREMENT
@@ -33,22 +35,122 @@ func (b *rowBuilder) recordLastRow(row []rowcodec.Value) {
 	}
 }
 
-// findFirstInsertedID corrects GeneratedID after the transaction has applied the rows. The
-// transaction has read or written each of their keys, so this sends no request.
-func (b *rowBuilder) findFirstInsertedID() error {
-	b.result.GeneratedID = 0
-	for _, row := range b.generatedRows {
-		encoded, err := b.Transaction.Get(b.Context, b.schema, b.schema.AppendKey(nil, row))
-		if err != nil {
-			return err
-		} else if encoded == nil {
+// assignAutoIncrement gives a value to each buffered row that has none, above every explicit value before it.
+func (b *rowBuilder) assignAutoIncrement() error {
+	if b.ids.runs = nil; b.autoIncrementIndex < 0 || len(b.rows) == 0 {
+		return nil
+	}
+	var explicitRows, run [][]rowcodec.Value
+	for _, row := range b.rows {
+		value := row[b.autoIncrementIndex]
+		if value.IsNull() || value.Uint() == 0 && !b.KeepsZeroID {
+			run = append(run, row)
 			continue
 		}
-		stored, err := b.schema.DecodeRow(nil, encoded)
-		if id := row[b.autoIncrementIndex].Uint(); err != nil || stored[b.autoIncrementIndex].Uint() == id {
-			b.result.GeneratedID = id
+		if endsRun, err := b.skipExplicitValue(value, len(run) > 0); err != nil {
+			return err
+		} else if endsRun {
+			if err := b.generateValues(explicitRows, run); err != nil {
+				return err
+			}
+			explicitRows, run = nil, nil
+		}
+		explicitRows = append(explicitRows, row)
+	}
+	err := b.generateValues(explicitRows, run)
+	b.recordLastRow(b.rows[len(b.rows)-1])
+	return err
+}
+
+// skipExplicitValue reports whether the values of the next rows continue after value, and not
+// after those of the earlier rows. hasRun says that some of those still wait for theirs.
+func (b *rowBuilder) skipExplicitValue(value rowcodec.Value, hasRun bool) (isSkipped bool, err error) {
+	id := value.Uint()
+	if value.Kind() == rowcodec.KindInt && value.Int() < 0 || id < b.ids.next || !hasRun && b.ids.next == b.ids.end {
+		return false, nil
+	}
+	if isSkipped = id < b.ids.end; isSkipped {
+		b.ids.next = id + 1
+	} else if isSkipped, err = b.AutoIncrement.IsAboveGeneratedValues(b.Context, b.schema.Table, id); isSkipped {
+		b.ids.next = b.ids.end
+	}
+	return isSkipped, err
+}
+
+// generateValues observes the values of explicitRows, and then gives consecutive values to run.
+func (b *rowBuilder) generateValues(explicitRows, run [][]rowcodec.Value) error {
+	if err := b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, explicitRows...); err != nil || len(run) == 0 {
+		return err
+	}
+	if b.ids.end-b.ids.next < uint64(len(run)) {
+		count := len(run) + b.pendingRowCount
+		first, err := b.AutoIncrement.AllocateAutoIncrement(b.Context, b.schema.Table, count)
+		if err != nil {
+			return err
+		}
+		b.ids.next, b.ids.end = first, first+uint64(count)
+	}
+	first := b.ids.next
+	b.ids.next += uint64(len(run))
+	b.ids.runs, b.result.GeneratedID = append(b.ids.runs, run), cmp.Or(b.result.GeneratedID, first)
+	return b.numberRows(run, first)
+}
+
+func (b *rowBuilder) numberRows(rows [][]rowcodec.Value, firstID uint64) (err error) {
+	column := b.schema.Columns[b.autoIncrementIndex]
+	for offset, row := range rows {
+		if row[b.autoIncrementIndex], err = column.Convert(rowcodec.NewUint(firstID+uint64(offset)), offset+1); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// compactGeneratedValues follows the transaction's write of the buffered rows. In each run, it gives the
+// first values to the rows that were inserted. If that changes a value, the rows must be written again.
+// firstID is the first value of an inserted row, or zero.
+func (b *rowBuilder) compactGeneratedValues() (firstID uint64, isChanged bool, err error) {
+	for _, run := range b.ids.runs {
+		var inserted, skipped [][]rowcodec.Value
+		for _, row := range run {
+			isInserted, err := b.isInserted(row)
+			switch {
+			case err != nil:
+				return 0, false, err
+			case isInserted:
+				inserted, isChanged = append(inserted, row), isChanged || len(skipped) > 0
+			default:
+				skipped = append(skipped, row)
+			}
+		}
+		runStart := run[0][b.autoIncrementIndex].Uint()
+		if len(inserted) > 0 {
+			firstID = cmp.Or(firstID, runStart)
+		}
+		if b.pendingRowCount > 0 {
+			b.ids.next -= uint64(len(skipped))
+		}
+		if err := b.numberRows(slices.Concat(inserted, skipped), runStart); err != nil {
+			return 0, false, err
+		}
+	}
+	return firstID, isChanged, nil
+}
+
+// isInserted sends no request, because the transaction has read or written the key of row.
+func (b *rowBuilder) isInserted(row []rowcodec.Value) (bool, error) {
+	encoded, err := b.Transaction.Get(b.Context, b.schema, b.schema.AppendKey(nil, row))
+	if err != nil || encoded == nil {
+		return false, err
+	}
+	stored, err := b.schema.DecodeColumn(encoded, b.autoIncrementIndex)
+	return stored.Uint() == row[b.autoIncrementIndex].Uint(), err
+}
+
+// discardGeneratedValues prepares the rows of a batch for an attempt to write them.
+func (b *rowBuilder) discardGeneratedValues(previousGeneratedID uint64) {
+	for _, row := range slices.Concat(b.ids.runs...) {
+		row[b.autoIncrementIndex] = rowcodec.Value{}
+	}
+	b.ids, b.result.GeneratedID = generatedIDs{}, previousGeneratedID
 }

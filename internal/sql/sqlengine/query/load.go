@@ -21,8 +21,7 @@ import (
 
 // Load is a compiled LOAD DATA statement.
 type Load struct {
-	*rowBuilder
-	kind   protocol.MutationKind
+	batchWriter
 	format loaddata.Format
 	// refusesQuotes is set if quoted CSV would be loaded with its quotes.
 	refusesQuotes    bool
@@ -35,16 +34,15 @@ type Load struct {
 	current   *target
 	variables *table
 	isSet     []bool
-
-	writtenRowCount int
-	counts          kvclient.Result
+	// emptyRecordCount counts the records that are skipped as the empty rows of a spreadsheet.
+	emptyRecordCount int
 }
 
 // CompileLoad compiles LOAD DATA.
 func (s *Statement) CompileLoad(node *syntax.Load) (*Load, error) {
-	s.IsWrite = true
+	s.IsWrite, s.IsLoad = true, true
 	// As in MySQL, LOCAL implies IGNORE.
-	load, privilege := &Load{kind: kvclient.InsertIgnore, format: node.Format}, accounts.PrivilegeInsert
+	load, privilege := &Load{batchWriter: batchWriter{kind: kvclient.InsertIgnore}, format: node.Format}, accounts.PrivilegeInsert
 	if node.IsReplace {
 		load.kind, privilege = kvclient.Replace, privilege|accounts.PrivilegeDelete
 	}
@@ -85,21 +83,39 @@ func (l *Load) compileColumns(block *scope, node *syntax.Load) {
 		}
 	}
 	l.current = &target{table: l.newStoredTable(node.Table.Name, l.schema)}
-	l.variables = l.newDerivedTable("", scalar.NewTable(l.names, nil))
-	l.FieldVariables = l.variables.fields
+	variables := scalar.NewTable(l.names, nil)
+	if strings.EqualFold(l.format.CharacterSet, "latin1") {
+		for _, field := range variables.Fields {
+			field.Collation = loaddata.Latin1 // An assignment to a binary column then restores the file's bytes.
+		}
+	}
+	l.variables = l.newDerivedTable("", variables)
+	block.fieldVariables = l.variables.fields
 	// The row holds unconverted fields, but the SET clause expects typed values.
 	block.from = newSingleTableClause(l.current.table)
 	for index := range l.current.fields {
 		l.current.fields[index].Evaluate = func() (rowcodec.Value, error) {
-			if value := l.current.source.Row[index]; !value.IsNull() {
-				return l.ReadAsStored(l.schema.Columns[index], value, l.rowCount+1)
-			}
-			return rowcodec.Value{}, nil
+			return l.readColumn(index)
 		}
 	}
 	if targets := block.compileAssignments(node.Assignments, block.from.tables); len(targets) > 0 {
 		l.current = targets[0]
 	}
+}
+
+// readColumn returns a column of the current row, which has its default unless a field or an assignment has set it.
+func (l *Load) readColumn(index int) (_ rowcodec.Value, err error) {
+	row := l.current.source.Row
+	if !l.isSet[index] {
+		if row[index], err = l.evaluateDefault(index); err != nil {
+			return rowcodec.Value{}, err
+		}
+		l.isSet[index] = true
+	}
+	if row[index].IsNull() {
+		return rowcodec.Value{}, nil
+	}
+	return l.ReadAsStored(l.schema.Columns[index], row[index], l.rowCount+1)
 }
 
 // Run loads file. With a batchRowCount of zero the load is atomic; otherwise each
@@ -109,14 +125,22 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 	if err != nil {
 		return WriteResult{}, err
 	}
-	l.isBatched = batchRowCount > 0
+	if l.isBatched = batchRowCount > 0; l.isBatched {
+		if err := l.enableBatches("hotsplit_load_batch_rows"); err != nil {
+			return WriteResult{}, err
+		}
+	}
 	var fields []loaddata.Field
-	for recordCount := 1; ; recordCount++ {
-		if fields, err = reader.ReadRecord(fields[:0]); errors.Is(err, io.EOF) {
+	for lineCount := 1; ; lineCount++ {
+		read, process := reader.ReadRecord, l.addRecord
+		if lineCount <= l.ignoredLineCount {
+			read, process = reader.SkipLine, l.checkHeaderOrder
+		}
+		if fields, err = read(fields[:0]); errors.Is(err, io.EOF) {
 			break
 		}
 		if err == nil {
-			err = l.addRecord(fields, recordCount <= l.ignoredLineCount)
+			err = process(fields)
 		}
 		if err != nil {
 			return WriteResult{}, l.explainError(fmt.Errorf("line %d: %w", reader.GetLineNumber(), err))
@@ -132,24 +156,11 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 	}
 	result := l.finishResult(l.kind, l.counts)
 	deletedCount, skippedCount := max(int(l.counts.AffectedRows)-l.rowCount, 0), max(l.rowCount-int(l.counts.AffectedRows), 0)
-	result.Info = fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d", l.rowCount, deletedCount, skippedCount, skippedCount)
+	if skippedCount += l.emptyRecordCount; l.emptyRecordCount > 0 {
+		l.Session.AddWarnings(l.emptyRecordCount, sqlerror.New(sqlerror.TooFewFields, "A record has only empty fields, also for its key or for a NOT NULL column; it was skipped"))
+	}
+	result.Info = fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d", l.rowCount+l.emptyRecordCount, deletedCount, skippedCount, skippedCount)
 	return result, nil
-}
-
-func (l *Load) writeBatch() error {
-	generatedID := l.result.GeneratedID
-	counts, err := l.writeRows(l.kind, nil)
-	// The file cannot be read again, so the batch continues with the new version.
-	for revoked := (*RevokedError)(nil); errors.As(err, &revoked); counts, err = l.writeRows(l.kind, nil) {
-		l.discardGeneratedValues(generatedID)
-		l.schema = revoked.Schema
-	}
-	if err == nil {
-		l.counts.Add(counts)
-		l.writtenRowCount = l.rowCount
-		l.reservation.Release()
-	}
-	return err
 }
 
 // explainError says what was loaded and how to load a large file.
@@ -157,26 +168,39 @@ func (l *Load) explainError(err error) error {
 	code, message := sqlerror.From(err).Code, err.Error()
 	if errors.Is(err, kvclient.ErrStaleSchema) {
 		code = sqlerror.TableDefinitionChanged
-	} else if code == sqlerror.Unknown {
+	} else if code == sqlerror.Unknown && (!l.commitsBatches || l.writtenRowCount == 0) {
 		return err
 	}
 	if code == sqlerror.CapacityExceeded || code == sqlerror.TransactionTooLarge {
 		message += "; to load the file in batches, SET hotsplit_load_batch_rows = 10000"
 	}
-	if err = sqlerror.New(code, "%s", message); l.writtenRowCount > 0 && l.IsAutocommit {
+	if err = sqlerror.New(code, "%s", message); l.commitsBatches && l.writtenRowCount > 0 {
 		return newPartialWriteError(err, fmt.Sprintf("the first %d records are loaded", l.writtenRowCount))
 	}
 	return err
 }
 
-func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {
+// isEmptyRow reports whether fields are an empty row of a spreadsheet: none has a value, and one of them
+// belongs to the primary key or cannot be stored. Otherwise they are a record of empty strings or NULLs.
+func (l *Load) isEmptyRow(fields []loaddata.Field) bool {
+	return !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return !field.IsBlank() }) &&
+		slices.ContainsFunc(l.columnIndexes, func(index int) bool {
+			return index >= 0 && (slices.Contains(l.schema.Primary.Columns, index) ||
+				!l.schema.Columns[index].Nullable && !holdsEmptyString(l.schema.Columns[index]))
+		})
+}
+
+func holdsEmptyString(column *rowcodec.Column) bool {
+	return column.ValueKind == rowcodec.KindBytes || column.ValueKind == rowcodec.KindString && column.Kind != protocol.TypeKind_TYPE_JSON
+}
+
+func (l *Load) addRecord(fields []loaddata.Field) (err error) {
 	hasText := func(field loaddata.Field) bool { return strings.TrimSpace(field.Text) != "" }
 	switch {
-	case isIgnored && len(fields) > len(l.names) && containsText(fields, "\r"):
-		return l.newFieldCountError(fields)
-	case isIgnored && !l.hasColumnList:
-		return l.checkHeaderOrder(fields)
-	case isIgnored || len(l.names) > 1 && !slices.ContainsFunc(fields, hasText):
+	case len(l.names) > 1 && len(fields) == 1 && fields[0].IsBlank():
+		return nil
+	case len(l.names) > 1 && l.isEmptyRow(fields):
+		l.emptyRecordCount++
 		return nil
 	case len(fields) < len(l.names) || slices.ContainsFunc(fields[len(l.names):], hasText):
 		return l.newFieldCountError(fields)
@@ -205,18 +229,19 @@ func (l *Load) addRecord(fields []loaddata.Field, isIgnored bool) (err error) {
 
 // convertField reads an empty field as NULL unless its column is a string.
 func (l *Load) convertField(field loaddata.Field, columnIndex int) (rowcodec.Value, error) {
-	kind := rowcodec.KindBytes
+	var column *rowcodec.Column // It stays nil for a user variable.
 	if columnIndex >= 0 {
-		if kind = l.schema.Columns[columnIndex].ValueKind; l.schema.Columns[columnIndex].Kind == protocol.TypeKind_TYPE_JSON {
-			kind = rowcodec.KindNull
-		}
+		column = l.schema.Columns[columnIndex]
 	}
+	isBinary := column != nil && column.ValueKind == rowcodec.KindBytes
 	switch {
-	case field.IsNull || field.Text == "" && kind != rowcodec.KindString && kind != rowcodec.KindBytes:
+	case field.IsNull || field.Text == "" && column != nil && !holdsEmptyString(column):
 		return rowcodec.Value{}, nil
 	case l.refusesQuotes && strings.HasPrefix(field.Text, `"`):
 		return rowcodec.Value{}, sqlerror.New(sqlerror.IncorrectValue, `the field %.40s is quoted; add OPTIONALLY ENCLOSED BY '"', or ENCLOSED BY '' to keep the quotes`, field.Text)
-	case kind != rowcodec.KindBytes && !utf8.ValidString(field.Text):
+	case isBinary:
+		return rowcodec.NewBytes(field.GetBytes()), nil
+	case column != nil && !utf8.ValidString(field.Text):
 		return rowcodec.Value{}, sqlerror.New(sqlerror.IncorrectValue, "the field %.40q is not UTF-8; add CHARACTER SET latin1 or save the file as UTF-8", field.Text)
 	}
 	return rowcodec.NewString(field.Text), nil
@@ -238,6 +263,8 @@ func (l *Load) newFieldCountError(fields []loaddata.Field) error {
 	}
 	if containsText(fields, "\r") {
 		advice = `the file may need LINES TERMINATED BY '\r'`
+	} else if containsText(fields, "\n") && l.format.LineTerminator != "\n" {
+		advice = `the file may need LINES TERMINATED BY '\n'`
 	}
 	return sqlerror.New(code, "the record that starts with %.40q has %d fields, expected %d; %s", fields[0].Text, len(fields), len(l.names), advice)
 }

@@ -43,11 +43,11 @@ func (l *Load) isHeader(fields []loaddata.Field) bool {
 	return len(l.names) > 1 && !slices.Contains(l.findHeadingColumns(fields[:len(l.names)]), -1)
 }
 
-// checkHeaderOrder refuses a file with an ignored record that names a column in the position of
+// checkHeaderOrder refuses a file with an ignored line that names a column in the position of
 // another. The other headings need not name columns.
 func (l *Load) checkHeaderOrder(fields []loaddata.Field) error {
-	if len(fields) < max(len(l.names), 2) || strings.TrimSpace(fields[1].Text) == "" {
-		return nil // A title or a comment.
+	if l.hasColumnList || len(fields) < max(len(l.names), 2) || strings.TrimSpace(fields[1].Text) == "" {
+		return nil // The column list gives the order, or the line is a title or a comment.
 	}
 	var names []string
 	isReordered := false

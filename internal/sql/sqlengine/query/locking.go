@@ -28,8 +28,8 @@ func (s *scope) recordLock(lock ast.Lock) {
 		tables = s.from.tables
 	}
 	for _, name := range lock.Tables {
-		if found := s.from.findTable(name); found != nil {
-			tables = append(tables, found)
+		if found := s.from.findTables(name); found != nil {
+			tables = append(tables, found...)
 		} else {
 			s.Fail(sqlerror.New(sqlerror.UnresolvedTableLock, "Unresolved table name `%s` in locking clause.", name.Name))
 		}

@@ -21,12 +21,15 @@ type rowBuilder struct {
 	defaults           []*scalar.Expression
 	autoIncrementIndex int
 	rows               [][]rowcodec.Value
-	// generatedRows are those of the latest takeMutations that got an AUTO_INCREMENT value.
-	generatedRows [][]rowcodec.Value
-	rowCount      int
-	reservation   *scalar.Reservation
-	result        WriteResult
-	// isBatched says that each writeRows must commit by itself in autocommit mode.
+	ids                generatedIDs
+	// pendingRowCount counts the rows that are still to be added, if each is written before the next.
+	pendingRowCount int
+	rowCount        int
+	reservation     *scalar.Reservation
+	result          WriteResult
+	// skippedUpdateCount counts the buffered rows of INSERT IGNORE whose update would have caused a duplicate.
+	skippedUpdateCount int
+	// isBatched is set for a batched LOAD DATA, which gives up consecutive values to write without reading.
 	isBatched bool
 	// afterRow, if set, is called after a row is buffered.
 	afterRow func() error
@@ -43,10 +46,13 @@ func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
 		}
 	}
 	s.AddReset(func() {
-		builder.rows, builder.generatedRows, builder.rowCount, builder.result = nil, nil, 0, WriteResult{}
+		builder.rows, builder.ids, builder.rowCount, builder.result = nil, generatedIDs{}, 0, WriteResult{}
 	})
 	return builder
 }
+
+// isTarget reports whether t reads the table that b writes.
+func (b *rowBuilder) isTarget(t *table) bool { return t.schema.Table.Id == b.schema.Table.Id }
 
 // resolveColumnList returns the indexes of names, or of all columns if there are none.
 func (s *scope) resolveColumnList(schema *rowcodec.Schema, names []string) []int {
@@ -88,16 +94,20 @@ func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
 	return scalar.NewFailure(sqlerror.New(sqlerror.NoDefault, "Field '%s' doesn't have a default value", column.Name))
 }
 
+func (b *rowBuilder) evaluateDefault(columnIndex int) (rowcodec.Value, error) {
+	if b.defaults[columnIndex] == nil {
+		b.defaults[columnIndex] = b.compileDefault(b.schema.Columns[columnIndex])
+	}
+	return b.defaults[columnIndex].Evaluate()
+}
+
 // addRow buffers one row. values has one entry for each column; where isSet is
 // false, the column takes its default. addRow overwrites values.
 func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 	b.rowCount++
 	for index, column := range b.schema.Columns {
 		if !isSet[index] {
-			if b.defaults[index] == nil {
-				b.defaults[index] = b.compileDefault(column)
-			}
-			if values[index], err = b.defaults[index].Evaluate(); err != nil {
+			if values[index], err = b.evaluateDefault(index); err != nil {
 				return err
 			}
 		}
@@ -114,18 +124,12 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 	return b.afterRow()
 }
 
-// takeMutations assigns AUTO_INCREMENT values and encodes the buffered rows. The
-// result ends with one mutation for each row, after any assertions.
-func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
-	b.generatedRows = nil
-	if err := b.assignAutoIncrement(); err != nil {
-		return nil, err
-	}
+// encodeRows returns one mutation for each buffered row, after any assertions.
+func (b *rowBuilder) encodeRows(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
 	var assertedRows [][]rowcodec.Value
 	if slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
-		assertedRows = b.generatedRows
+		assertedRows = slices.Concat(b.ids.runs...)
 	}
-	b.GeneratedKeys = nil
 	for _, row := range assertedRows {
 		b.GeneratedKeys = append(b.GeneratedKeys, GeneratedKey{b.schema, b.schema.AppendKey(nil, row)})
 	}
@@ -145,57 +149,5 @@ func (b *rowBuilder) takeMutations(kind protocol.MutationKind, assignments []byt
 			mutations[index].Kind, mutations[index].Assignments = protocol.MutationKind_MUTATION_ASSERT_ABSENT, nil
 		}
 	}
-	b.rows = nil
 	return mutations, nil
-}
-
-// assignAutoIncrement gives each run of rows without a value consecutive values,
-// above every explicit value before them.
-func (b *rowBuilder) assignAutoIncrement() error {
-	if b.autoIncrementIndex < 0 {
-		return nil
-	}
-	needsValue := func(row []rowcodec.Value) bool {
-		value := row[b.autoIncrementIndex]
-		return value.IsNull() || value.Uint() == 0 && !b.KeepsZeroID
-	}
-	for rows := b.rows; len(rows) > 0; {
-		runLength := 1
-		for runLength < len(rows) && needsValue(rows[runLength]) == needsValue(rows[0]) {
-			runLength++
-		}
-		process := b.observeValues
-		if needsValue(rows[0]) {
-			process = b.generateValues
-		}
-		if err := process(rows[:runLength]); err != nil {
-			return err
-		}
-		rows = rows[runLength:]
-	}
-	if len(b.rows) > 0 {
-		b.recordLastRow(b.rows[len(b.rows)-1])
-	}
-	return nil
-}
-
-func (b *rowBuilder) observeValues(rows [][]rowcodec.Value) error {
-	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, rows...)
-}
-
-func (b *rowBuilder) generateValues(rows [][]rowcodec.Value) error {
-	first, err := b.AutoIncrement.AllocateAutoIncrement(b.Context, b.schema.Table, len(rows))
-	if err != nil {
-		return err
-	}
-	if b.result.GeneratedID == 0 {
-		b.result.GeneratedID = first
-	}
-	b.generatedRows = append(b.generatedRows, rows...)
-	for offset, row := range rows {
-		if row[b.autoIncrementIndex], err = b.schema.Columns[b.autoIncrementIndex].Convert(rowcodec.NewUint(first+uint64(offset)), offset+1); err != nil {
-			return err
-		}
-	}
-	return nil
 }

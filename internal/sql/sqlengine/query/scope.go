@@ -41,6 +41,8 @@ type scope struct {
 	insideAggregate bool
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
+	// fieldVariables are the user variables, with their "@", that LOAD DATA sets for each record.
+	fieldVariables []scalar.Field
 	// insertTarget is set while the VALUES of an INSERT are compiled.
 	insertTarget *rowcodec.Schema
 	// insertSource is the query whose tables ON DUPLICATE KEY UPDATE may refer to, or nil.
@@ -95,10 +97,14 @@ func (s *scope) ResolveColumn(name *ast.Column) *scalar.Expression {
 
 // importFrom records that this block, and those between it and owner, depend on an expression of owner.
 func (s *scope) importFrom(owner *scope, imported *scalar.Expression) *scalar.Expression {
-	for inner := s; inner != owner; inner = inner.parent {
-		inner.outerSources = scalar.MergeSources(inner.outerSources, imported.Sources)
-	}
+	s.importSources(owner, imported.Sources)
 	return imported
+}
+
+func (s *scope) importSources(owner *scope, sources []*scalar.Source) {
+	for inner := s; inner != owner; inner = inner.parent {
+		inner.outerSources = scalar.MergeSources(inner.outerSources, sources)
+	}
 }
 
 func (s *scope) failUnknownColumn(name *ast.Column) *scalar.Expression {
@@ -161,35 +167,73 @@ func (s *scope) findColumns(name *ast.Column) []*scalar.Expression {
 
 // retainColumn notes that column is read after rows are grouped or buffered.
 func (s *scope) retainColumn(column *scalar.Expression) {
+	// A quotient of a derived table is the rounded value of its column.
+	column = column.GetUnrounded()
 	if s.grouping != nil && !s.insideAggregate && !slices.Contains(s.grouping.retained, column) {
 		s.grouping.retained = append(s.grouping.retained, column)
 	}
 }
 
-// ResolveInserted resolves VALUES(name).
+// ResolveInserted resolves VALUES(name). As in MySQL, it is NULL outside ON DUPLICATE KEY UPDATE,
+// and if a subquery's own table has the column.
 func (s *scope) ResolveInserted(name *ast.Column) *scalar.Expression {
-	if s.inserted == nil {
-		return scalar.NewNull()
+	for owner := s; owner != nil; owner = owner.parent {
+		columns := owner.findColumns(name)
+		switch {
+		case len(columns) > 0 && owner.inserted != nil:
+			return s.importFrom(owner, owner.inserted.fields[columns[0].ColumnIndex].Expression)
+		case len(columns) > 0:
+			return scalar.NewNull()
+		}
 	}
-	if index := findField(s.inserted.fields, name.Name); index >= 0 {
-		return s.inserted.fields[index].Expression
+	if s.insertTarget != nil && s.insertTarget.FindColumn(name.Name) >= 0 {
+		return scalar.NewNull()
 	}
 	return s.failUnknownColumn(name)
 }
 
-// CompileSubquery compiles a query that may read the current rows of this block.
-func (s *scope) CompileSubquery(node ast.Query) *scalar.Relation {
-	return s.newChild().compileQuery(node)
+// ResolveFieldVariable implements scalar.Scope. Of several fields for one variable, the last one counts.
+func (s *scope) ResolveFieldVariable(name string) *scalar.Expression {
+	for owner := s; owner != nil; owner = owner.parent {
+		for _, field := range slices.Backward(owner.fieldVariables) {
+			if field.Name == "@"+name {
+				return s.importFrom(owner, field.Expression)
+			}
+		}
+	}
+	return nil
 }
 
-// compileSibling compiles a derived table or an operand of a set operation. It
-// sees the enclosing blocks but not the tables of this one.
-func (s *scope) compileSibling(node ast.Query, commonTables *commonTable) *scalar.Relation {
-	sibling := s.newScope()
-	sibling.parent, sibling.commonTables = s.parent, commonTables
-	relation := sibling.compileQuery(node)
-	s.outerSources = scalar.MergeSources(s.outerSources, relation.OuterSources)
+// CompileSubquery compiles a query that may read the current rows of this block.
+func (s *scope) CompileSubquery(node ast.Query) *scalar.Relation {
+	previousCount := s.VolatileNodeCount
+	relation := s.newChild().compileQuery(node)
+	relation.IsVolatile = s.VolatileNodeCount > previousCount
 	return relation
+}
+
+// newSibling returns the scope of a derived table or of an operand of a set operation. It
+// sees the enclosing blocks but not the tables of this one.
+func (s *scope) newSibling() *scope {
+	sibling := s.newScope()
+	sibling.parent, sibling.commonTables = s.parent, s.commonTables
+	return sibling
+}
+
+func (s *scope) compileSibling(node ast.Query) *scalar.Relation {
+	relation := s.newSibling().compileQuery(node)
+	s.importSources(s.parent, relation.OuterSources)
+	return relation
+}
+
+// mayRunRepeatedly reports whether the block is in a subquery or in a recursive common table.
+func (s *scope) mayRunRepeatedly() bool {
+	for visible := s.commonTables; visible != nil; visible = visible.previous {
+		if visible.recursion != nil {
+			return true
+		}
+	}
+	return s.parent != nil
 }
 
 func findField(fields []scalar.Field, name string) int {

@@ -25,6 +25,11 @@ func (s *scope) compileQuery(node ast.Query) *scalar.Relation {
 			return s.compileSetOperation(node)
 		}
 	}
+	return newPlaceholderRelation()
+}
+
+// newPlaceholderRelation returns the result of a compilation that has failed.
+func newPlaceholderRelation() *scalar.Relation {
 	return &scalar.Relation{Fields: []scalar.Field{{Expression: scalar.NewNull()}}}
 }
 
@@ -37,6 +42,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	s.compileWhere(node.Where)
 
 	s.grouping = newGrouping(s)
+	s.grouping.hasGroupBy = len(node.GroupBy) > 0
 	s.windows = newWindowStage(s, node.Windows)
 	s.compileSelectList(node.Items)
 	s.compileGroupBy(node.GroupBy)
@@ -44,8 +50,17 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if node.Having != nil {
 		s.aliasRule = aliasesFirst
 		having = s.compileCondition(node.Having, "having clause")
+		if slices.ContainsFunc(having, func(c *scalar.Expression) bool { return slices.Contains(c.Sources, s.windows.results) }) {
+			s.Fail(sqlerror.New(sqlerror.IllegalWindowAlias,
+				"You cannot use the alias of a window function in HAVING; filter in an enclosing query"))
+		}
 	}
+	isGrouped := s.grouping.isNeeded()
 	result := s.compileOutput(&node.QueryClauses)
+	if !isGrouped && s.grouping.isNeeded() {
+		s.Fail(sqlerror.New(sqlerror.AggregateOrderWithoutGroups,
+			"ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))
+	}
 	s.output, result.isDistinct = result, node.IsDistinct
 	if node.CountsAllRows && node != s.firstSelect {
 		s.Fail(sqlerror.New(sqlerror.WrongOptionPlacement, "Incorrect usage/placement of 'SQL_CALC_FOUND_ROWS'"))

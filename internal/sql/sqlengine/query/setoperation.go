@@ -9,37 +9,125 @@ import (
 
 type rowCallback = func([]rowcodec.Value) error
 
+// setNode is an operation in a tree of set operations, or else an operand with its relation.
+type setNode struct {
+	block     *scope
+	operation *ast.SetOperation
+	// right is nil if operation only adds clauses to left.
+	left, right *setNode
+	relation    *scalar.Relation
+}
+
+// setOperands collects the operands of a tree of set operations. As in MySQL, all of them
+// together decide the type of a column, so that each value is converted once.
+type setOperands struct {
+	relations []*scalar.Relation
+	// current is the block of the operand that is being compiled.
+	current *scope
+}
+
 // compileSetOperation compiles UNION, INTERSECT or EXCEPT.
 func (s *scope) compileSetOperation(node *ast.SetOperation) *scalar.Relation {
-	s.declareCommonTables(node.With)
-	left := s.compileSibling(node.Left, s.commonTables)
-	if node.Right == nil {
+	if node.Right == nil && !hasSetOperator(node) {
+		s.declareCommonTables(node.With)
+		return s.applyOrderAndLimit(s.compileSibling(node.Left), &node.QueryClauses)
+	}
+	var operands setOperands
+	return operands.buildRelation(operands.compileTree(s, node))
+}
+
+func hasSetOperator(node ast.Query) bool {
+	operation, isOperation := node.(*ast.SetOperation)
+	return isOperation && (operation.Right != nil || hasSetOperator(operation.Left))
+}
+
+// compileTree compiles the operands of node, whose scope is block, from left to right.
+func (o *setOperands) compileTree(block *scope, node ast.Query) *setNode {
+	if !hasSetOperator(node) {
+		o.current = block
+		relation := block.compileQuery(node)
+		if o.relations = append(o.relations, relation); len(relation.Fields) != len(o.relations[0].Fields) {
+			block.Fail(sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns"))
+		}
+		return &setNode{block: block, relation: relation}
+	}
+	result := &setNode{block: block, operation: node.(*ast.SetOperation)}
+	block.declareCommonTables(result.operation.With)
+	compileOperand := func(operand ast.Query) *setNode {
+		compiled := o.compileTree(block.newSibling(), operand)
+		block.importSources(block.parent, compiled.block.outerSources)
+		return compiled
+	}
+	if result.left = compileOperand(result.operation.Left); result.operation.Right != nil {
+		result.right = compileOperand(result.operation.Right)
+	}
+	return result
+}
+
+// mergeTypes returns the types of the result columns. The operands must have compiled without an error.
+func (o *setOperands) mergeTypes(environment *scalar.Environment) []scalar.Type {
+	types, operandTypes := make([]scalar.Type, len(o.relations[0].Fields)), make([]scalar.Type, len(o.relations))
+	for columnIndex := range types {
+		for index, relation := range o.relations {
+			operandTypes[index] = relation.Fields[columnIndex].Type
+		}
+		types[columnIndex] = environment.MergeColumnTypes(operandTypes)
+	}
+	return types
+}
+
+func (o *setOperands) buildRelation(root *setNode) *scalar.Relation {
+	switch {
+	case root.block.Err() != nil:
+		return newPlaceholderRelation()
+	case root.operation == nil:
+		return root.relation
+	}
+	return root.buildRelation(o.mergeTypes(root.block.Environment))
+}
+
+func newFields(named []scalar.Field, types []scalar.Type) []scalar.Field {
+	fields := make([]scalar.Field, len(types))
+	for index, fieldType := range types {
+		fields[index] = scalar.NewField(named[index].Name, fieldType)
+	}
+	return fields
+}
+
+// buildRelation returns the rows of n as values of types.
+func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
+	s, node := n.block, n.operation
+	if node == nil {
+		casts := make([]converter, len(types))
+		for index := range types {
+			casts[index] = types[index].Cast
+		}
+		return &scalar.Relation{
+			Fields: newFields(n.relation.Fields, types), OuterSources: n.relation.OuterSources,
+			Run: func(emit rowCallback) error { return n.relation.Run(convertRows(casts, emit)) },
+		}
+	}
+	// The ORDER BY of an operand, which is compiled only now, can read further outer sources.
+	left := n.left.buildRelation(types)
+	if s.importSources(s.parent, left.OuterSources); n.right == nil {
 		return s.applyOrderAndLimit(left, &node.QueryClauses)
 	}
-	right := s.compileSibling(node.Right, s.commonTables)
-	if !s.checkColumnCounts(left, right) {
-		return left
-	}
-	combined := &scalar.Relation{OuterSources: s.outerSources}
-	types := make([]scalar.Type, len(left.Fields))
-	for index, field := range left.Fields {
-		types[index] = s.MergeColumnTypes(field.Type, right.Fields[index].Type)
-		combined.Fields = append(combined.Fields, scalar.NewField(field.Name, types[index]))
-	}
-	combined.Run = func(emit rowCallback) error {
+	right := n.right.buildRelation(types)
+	s.importSources(s.parent, right.OuterSources)
+	combined := &scalar.Relation{Fields: left.Fields, OuterSources: s.outerSources, Run: func(emit rowCallback) error {
 		if !node.IsAll {
 			seen := s.newRowCounter(types)
 			defer seen.reservation.Release()
 			emit = skipDuplicates(seen, emit)
 		}
 		if node.Operator == "union" {
-			if err := left.Run(castRows(types, emit)); err != nil {
+			if err := left.Run(emit); err != nil {
 				return err
 			}
-			return right.Run(castRows(types, emit))
+			return right.Run(emit)
 		}
 		return s.compareRelations(left, right, types, node.Operator == "intersect", node.IsAll, emit)
-	}
+	}}
 	return s.applyOrderAndLimit(combined, &node.QueryClauses)
 }
 
@@ -54,21 +142,14 @@ func (s *scope) applyOrderAndLimit(relation *scalar.Relation, clauses *ast.Query
 	return &scalar.Relation{Fields: s.selectList, OuterSources: s.outerSources, Run: result.run}
 }
 
-func (s *scope) checkColumnCounts(left, right *scalar.Relation) bool {
-	if len(left.Fields) != len(right.Fields) {
-		s.Fail(sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns"))
-	}
-	return s.Err() == nil
-}
-
 // compareRelations emits the rows of left that are in right, or that are not.
 func (s *scope) compareRelations(left, right *scalar.Relation, types []scalar.Type, keepsMatches, countsDuplicates bool, emit rowCallback) error {
 	rightRows := s.newRowCounter(types)
 	defer rightRows.reservation.Release()
-	err := right.Run(castRows(types, func(row []rowcodec.Value) error {
+	err := right.Run(func(row []rowcodec.Value) error {
 		_, err := rightRows.addRow(row, 1)
 		return err
-	}))
+	})
 	if err != nil {
 		return err
 	}
@@ -76,13 +157,13 @@ func (s *scope) compareRelations(left, right *scalar.Relation, types []scalar.Ty
 	if countsDuplicates {
 		delta = -1
 	}
-	return left.Run(castRows(types, func(row []rowcodec.Value) error {
+	return left.Run(func(row []rowcodec.Value) error {
 		count, err := rightRows.addRow(row, delta)
 		if err != nil || count-delta > 0 != keepsMatches {
 			return err
 		}
 		return emit(row)
-	}))
+	})
 }
 
 func skipDuplicates(seen *rowCounter, emit rowCallback) rowCallback {
@@ -94,14 +175,16 @@ func skipDuplicates(seen *rowCounter, emit rowCallback) rowCallback {
 	}
 }
 
-func castRows(types []scalar.Type, emit rowCallback) rowCallback {
-	cast := make([]rowcodec.Value, len(types))
+type converter = func(rowcodec.Value) (rowcodec.Value, error)
+
+func convertRows(converters []converter, emit rowCallback) rowCallback {
+	converted := make([]rowcodec.Value, len(converters))
 	return func(row []rowcodec.Value) (err error) {
 		for index, value := range row {
-			if cast[index], err = types[index].Cast(value); err != nil {
+			if converted[index], err = converters[index](value); err != nil {
 				return err
 			}
 		}
-		return emit(cast)
+		return emit(converted)
 	}
 }

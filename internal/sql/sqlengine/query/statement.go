@@ -38,6 +38,7 @@ type Tables interface {
 type AutoIncrement interface {
 	AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error)
 	ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Schema, columnIndex int, rows ...[]rowcodec.Value) error
+	IsAboveGeneratedValues(ctx context.Context, table *protocol.Table, value uint64) (bool, error)
 }
 
 // RevokedError says that observing a value has changed the table's version, and
@@ -96,6 +97,8 @@ type compilation struct {
 	compiledWrite       Write
 	storedTables        []*table
 	commonTableUseCount int
+	// materializedCount counts the volatile derived tables that keep the rows of their first run.
+	materializedCount int
 	// joinOrder holds storedTables in the order in which each block reads them.
 	joinOrder []*table
 	// compiledChange is set for UPDATE and DELETE.
@@ -148,7 +151,11 @@ func (s *Statement) CompileSelect(node ast.Query) (*scalar.Relation, error) {
 	if s.compiledQuery == nil {
 		block := s.newScope()
 		block.isOutermost, s.firstSelect = true, getFirstSelect(node)
-		s.compiledQuery = block.compileQuery(node)
+		if s.compiledQuery = block.compileQuery(node); node.GetClauses().IsAssigned {
+			for index := range s.compiledQuery.Fields {
+				s.compiledQuery.ReplaceField(index, (*scalar.Expression).GetUnrounded)
+			}
+		}
 	}
 	return s.compiledQuery, s.Err()
 }
@@ -170,12 +177,13 @@ func (s *Statement) CompileWrite(node ast.Write) (Write, error) {
 }
 
 // Evaluate computes an expression that is outside any query.
-func (s *Statement) Evaluate(node ast.Expr) (rowcodec.Value, error) {
+func (s *Statement) Evaluate(node ast.Expr) (rowcodec.Value, scalar.Type, error) {
 	compiled := s.newScope().compile(node)
 	if err := s.Err(); err != nil {
-		return rowcodec.Value{}, err
+		return rowcodec.Value{}, scalar.Type{}, err
 	}
-	return compiled.GetUnrounded().Evaluate()
+	value, err := compiled.GetUnrounded().Evaluate()
+	return value, compiled.Type, err
 }
 
 // FilterRelation returns the rows of relation for which condition is true.

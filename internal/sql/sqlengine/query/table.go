@@ -8,6 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 const (
@@ -27,6 +28,12 @@ type table struct {
 	// Exactly one of schema and relation is set.
 	schema   *rowcodec.Schema
 	relation *scalar.Relation
+	// hasAlias says that FROM gives a stored table an alias.
+	hasAlias bool
+	// isVolatile says that each run of relation can give other rows. isMaterialized caches those of the first.
+	isVolatile, isMaterialized bool
+	// changesBetweenRuns says that the statement writes the table while it reads it, so no cache stays valid.
+	changesBetweenRuns bool
 
 	// localConditions read only this table; joinConditions also read others.
 	localConditions, joinConditions []*scalar.Expression
@@ -114,6 +121,9 @@ func (t *table) setConditions(conditions []*scalar.Expression, isRepeated bool) 
 	if t.isRepeated = isRepeated; t.schema != nil {
 		t.joinOrder = append(t.joinOrder, t)
 	}
+	if isRepeated && t.isVolatile && t.isCorrelated() {
+		t.Fail(syntax.NewUnsupportedError("a join with %q, which is correlated and not deterministic", t.source.Alias))
+	}
 	t.isLookup = len(t.joinConditions) > 0 && t.scoreKeyAccess(conditions) > t.scoreKeyAccess(t.localConditions)
 }
 
@@ -153,14 +163,16 @@ func (t *table) run(emit func() error) error {
 // isHashed reports whether the table is read once, into a rowCache, from its first run on.
 func (t *table) isHashed() bool { return t.isRepeated && !t.isLookup }
 
+func (t *table) isCorrelated() bool { return t.relation != nil && len(t.relation.OuterSources) > 0 }
+
 func (t *table) considerCaching() error {
 	switch {
-	case t.relation != nil && len(t.relation.OuterSources) > 0:
+	case t.isCorrelated() || t.changesBetweenRuns:
 	case t.isLookup && t.runCount == lookupsBeforeCaching:
 		if err := t.fillCache(maxOptionalCacheBytes); !errors.Is(err, errCacheTooLarge) {
 			return err
 		}
-	case t.isHashed() || !t.isLookup && t.runCount > 1:
+	case t.isHashed() || t.isMaterialized || !t.isLookup && t.runCount > 1:
 		return t.fillCache(0)
 	}
 	return nil

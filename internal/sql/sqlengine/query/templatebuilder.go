@@ -153,7 +153,7 @@ func (b *templateBuilder) buildInsert(
 	b.require(rows.autoIncrementIndex < 0 || kind == kvclient.Insert || kind == kvclient.Replace)
 	b.require(len(b.storedTables) == 0 && len(tuples)*columnCount <= maxValueCount)
 	b.Insert = &InsertTemplate{Kind: kind, AutoIncrementColumn: rows.autoIncrementIndex}
-	if onDuplicate != nil {
+	if onDuplicate != nil && b.require(!onDuplicate.needsRouter()) {
 		b.Insert.Assignments = b.translateAssignments(onDuplicate.target, onDuplicate.inserted.source)
 	}
 	defaults := slices.Repeat([]int{NoValue}, columnCount)

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -19,6 +20,35 @@ type upsert struct {
 	inserted *table
 	// selected is nil unless the assignments refer to the tables of INSERT ... SELECT.
 	selected *insertSource
+	// ignoresDuplicates is set for INSERT IGNORE, which skips an update that would cause a duplicate.
+	ignoresDuplicates bool
+}
+
+// listUniqueIndexes returns the keys in the order in which MySQL searches them for a duplicate:
+// the primary key, the keys without a nullable column, and then the others.
+func listUniqueIndexes(schema *rowcodec.Schema) []*rowcodec.Index {
+	indexes, nullableIndexes := []*rowcodec.Index{schema.Primary}, []*rowcodec.Index(nil)
+	for _, index := range schema.AllIndexes {
+		switch {
+		case !index.Unique:
+		case slices.ContainsFunc(index.Columns, func(columnIndex int) bool { return schema.Columns[columnIndex].Nullable }):
+			nullableIndexes = append(nullableIndexes, index)
+		default:
+			indexes = append(indexes, index)
+		}
+	}
+	return append(indexes, nullableIndexes...)
+}
+
+// needsRouter reports whether package mutation would give another result. It searches the keys in
+// their declared order, and fails if an update causes a duplicate.
+func (u *upsert) needsRouter() bool {
+	indexes := listUniqueIndexes(u.schema)[1:]
+	return !slices.IsSortedFunc(indexes, func(left, right *rowcodec.Index) int {
+		return slices.Index(u.schema.AllIndexes, left) - slices.Index(u.schema.AllIndexes, right)
+	}) || u.ignoresDuplicates && slices.ContainsFunc(indexes, func(index *rowcodec.Index) bool {
+		return slices.ContainsFunc(index.Columns, u.assigns)
+	})
 }
 
 func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert {
@@ -26,10 +56,13 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert
 	s.from = newSingleTableClause(existing)
 	s.inserted = s.newStoredTable("", schema)
 	if node.RowAlias != "" {
-		s.inserted.source.Alias = node.RowAlias
-		s.from.tables = append(s.from.tables, s.inserted)
+		s.declareRowAlias(node)
 	}
+	previousCount := len(s.storedTables)
 	targets := s.compileAssignments(node.OnDuplicate, []*table{existing})
+	for _, read := range s.storedTables[previousCount:] {
+		read.changesBetweenRuns = read.schema.Table.Id == schema.Table.Id
+	}
 	if s.Err() != nil {
 		return nil
 	}
@@ -41,38 +74,46 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert
 			s.Fail(err)
 		}
 	}
-	compiled := &upsert{target: targets[0], inserted: s.inserted}
+	compiled := &upsert{target: targets[0], inserted: s.inserted, ignoresDuplicates: node.IsIgnore}
 	if s.insertSource != nil && s.insertSource.block.output.carriedCount > 0 {
 		compiled.selected = s.insertSource
 	}
 	return compiled
 }
 
+// declareRowAlias names the proposed row. The alias has only the columns that the statement lists.
+func (s *scope) declareRowAlias(node *ast.Insert) {
+	if strings.EqualFold(node.RowAlias, node.Table.Name) {
+		s.Fail(newDuplicateAliasError(node.RowAlias))
+	}
+	aliased := &table{source: s.inserted.source}
+	for _, field := range s.inserted.getVisibleFields() {
+		isListed := slices.ContainsFunc(node.Columns, func(name string) bool { return strings.EqualFold(name, field.Name) })
+		if isListed || len(node.Columns) == 0 {
+			aliased.fields = append(aliased.fields, field)
+		}
+	}
+	aliased.source.Alias = node.RowAlias
+	s.from.tables = append(s.from.tables, aliased)
+}
+
 // compileForStores returns nil if the stores cannot evaluate the assignments for rows.
 func (u *upsert) compileForStores(rows [][]rowcodec.Value) []byte {
-	if len(u.storedTables) > 0 || u.selected != nil || slices.ContainsFunc(rows, u.schema.HasTypedJSON) {
+	if len(u.storedTables) > 0 || u.selected != nil || u.needsRouter() || slices.ContainsFunc(rows, u.schema.HasTypedJSON) {
 		return nil
 	}
 	return u.compileStoreAssignments(u.inserted.source)
 }
 
-// applyRows applies the rows in the statement's transaction. The stores' code for the assignments,
-// which may be nil, covers all rows but the last, whose id only the router can learn.
-func (u *upsert) applyRows(builder *rowBuilder, assignments []byte) (total kvclient.Result, err error) {
+// applyRows applies the mutations of the buffered rows in the statement's transaction. The stores' code for
+// the assignments, unless it is nil, covers all rows but the last, whose id only the router can learn.
+func (u *upsert) applyRows(builder *rowBuilder, mutations []kvclient.Mutation) (total kvclient.Result, err error) {
 	rows := builder.rows
-	mutations, err := builder.takeMutations(kvclient.Upsert, assignments)
-	if err != nil || len(rows) == 0 {
-		return total, err
-	}
-	if len(rows) == 1 && assignments != nil && u.IsAutocommit && !u.assigns(builder.autoIncrementIndex) {
-		if total, isApplied, err := u.applyAtStores(builder, rows[0], mutations); err != nil || isApplied {
-			return total, err
-		}
-	}
 	assertionCount, batchRowCount := len(mutations)-len(rows), 0
-	if assignments != nil {
+	if mutations[assertionCount].Assignments != nil {
 		batchRowCount = len(rows) - 1
 	}
+	builder.skippedUpdateCount = 0
 	if total, err = u.Transaction.Mutate(u.Context, mutations[:assertionCount+batchRowCount]...); err != nil {
 		return total, err
 	}
@@ -83,7 +124,7 @@ func (u *upsert) applyRows(builder *rowBuilder, assignments []byte) (total kvcli
 		stored := rows[index]
 		counts, err := u.Transaction.Mutate(u.Context, toInsertIgnore(mutations[assertionCount+index]))
 		if err == nil && counts.AffectedRows == 0 {
-			counts, stored, err = u.updateDuplicate(rows[index], index+1)
+			counts, stored, err = u.updateDuplicate(builder, rows[index], builder.rowCount-len(rows)+index+1)
 		}
 		if err != nil {
 			return total, err
@@ -91,7 +132,7 @@ func (u *upsert) applyRows(builder *rowBuilder, assignments []byte) (total kvcli
 		total.Add(counts)
 		builder.recordLastRow(stored)
 	}
-	return total, builder.findFirstInsertedID()
+	return total, nil
 }
 
 func toInsertIgnore(mutation kvclient.Mutation) kvclient.Mutation {
@@ -105,15 +146,17 @@ func (t *target) assigns(columnIndex int) bool {
 
 // applyAtStores upserts one row with a read for the duplicate's id and a write that the stores
 // evaluate, so that concurrent upserts of a hot row do not conflict. isApplied is false if the
-// duplicate appeared or disappeared in between. mutations ends with the one of row.
-func (u *upsert) applyAtStores(
-	builder *rowBuilder, row []rowcodec.Value, mutations []kvclient.Mutation,
-) (counts kvclient.Result, isApplied bool, err error) {
-	transaction := u.Transaction
+// duplicate appeared or disappeared in between. mutations ends with the one of the buffered row.
+func (u *upsert) applyAtStores(builder *rowBuilder, mutations []kvclient.Mutation) (counts kvclient.Result, isApplied bool, err error) {
+	row, transaction := builder.rows[0], u.Transaction
 	u.Transaction = nil
 	existing, index, err := u.findDuplicate(row)
 	if u.Transaction = transaction; err != nil {
 		return counts, false, err
+	}
+	// The write checks only the key that matched. An earlier key could have got a duplicate since it was read.
+	if existing != nil && index != builder.findFirstCollidingIndex(row) {
+		return counts, false, nil
 	}
 	if last := len(mutations) - 1; existing == nil {
 		counts, err = u.mutateBlindly(append(mutations[:last:last], toInsertIgnore(mutations[last])))
@@ -138,13 +181,25 @@ func (u *upsert) applyAtStores(
 	return kvclient.Result{AffectedRows: 2 * counts.AffectedRows, FoundRows: 1 + counts.AffectedRows}, true, nil
 }
 
+// findFirstCollidingIndex returns the first key in which the only buffered row can have a duplicate, or nil.
+func (b *rowBuilder) findFirstCollidingIndex(row []rowcodec.Value) *rowcodec.Index {
+	for _, index := range listUniqueIndexes(b.schema) {
+		if !slices.ContainsFunc(index.Columns, func(columnIndex int) bool {
+			return row[columnIndex].IsNull() || columnIndex == b.autoIncrementIndex && len(b.ids.runs) > 0
+		}) {
+			return index
+		}
+	}
+	return nil
+}
+
 // findDuplicate returns the first stored row that has a unique key of row, or nil.
 func (u *upsert) findDuplicate(row []rowcodec.Value) (existing []rowcodec.Value, _ *rowcodec.Index, err error) {
 	for _, index := range listUniqueIndexes(u.schema) {
 		var key alternative
 		for _, columnIndex := range index.Columns {
 			if point := (rowcodec.Bound{Value: row[columnIndex], Inclusive: true}); !point.Value.IsNull() {
-				key = append(key, constraint{columnIndex, point, point})
+				key = append(key, constraint{columnIndex: columnIndex, lower: point, upper: point})
 			}
 		}
 		if len(key) < len(index.Columns) {
@@ -162,7 +217,7 @@ func (u *upsert) findDuplicate(row []rowcodec.Value) (existing []rowcodec.Value,
 }
 
 // updateDuplicate also returns the row as it is afterwards.
-func (u *upsert) updateDuplicate(row []rowcodec.Value, rowNumber int) (kvclient.Result, []rowcodec.Value, error) {
+func (u *upsert) updateDuplicate(builder *rowBuilder, row []rowcodec.Value, rowNumber int) (kvclient.Result, []rowcodec.Value, error) {
 	existing, _, err := u.findDuplicate(row)
 	if err == nil && existing == nil {
 		err = sqlerror.New(sqlerror.Retryable,
@@ -176,8 +231,14 @@ func (u *upsert) updateDuplicate(row []rowcodec.Value, rowNumber int) (kvclient.
 	if err != nil || len(mutations) == 0 {
 		return kvclient.Result{FoundRows: 1}, existing, err
 	}
-	updated, err := u.schema.DecodeRow(nil, mutations[len(mutations)-1].Row)
-	return kvclient.Result{AffectedRows: 2, FoundRows: 2}, updated, cmp.Or(err, u.applyChanges(mutations))
+	start := u.Transaction.GetSavepoint()
+	if err = u.applyChanges(mutations); u.ignoresDuplicates && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		u.Transaction.RollbackTo(start)
+		builder.skippedUpdateCount++
+		return kvclient.Result{}, existing, nil
+	}
+	updated, decodeErr := u.schema.DecodeRow(nil, mutations[len(mutations)-1].Row)
+	return kvclient.Result{AffectedRows: 2, FoundRows: 2}, updated, cmp.Or(err, decodeErr)
 }
 
 // insertSource is the query of INSERT ... SELECT. It carries the columns of its tables that

@@ -35,6 +35,14 @@ type windowFunction struct {
 }
 
 func newWindowStage(s *scope, definitions []*ast.Window) *windowStage {
+	isDefined := map[string]bool{}
+	for _, definition := range definitions {
+		name := strings.ToLower(definition.Name)
+		if isDefined[name] {
+			s.Fail(sqlerror.New(sqlerror.DuplicateWindow, "Window '%s' is defined twice", definition.Name))
+		}
+		isDefined[name] = true
+	}
 	return &windowStage{scope: s, definitions: definitions, results: scalar.NewSource("", 0)}
 }
 
@@ -65,8 +73,19 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 			return
 		}
 		w.compileDefinition(function, w.definitions[index], depth+1)
+		switch {
+		case len(definition.PartitionBy) > 0:
+			s.Fail(sqlerror.New(sqlerror.WindowRedefinesPartitions, "A window which depends on another cannot define partitioning"))
+		case len(definition.OrderBy) > 0 && len(function.order) > 0:
+			s.Fail(sqlerror.New(sqlerror.WindowRedefinesOrder, "A window cannot inherit '%s', since both have an ORDER BY", definition.BaseName))
+		case w.definitions[index].FrameUnit != "" && (len(definition.OrderBy) > 0 || definition.FrameUnit != ""):
+			s.Fail(sqlerror.New(sqlerror.WindowInheritsFrame, "Window '%s' has a frame, so another cannot extend it", definition.BaseName))
+		}
 	}
 	addKey := func(node ast.Expr, isDescending bool) sortKey {
+		if literal, ok := ast.StripParentheses(node).(*ast.Literal); ok && literal.Value.Kind().IsInteger() && !literal.IsBoolean {
+			s.Fail(sqlerror.New(sqlerror.WindowOrderByPosition, "A window cannot use the position %s; use an expression", literal.Value))
+		}
 		w.keys = append(w.keys, s.compile(node))
 		return sortKey{w.keys[len(w.keys)-1], len(w.keys) - 1, isDescending}
 	}

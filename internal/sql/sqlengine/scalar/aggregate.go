@@ -154,6 +154,13 @@ func (a *Aggregate) defineSum(isAverage bool) {
 	}
 }
 
+// KeepOrdinal makes MIN or MAX of an ENUM return an ENUM, as MySQL does under GROUP BY, and not a string.
+func (a *Aggregate) KeepOrdinal() {
+	if a.ExtremeOperand != nil && a.ExtremeOperand.Kind == rowcodec.KindEnum {
+		a.Kind = rowcodec.KindEnum
+	}
+}
+
 // defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
 func (a *Aggregate) defineExtreme(isMaximum bool) {
 	a.Type, a.ExtremeOperand, a.IsMaximum = MergeTypes(a.operands[0].Type), a.operands[0], isMaximum
@@ -235,7 +242,12 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 		}
 		a.operands = append(a.operands, key)
 	}
-	if a.isDistinct || len(node.OrderBy) > 0 {
+	order := node.OrderBy
+	if a.isDistinct && len(order) == 0 {
+		// MySQL returns distinct values in ascending order.
+		order, a.operands = make([]ast.SortItem, len(arguments)), append(a.operands, arguments...)
+	}
+	if len(order) > 0 {
 		for index, operand := range a.operands {
 			a.operands[index] = operand.Materialize()
 		}
@@ -250,7 +262,7 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 			return Value{}, nil
 		}
 		slices.SortStableFunc(state.rows, func(left, right []Value) int {
-			for position, item := range node.OrderBy {
+			for position, item := range order {
 				index := a.argumentCount + position
 				if order := a.operands[index].Compare(left[index], right[index]); order != 0 && item.IsDescending {
 					return -order

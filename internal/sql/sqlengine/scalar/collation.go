@@ -31,24 +31,34 @@ func newStringType(collation *rowcodec.Collation, coercibility int) Type {
 // getStringType returns the type of a string computed from values of types. ok
 // is false if two of them have different collations with equal claims.
 func getStringType(types ...Type) (result Type, ok bool) {
-	collation, coercibility, ok := defaultCollation, coercibilityNumber, true
+	collation, coercibility, yields, ok := defaultCollation, coercibilityNumber, false, true
 	for _, other := range types {
 		switch {
 		case other.Collation == nil:
 		case other.coercibility > coercibility:
-			collation, coercibility, ok = other.Collation, other.coercibility, other.coercibility != coercibilityConflict
+			collation, coercibility, yields = other.Collation, other.coercibility, other.yieldsCollation
+			ok = other.coercibility != coercibilityConflict
 		case !ok && other.Collation == rowcodec.BinaryCollation:
 		case other.coercibility == coercibility && other.Collation != collation:
 			order := cmp.Compare(getCollationRank(other.Collation), getCollationRank(collation))
-			if ok = ok && order != 0 && coercibility < coercibilityConflict; order > 0 {
-				collation = other.Collation
+			if order == 0 && other.yieldsCollation {
+				order = -1
+			} else if order == 0 && yields {
+				order = 1
 			}
+			if ok = ok && order != 0 && coercibility < coercibilityConflict; order > 0 {
+				collation, yields = other.Collation, other.yieldsCollation
+			}
+		case other.coercibility == coercibility:
+			yields = yields && other.yieldsCollation
 		}
 	}
 	if !ok {
 		coercibility = coercibilityConflict
 	}
-	return newStringType(collation, coercibility), ok
+	result = newStringType(collation, coercibility)
+	result.yieldsCollation = yields
+	return result, ok
 }
 
 // getCollationRank prefers binary, then the larger character set, then _bin.

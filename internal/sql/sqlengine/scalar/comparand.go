@@ -158,7 +158,7 @@ func (c Compiler) toDateComparand(operand *Expression) *Expression {
 // that keys and stores can be used. That is exact unless the clock skips or repeats the constant.
 func (c Compiler) compareAsStored(column, constant *Expression) (_, _ *Expression) {
 	// The row of LOAD DATA holds unconverted fields.
-	if !column.isConverted || c.FieldVariables != nil {
+	if !column.isConverted || c.IsLoad {
 		return column, constant
 	}
 	isUnambiguous := inspectConstant(c, constant, func(value Value) bool {

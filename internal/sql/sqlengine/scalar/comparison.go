@@ -170,7 +170,7 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	left := c.compileRow(node.Left)
 	list, isList := node.Right.(ast.Tuple)
 	if subquery := unwrapSubquery(node.Right); subquery != nil {
-		return c.newInSubquery(left, c.Scope.CompileSubquery(subquery.Query))
+		return c.newInSubquery(left, c.compileCandidates(subquery))
 	} else if !isList {
 		return c.failUnsupported(node)
 	}

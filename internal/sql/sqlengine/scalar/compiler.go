@@ -19,6 +19,8 @@ type Scope interface {
 	ResolveColumn(name *ast.Column) *Expression
 	// ResolveInserted resolves VALUES(name).
 	ResolveInserted(name *ast.Column) *Expression
+	// ResolveFieldVariable returns nil unless LOAD DATA sets the user variable name for each record.
+	ResolveFieldVariable(name string) *Expression
 	CompileAggregate(node *ast.Call) *Expression
 	CompileWindowFunction(node *ast.Call) *Expression
 	CompileSubquery(node ast.Query) *Relation
@@ -28,6 +30,8 @@ type Scope interface {
 type Compiler struct {
 	*Environment
 	Scope Scope
+	// comparisonResets, which is nil outside a comparison, holds what runs before each of its evaluations.
+	comparisonResets *[]func()
 }
 
 // Compile never returns nil. The result must not be evaluated if Err is set.
@@ -111,7 +115,7 @@ func (c Compiler) compileNode(node ast.Expr) *Expression {
 	case *ast.Is:
 		return negateIf(node.IsNegated, c.newIs(c.Compile(node.Operand), node.Value))
 	case *ast.Comparison:
-		return negateIf(node.IsNegated, c.compileComparison(node))
+		return negateIf(node.IsNegated, c.compileWithSharedRows(node))
 	case *ast.Between:
 		return negateIf(node.IsNegated, c.newBetween(c.compileAll(node.Operand, node.Lower, node.Upper)))
 	case *ast.Case:
@@ -172,14 +176,4 @@ func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 	parameter := c.newInput(func() (Value, error) { return c.getParameter(node) })
 	parameter.isParameter = !node.IsLiteral
 	return c.applySessionCollation(parameter)
-}
-
-func (c Compiler) compileVariable(node *ast.Variable) *Expression {
-	for _, field := range c.FieldVariables {
-		if node.Scope == ast.ScopeUser && "@"+node.Name == field.Name {
-			return field.Expression
-		}
-	}
-	variable := c.newInput(func() (Value, error) { return c.Session.GetVariable(node.Name, node.Scope) })
-	return c.applySessionCollation(variable)
 }

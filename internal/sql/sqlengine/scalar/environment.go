@@ -13,7 +13,9 @@ import (
 
 // Session is the connection state that expressions read and change.
 type Session interface {
+	// GetVariable returns a system variable.
 	GetVariable(name string, scope ast.VariableScope) (Value, error)
+	GetUserVariable(name string) Variable
 	// GetInformation returns the result of a function without arguments, such
 	// as DATABASE or ROW_COUNT. name is in lower case.
 	GetInformation(name string) (value Value, found bool)
@@ -40,8 +42,8 @@ type Environment struct {
 	MaxGroupBytes int
 	// IsWrite turns warnings about bad values into errors, as strict mode does.
 	IsWrite bool
-	// FieldVariables are the user variables, with their "@", that LOAD DATA sets for each record.
-	FieldVariables []Field
+	// IsLoad is set for LOAD DATA.
+	IsLoad bool
 	// VolatileNodeCount counts the volatile expressions compiled so far.
 	VolatileNodeCount int
 	// Inputs is nil unless a template is compiled.

@@ -317,6 +317,11 @@ func (e *Expression) Translate(
 			if node == nil || err != nil {
 				return nil, err
 			}
+			// A constant has no collation at the stores, so a string there keeps that of its columns.
+			readsRow := slices.Contains(operand.Sources, source) || slices.Contains(operand.Sources, inserted)
+			if readsRow && operand.Collation != nil && current.Collation != nil && operand.Collation != current.Collation {
+				return nil, nil
+			}
 			operands[index] = node
 		}
 		return expression.NewCall(current.Operator, operands...), nil

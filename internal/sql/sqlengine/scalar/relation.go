@@ -27,12 +27,17 @@ type Relation struct {
 	IsMergeable bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
 	OuterSources []*Source
+	// IsVolatile says that the rows of a subquery can differ for the same rows of OuterSources.
+	IsVolatile bool
 	// Resolvers holds, by field index, the functions that turn the key in a row into a value that is
 	// expensive to compute. NewDerivedColumn and ResolveRows apply them, except to NULL.
 	Resolvers map[int]func(key Value) Value
 	// Run calls emit for each row. The row is valid only during the call.
 	Run func(emit func(row []Value) error) error
 }
+
+// isConstant reports whether one run of a subquery gives its rows for the whole statement.
+func (r *Relation) isConstant() bool { return len(r.OuterSources) == 0 && !r.IsVolatile }
 
 // ReplaceField makes the rows hold convert(field) in place of the field at index, if r has Projections.
 func (r *Relation) ReplaceField(index int, convert func(*Expression) *Expression) {

@@ -68,7 +68,7 @@ func parseValues(literals string) []Value {
 
 func (s *testScope) compile(node ast.Expr, environment Environment) (*Environment, *Expression) {
 	s.environment, s.warnings = &environment, nil
-	return &environment, Compiler{&environment, s}.Compile(node)
+	return &environment, Compiler{Environment: &environment, Scope: s}.Compile(node)
 }
 
 func (s *testScope) describeOutcome(environment *Environment, compiled *Expression) string {

@@ -12,7 +12,9 @@ import (
 
 // newOuterOperand stands for the rows of enclosing queries that relation reads.
 func (c Compiler) newOuterOperand(relation *Relation) []*Expression {
-	return []*Expression{{Sources: relation.OuterSources, hasSubquery: true, environment: c.Environment}}
+	return []*Expression{{
+		Sources: relation.OuterSources, IsVolatile: relation.IsVolatile, hasSubquery: true, environment: c.Environment,
+	}}
 }
 
 func unwrapSubquery(node ast.Expr) *ast.Subquery {
@@ -45,21 +47,57 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 			return nil
 		})
 	}
-	if len(relation.OuterSources) == 0 {
+	if relation.isConstant() {
 		readRow = memoize(c.Environment, readRow)
+	} else if relation.IsVolatile && len(relation.Fields) > 1 && c.comparisonResets != nil {
+		readRow = c.shareWithinComparison(readRow)
 	}
 	columns := make([]*Expression, len(relation.Fields))
 	for index, field := range relation.Fields {
 		relation.ReplaceField(index, (*Expression).GetUnrounded)
 		columnType := field.Type
-		columnType.Schema = nil
+		if columnType.Schema = nil; field.Kind == rowcodec.KindEnum {
+			columnType.Kind = rowcodec.KindString // As in MySQL, the value loses its ordinal.
+		}
 		columns[index] = newOperation(columnType, c.newOuterOperand(relation), func() (Value, error) {
 			row, err := readRow()
+			if err == nil && field.Kind == rowcodec.KindEnum {
+				return columnType.Cast(row[index])
+			}
 			return row[index], err
 		})
 		columns[index] = newRoundedIf(field.unrounded != nil, columns[index])
 	}
 	return columns
+}
+
+// shareWithinComparison keeps the result of readRow during one evaluation of the enclosing comparison, so
+// that all columns of a volatile subquery come from one row.
+func (c Compiler) shareWithinComparison(readRow func() ([]Value, error)) func() ([]Value, error) {
+	var row []Value
+	*c.comparisonResets = append(*c.comparisonResets, func() { row = nil })
+	return func() (_ []Value, err error) {
+		if row == nil {
+			row, err = readRow()
+		}
+		return row, err
+	}
+}
+
+// compileWithSharedRows is compileComparison, with a new row from each volatile subquery for each evaluation.
+func (c Compiler) compileWithSharedRows(node *ast.Comparison) *Expression {
+	var resets []func()
+	c.comparisonResets = &resets
+	comparison := c.compileComparison(node)
+	if len(resets) == 0 {
+		return comparison
+	}
+	return newOperation(comparison.Type, []*Expression{comparison}, func() (Value, error) {
+		for _, reset := range resets {
+			reset()
+		}
+		return comparison.Evaluate()
+	})
 }
 
 var negatedComparisons = map[expression.Operator]expression.Operator{
@@ -75,7 +113,7 @@ func (c Compiler) compileQuantifiedComparison(
 	if isAll {
 		return newNot(c.compileQuantifiedComparison(negatedComparisons[operator], leftNode, subquery, false))
 	}
-	left, relation := c.compileRow(leftNode), c.Scope.CompileSubquery(subquery.Query)
+	left, relation := c.compileRow(leftNode), c.compileCandidates(subquery)
 	switch {
 	case operator == expression.Equal:
 		return c.newInSubquery(left, relation)
@@ -83,6 +121,14 @@ func (c Compiler) compileQuantifiedComparison(
 		return c.failColumnCount(1)
 	}
 	return c.newAnyComparison(operator, left[0], relation)
+}
+
+// compileCandidates compiles the subquery of IN, ANY or ALL. One with a LIMIT, which MySQL refuses, is a
+// sample of rows for the whole statement, as a derived table is.
+func (c Compiler) compileCandidates(subquery *ast.Subquery) *Relation {
+	relation := c.Scope.CompileSubquery(subquery.Query)
+	relation.IsVolatile = relation.IsVolatile && subquery.Query.GetClauses().Limit == nil
+	return relation
 }
 
 func (c Compiler) newAnyComparison(operator expression.Operator, left *Expression, relation *Relation) *Expression {
@@ -104,7 +150,7 @@ func (c Compiler) newAnyComparison(operator expression.Operator, left *Expressio
 		})
 		return candidates, err
 	}
-	if len(relation.OuterSources) == 0 {
+	if relation.isConstant() {
 		listCandidates = memoize(c.Environment, listCandidates)
 	}
 	return newOperation(booleanType, append(c.newOuterOperand(relation), left), func() (Value, error) {
@@ -181,13 +227,12 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 		set = c.newRowSet(hashTypes)
 		return set, relation.Run(set.addRow)
 	}
-	isCorrelated := len(relation.OuterSources) > 0
-	if !isCorrelated {
+	if relation.isConstant() {
 		getSet = memoize(c.Environment, getSet)
 	}
 	test := c.newMembershipTest(left, rightTypes, getSet)
 	result := newOperation(booleanType, slices.Concat(left, c.newOuterOperand(relation)), test.Evaluate)
-	if !isCorrelated && len(left) == 1 && hashTypes != nil && keepsColumnCollations(hashTypes[0].Collation, left) {
+	if relation.isConstant() && len(left) == 1 && hashTypes != nil && keepsColumnCollations(hashTypes[0].Collation, left) {
 		result.ListCandidates = func() (candidates []*Expression, err error) {
 			set, err := getSet()
 			for _, row := range set.rows {

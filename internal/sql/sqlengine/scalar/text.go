@@ -154,8 +154,7 @@ func newSubstringIndex(c Compiler, arguments []*Expression) *Expression {
 		if delimiter == "" || count == 0 {
 			return resultType.newText("")
 		}
-		start, end := 0, len(text)
-		for ; count > 0; count-- {
+		for start := 0; count > 0; count-- {
 			offset := strings.Index(text[start:], delimiter)
 			if offset < 0 {
 				break
@@ -164,9 +163,16 @@ func newSubstringIndex(c Compiler, arguments []*Expression) *Expression {
 				return resultType.newText(text[:start-len(delimiter)])
 			}
 		}
-		for ; count < 0 && end >= 0; count++ {
-			if end = strings.LastIndex(text[:end], delimiter); end >= 0 && count == -1 {
-				return resultType.newText(text[end+len(delimiter):])
+		if count < 0 && resultType.Collation.CharacterSet != "utf8mb4" && resultType.Collation.CharacterSet != "utf8mb3" {
+			for end := len(text); count < 0 && end >= 0; count++ {
+				if end = strings.LastIndex(text[:end], delimiter); end >= 0 && count == -1 {
+					return resultType.newText(text[end+len(delimiter):])
+				}
+			}
+		} else if count < 0 {
+			// In a multibyte character set MySQL counts from the left, which matters if the delimiters overlap.
+			for skipCount := int64(strings.Count(text, delimiter)) + count + 1; skipCount > 0; skipCount-- {
+				_, text, _ = strings.Cut(text, delimiter)
 			}
 		}
 		return resultType.newText(text)

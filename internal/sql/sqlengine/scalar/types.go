@@ -22,7 +22,10 @@ type Type struct {
 	// Collation is set for the string kinds.
 	Collation    *rowcodec.Collation
 	coercibility int
-	IsJSON       bool
+	// yieldsCollation marks a user variable with the session's collation, which loses against another collation
+	// of equal rank. MySQL reports a conflict, which its defaults avoid but hotsplit's differ from most drivers'.
+	yieldsCollation bool
+	IsJSON          bool
 	// location is set for a TIMESTAMP that is read in a time zone other than UTC.
 	location *time.Location
 	// isBoolean marks an integer that is a truth value.
@@ -129,12 +132,18 @@ func MergeTypes(types ...Type) Type {
 }
 
 // MergeColumnTypes is MergeTypes for a column of a set operation, whose values only Type.Cast converts.
-func (e *Environment) MergeColumnTypes(left, right Type) Type {
-	if left.padsOnMerge(right) || right.padsOnMerge(left) {
-		e.Fail(syntax.NewUnsupportedError("BINARY with another type of fixed length in one result column"))
+func (e *Environment) MergeColumnTypes(types []Type) Type {
+	types = slices.DeleteFunc(slices.Clone(types), func(t Type) bool { return t.Kind == rowcodec.KindNull })
+	if len(types) == 1 && types[0].Kind == rowcodec.KindEnum {
+		return types[0].GetDerivedType()
 	}
-	result := MergeTypes(left, right)
-	for _, side := range []Type{left, right} {
+	for index := 1; index < len(types); index++ {
+		if types[0].padsOnMerge(types[index]) || types[index].padsOnMerge(types[0]) {
+			e.Fail(syntax.NewUnsupportedError("BINARY with another type of fixed length in one result column"))
+		}
+	}
+	result := MergeTypes(types...)
+	for _, side := range types {
 		switch {
 		case result.coercibility == coercibilityConflict:
 			e.Fail(newCollationMixError(result.Collation))

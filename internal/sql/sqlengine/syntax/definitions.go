@@ -23,6 +23,11 @@ type ColumnDefinition struct {
 	Checks                                          []ast.Expr
 }
 
+// GetIndex returns the index that the attribute PRIMARY KEY or UNIQUE declares.
+func (c *ColumnDefinition) GetIndex() *IndexDefinition {
+	return &IndexDefinition{Parts: []KeyPart{{Column: c.Name}}, IsPrimary: c.IsPrimary, IsUnique: c.IsUnique}
+}
+
 // IndexDefinition is a primary key or an index. Name may be empty.
 type IndexDefinition struct {
 	Name                                                string

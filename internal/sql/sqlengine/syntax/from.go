@@ -78,12 +78,9 @@ func (p *parser) readTable() ast.TableExpr {
 // readNamedTable reads what follows the name of a table.
 func (p *parser) readNamedTable(name ast.TableName) *ast.Table {
 	table := &ast.Table{Name: name}
-	if table.Name.Database == "" {
-		p.tableNames = append(p.tableNames, table.Name.Name)
-	}
 	p.refusePartitionList()
 	if table.Alias = table.Name.Name; p.accept("AS") || p.isAtAlias() {
-		table.Alias = p.readIdentifier()
+		table.Alias, table.HasAlias = p.readIdentifier(), true
 	}
 	p.skipIndexHints()
 	return table

@@ -18,8 +18,6 @@ type parser struct {
 	err       error
 	// decoded holds the literals that differ from their text.
 	decoded []byte
-	// tableNames holds the unqualified names in FROM clauses.
-	tableNames []string
 	// allowsInto is cleared inside a subquery.
 	allowsInto bool
 }

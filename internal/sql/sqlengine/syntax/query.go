@@ -109,9 +109,8 @@ func (p *parser) readSetOperations(readOperand func() ast.Query, operators ...st
 	query := readOperand()
 	for operator := p.readChoice(operators...); operator != ""; operator = p.readChoice(operators...) {
 		operation := &ast.SetOperation{Operator: operator, IsAll: p.readChoice("ALL", "DISTINCT") == "all", Left: query}
-		previousCount := len(p.tableNames)
 		operation.Right = readOperand()
-		operation.RightTables, query = p.tableNames[previousCount:], operation
+		query = operation
 	}
 	return query
 }

@@ -132,6 +132,9 @@ func parseCreateTable(p *parser) any {
 			case *ColumnDefinition:
 				statement.Columns = append(statement.Columns, element)
 				statement.Checks = append(statement.Checks, element.Checks...)
+				if element.IsPrimary || element.IsUnique {
+					statement.Indexes = append(statement.Indexes, element.GetIndex())
+				}
 			case *IndexDefinition:
 				statement.Indexes = append(statement.Indexes, element)
 			case *Check:

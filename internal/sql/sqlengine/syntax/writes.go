@@ -33,7 +33,9 @@ func (p *parser) readQueryOrWrite() any {
 		return p.readDelete(with)
 	default:
 		p.allowsInto = true
-		return p.readQuery(with)
+		query := p.readQuery(with)
+		query.GetClauses().IsAssigned = p.statement.Into != nil
+		return query
 	}
 }
 

@@ -1,0 +1,29 @@
+CREATE TABLE sellers (id INT PRIMARY KEY, code CHAR(1));
+INSERT INTO sellers VALUES (1, 'a'), (2, 'b'), (3, 'c');
+CREATE TABLE orders (id INT PRIMARY KEY, seller_id INT, quantity INT NOT NULL DEFAULT 2, total INT);
+-- Subqueries read the fields of each record.
+FILE "1\ta\n2\tb\n3\tc\n4\tz\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE orders (id, @code) SET seller_id = (SELECT id FROM sellers WHERE code = @code), total = (@code IN (SELECT code FROM sellers WHERE code <= @code)) + (SELECT COUNT(*) FROM sellers WHERE code < @code) * 10;
+-- SET reads a default, and the last field of a variable.
+FILE "5\t1\t250\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE orders (id, @price, @price) SET total = @price * quantity;
+SELECT * FROM orders ORDER BY id;
+-- IGNORE counts lines, whatever quotes and prefixes they have.
+CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, a VARCHAR(20) NOT NULL, b VARCHAR(20) NOT NULL);
+FILE "\"Spring sale\" orders\nx,y\n1,Ada\n2,\"Cy, Jr.\"\n3,Di\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' IGNORE 2 LINES (a, b);
+FILE "\"Spring\nsale\"\nx,y\n4,Ed\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' IGNORE 3 LINES (a, b);
+FILE "x,y\n>5,Flo\n>6,Gus\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' LINES STARTING BY '>' IGNORE 1 LINES (a, b);
+FILE "\"x\n(EUR)\",y\r\n7,ring\ntwice\r\n8,\"a\r\nb\"\r\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' LINES TERMINATED BY '\r\n' IGNORE 1 LINES (a, b);
+-- Empty strings are a record.
+FILE "\"\",\"\"\n\" \",\" \"\n,\n , \n\\t,\\n\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' (a, b);
+SELECT HEX(a), HEX(b) FROM notes ORDER BY id;
+-- The character set applies only to text.
+CREATE TABLE tokens (id INT PRIMARY KEY, token VARBINARY(8), label VARCHAR(8), assigned VARBINARY(8), assigned_label VARCHAR(8));
+FILE "1\t\xe9\xff\x81\x8d\t\xe9\x80\x81\x9d\t\xe9\x81\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE tokens CHARACTER SET latin1 (id, token, label, @v) SET assigned = @v, assigned_label = @v;
+SELECT HEX(token), HEX(label), HEX(assigned), HEX(assigned_label) FROM tokens;
