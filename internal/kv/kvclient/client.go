@@ -24,6 +24,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
@@ -109,8 +110,9 @@ type Client struct {
 	session     uint64
 	routes      partitionmap.Map
 	version     clusterversion.Tracker
-	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
-	writeCount  atomic.Uint64 // Gives each write its sequence number.
+	catalog     atomic.Pointer[catalog.Snapshot] // The last one given to UpdateClusterVersion, or nil.
+	commitCount atomic.Uint64                    // Numbers the attempts at two-phase commits.
+	writeCount  atomic.Uint64                    // Gives each write its sequence number.
 	slotIDPools [256]slotIDPool
 	pacer       stepPacer
 	// preparedBytes has maxPreparedBytes; see prepareBudget.

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -35,9 +36,10 @@ type Transaction struct {
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
 
-	orderedRanges []*orderedRange
-	readOnlyReads *ReadSet // Nil unless SetReadOnly was called.
-	firstRead     firstRead
+	orderedRanges   []*orderedRange
+	readOnlyReads   *ReadSet          // Nil unless SetReadOnly was called.
+	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call.
+	firstRead       firstRead
 
 	// The context of the Mutate call in progress, for transactionStorage.
 	ctx           context.Context

@@ -8,7 +8,8 @@ import (
 // GetClusterVersion returns the highest version given to UpdateClusterVersion, or V1.
 func (c *Client) GetClusterVersion() clusterversion.Version { return c.version.Get() }
 
-// UpdateClusterVersion takes the cluster version from a catalog.
+// UpdateClusterVersion takes the cluster version from a catalog, and keeps that for read-only transactions.
 func (c *Client) UpdateClusterVersion(snapshot *catalog.Snapshot) {
+	c.catalog.Store(snapshot)
 	c.version.Raise(clusterversion.Decode(snapshot.Catalog.ClusterVersion))
 }

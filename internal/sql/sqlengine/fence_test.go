@@ -15,6 +15,7 @@ func TestFence(t *testing.T) {
 	t.Run("StatementWaitsForTheCatalog", func(t *testing.T) {
 		testStatementWaitsForTheCatalog(t, f, f.connectToNewDatabase(t, "waiting"))
 	})
+	t.Run("ReadOnlyList", func(t *testing.T) { testReadOnlyListBesideFence(t, f, f.connectToNewDatabase(t, "listing")) })
 	t.Run("ChangeFollowsTheName", func(t *testing.T) { testChangeFollowsTheName(t, f, f.connectToNewDatabase(t, "naming")) })
 }
 
@@ -57,4 +58,34 @@ func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
 	c.expect("SELECT n FROM a", "no rows")
 	require.NoError(t, runAfter("DROP TABLE IF EXISTS a", "TRUNCATE a"))
 	c.expect("SHOW TABLES", "no rows")
+}
+
+// A transaction is serialized at its list only if its tables had their names at that instant.
+func testReadOnlyListBesideFence(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLEGROUP sales")
+	for _, table := range []string{"orders", "items", "new_items"} {
+		c.mustRun("CREATE TABLE " + table + " (seller_id INT, order_id INT, PRIMARY KEY (seller_id, order_id)) TABLEGROUP = sales")
+	}
+	reader := f.connect(t, 0, "root")
+	reader.mustRun("USE listing")
+	for _, test := range []struct {
+		statements                   []string
+		expectedItem, expectedCommit string
+	}{
+		{[]string{"TRUNCATE new_items"}, "9", "affected 0"},
+		{[]string{"TRUNCATE items"}, "no rows", "error 1213"},
+		{[]string{"RENAME TABLE items TO old_items", "RENAME TABLE new_items TO items"}, "no rows", "error 1213"},
+	} {
+		c.mustRun("REPLACE INTO orders VALUES (1, 7), (1, 8), (1, 9)")
+		c.mustRun("REPLACE INTO items VALUES (1, 9)")
+		reader.mustRun("START TRANSACTION READ ONLY")
+		reader.expect("SELECT order_id FROM orders WHERE seller_id = 1 ORDER BY order_id DESC LIMIT 2", "9\n8")
+		c.mustRun("DELETE FROM orders")
+		for _, statement := range test.statements {
+			c.mustRun(statement)
+		}
+		reader.expect("SELECT order_id FROM items WHERE seller_id = 1 AND order_id = 9", test.expectedItem)
+		reader.expect("COMMIT", test.expectedCommit)
+		reader.mustRun("ROLLBACK")
+	}
 }
