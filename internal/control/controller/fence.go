@@ -170,23 +170,9 @@ func (s *clusterState) FindLostPartition(key []byte) *protocol.Descriptor {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	owner := s.directory.findOwner(key)
-	if owner == nil {
+	isRemaining := func(storeID uint64) bool { return !s.stores.isForgotten(storeID) }
+	if owner == nil || owner.route.Partition.HasQuorumWithProxies(isRemaining, s.stores.isForgotten) {
 		return nil
 	}
-	partition := owner.route.Partition
-	for _, isVoter := range []func(*protocol.Replica) bool{(*protocol.Replica).IsOldVoter, (*protocol.Replica).IsNewVoter} {
-		voterCount, remainingCount := 0, 0
-		for _, replica := range partition.Replicas {
-			if isVoter(replica) {
-				if voterCount++; !slices.Contains(s.stores.forgottenIDs, replica.StoreId) {
-					remainingCount++
-				}
-			}
-		}
-		// One of two voters answers in place of a forgotten one.
-		if isPair := voterCount == 2 && remainingCount == 1; 2*remainingCount <= voterCount && !isPair {
-			return partition
-		}
-	}
-	return nil
+	return owner.route.Partition
 }
