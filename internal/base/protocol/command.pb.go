@@ -2078,7 +2078,8 @@ type ReadRequest struct {
 	FollowerStoreId uint64 `protobuf:"varint,14,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
 	// Replaces the scan, which remains for stores that do not know this field. Any prepared read or write
 	// of the selection's table refuses the request with LOCKED. Otherwise the response has only resume_key.
-	ChecksTableLocks bool `protobuf:"varint,40,opt,name=checks_table_locks,json=checksTableLocks,proto3" json:"checks_table_locks,omitempty"`
+	ChecksTableLocks bool     `protobuf:"varint,40,opt,name=checks_table_locks,json=checksTableLocks,proto3" json:"checks_table_locks,omitempty"`
+	Pin              *PinStep `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2209,6 +2210,13 @@ func (x *ReadRequest) GetChecksTableLocks() bool {
 		return x.ChecksTableLocks
 	}
 	return false
+}
+
+func (x *ReadRequest) GetPin() *PinStep {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
 }
 
 // ChangeCursor is a position in one replica's log of recently written keys.
@@ -2359,6 +2367,7 @@ type ReadResponse struct {
 	IsPrefixEmpty bool `protobuf:"varint,25,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
 	// For ScanRequest.aggregation, in the order of their first rows.
 	Groups        []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
+	Pin           *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2512,6 +2521,93 @@ func (x *ReadResponse) GetGroups() []*RowGroup {
 	return nil
 }
 
+func (x *ReadResponse) GetPin() *PinResult {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+// PinResult answers PinStep.PIN. ReadResponse.applied_index is the pin's change index.
+type PinResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	StoreId   uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The transactions that have prepared writes, or the first of them. With any, nothing is pinned.
+	Holders []*LockHolder `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The latest start of all such transactions.
+	LastStartedAt int64 `protobuf:"fixed64,4,opt,name=last_started_at,json=lastStartedAt,proto3" json:"last_started_at,omitempty"`
+	// If set, holds have delayed the partition's writes too much lately, and the next can start after this time.
+	HoldDelayNanoseconds int64 `protobuf:"varint,5,opt,name=hold_delay_nanoseconds,json=holdDelayNanoseconds,proto3" json:"hold_delay_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *PinResult) Reset() {
+	*x = PinResult{}
+	mi := &file_command_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinResult) ProtoMessage() {}
+
+func (x *PinResult) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinResult.ProtoReflect.Descriptor instead.
+func (*PinResult) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PinResult) GetPartition() *Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *PinResult) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *PinResult) GetHolders() []*LockHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *PinResult) GetLastStartedAt() int64 {
+	if x != nil {
+		return x.LastStartedAt
+	}
+	return 0
+}
+
+func (x *PinResult) GetHoldDelayNanoseconds() int64 {
+	if x != nil {
+		return x.HoldDelayNanoseconds
+	}
+	return 0
+}
+
 // PreparedWrite is a change of one storage key.
 type PreparedWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2528,7 +2624,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2636,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2649,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -2609,7 +2705,7 @@ type PreparedIncrement struct {
 
 func (x *PreparedIncrement) Reset() {
 	*x = PreparedIncrement{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2717,7 @@ func (x *PreparedIncrement) String() string {
 func (*PreparedIncrement) ProtoMessage() {}
 
 func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2730,7 @@ func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
 func (*PreparedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PreparedIncrement) GetUpdate() *Mutation {
@@ -2682,7 +2778,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2790,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2803,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -2757,7 +2853,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\n" +
-	"list.proto\x1a\x0fpartition.proto\x1a\rrowlock.proto\"\xd3\x02\n" +
+	"list.proto\x1a\x0fpartition.proto\x1a\x0equerypin.proto\x1a\rrowlock.proto\"\xd3\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2923,7 +3019,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xce\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xf3\x04\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -2938,7 +3034,8 @@ const file_command_proto_rawDesc = "" +
 	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12-\n" +
 	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12*\n" +
 	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
-	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\"d\n" +
+	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\x12#\n" +
+	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\"d\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
@@ -2947,7 +3044,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selections\"\xbc\x05\n" +
+	"selections\"\xe3\x05\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -2968,7 +3065,14 @@ const file_command_proto_rawDesc = "" +
 	"\x0fvalidation_cost\x18\x14 \x01(\x04R\x0evalidationCost\x12(\n" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
 	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\x12*\n" +
-	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\"\xab\x01\n" +
+	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\x12%\n" +
+	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\"\xe8\x01\n" +
+	"\tPinResult\x122\n" +
+	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12.\n" +
+	"\aholders\x18\x03 \x03(\v2\x14.hotsplit.LockHolderR\aholders\x12&\n" +
+	"\x0flast_started_at\x18\x04 \x01(\x10R\rlastStartedAt\x124\n" +
+	"\x16hold_delay_nanoseconds\x18\x05 \x01(\x03R\x14holdDelayNanoseconds\"\xab\x01\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -3023,7 +3127,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3054,21 +3158,24 @@ var file_command_proto_goTypes = []any{
 	(*ChangeCursor)(nil),        // 26: hotsplit.ChangeCursor
 	(*ChangeCheck)(nil),         // 27: hotsplit.ChangeCheck
 	(*ReadResponse)(nil),        // 28: hotsplit.ReadResponse
-	(*PreparedWrite)(nil),       // 29: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 30: hotsplit.PreparedIncrement
-	(*PreparedFragment)(nil),    // 31: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 32: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 33: hotsplit.Table
-	(*BarrierStep)(nil),         // 34: hotsplit.BarrierStep
-	(*Failure)(nil),             // 35: hotsplit.Failure
-	(*BarrierResult)(nil),       // 36: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 37: hotsplit.ListStep
-	(*TermReport)(nil),          // 38: hotsplit.TermReport
-	(*ListResult)(nil),          // 39: hotsplit.ListResult
+	(*PinResult)(nil),           // 29: hotsplit.PinResult
+	(*PreparedWrite)(nil),       // 30: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 31: hotsplit.PreparedIncrement
+	(*PreparedFragment)(nil),    // 32: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 33: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 34: hotsplit.Table
+	(*BarrierStep)(nil),         // 35: hotsplit.BarrierStep
+	(*Failure)(nil),             // 36: hotsplit.Failure
+	(*BarrierResult)(nil),       // 37: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 38: hotsplit.ListStep
+	(*PinStep)(nil),             // 39: hotsplit.PinStep
+	(*TermReport)(nil),          // 40: hotsplit.TermReport
+	(*ListResult)(nil),          // 41: hotsplit.ListResult
+	(*Descriptor)(nil),          // 42: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	32, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	33, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3079,22 +3186,22 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	33, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	34, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	34, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	35, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
 	13, // 16: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
 	10, // 17: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	15, // 18: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	16, // 19: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	10, // 20: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	5,  // 21: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	35, // 22: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	36, // 22: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	17, // 23: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 24: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	18, // 25: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	15, // 26: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	36, // 27: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	37, // 27: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	13, // 28: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
 	6,  // 29: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 30: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
@@ -3106,26 +3213,30 @@ var file_command_proto_depIdxs = []int32{
 	16, // 36: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
 	26, // 37: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
 	27, // 38: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	37, // 39: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	26, // 40: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 41: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	35, // 42: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	17, // 43: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 44: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	26, // 45: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	38, // 46: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	39, // 47: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	23, // 48: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	30, // 49: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 50: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	10, // 51: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	29, // 52: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 53: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	38, // 39: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	39, // 40: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	26, // 41: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 42: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	36, // 43: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	17, // 44: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 45: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	26, // 46: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	40, // 47: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	41, // 48: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	23, // 49: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	29, // 50: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	42, // 51: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	15, // 52: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	31, // 53: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 54: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	10, // 55: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	30, // 56: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 57: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3137,6 +3248,7 @@ func file_command_proto_init() {
 	file_catalog_proto_init()
 	file_list_proto_init()
 	file_partition_proto_init()
+	file_querypin_proto_init()
 	file_rowlock_proto_init()
 	file_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*WriteRequest_Step)(nil),
@@ -3152,7 +3264,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
