@@ -32,7 +32,8 @@ var (
 // the Pool replaces it after it closes.
 type clientConnection struct {
 	connection
-	target Target
+	target   Target
+	accounts *atomic.Pointer[AccountsReport]
 	// readCount counts the reads that returned bytes.
 	readCount atomic.Uint64
 	// hasReadGreeting is set during the read that has it. Used only by the reader goroutine.
@@ -43,6 +44,7 @@ type clientConnection struct {
 	// Guarded by mu.
 	calls           map[uint64]pendingCall
 	lastCallID      uint64
+	accountsVersion uint64 // The latest that was reported.
 	isConnected     bool
 	hasSent         bool   // A message was queued since the last probe.
 	probedReadCount uint64 // readCount at the last probe.
@@ -117,6 +119,9 @@ func (c *clientConnection) startRequest(method protocol.Method, request Message,
 	c.mu.Lock()
 	defer c.unlockAndFlush()
 	c.hasSent = true
+	if err := c.reportAccountsLocked(); err != nil {
+		return 0, err
+	}
 	if done == nil {
 		return 0, c.enqueueLocked(Header{Kind: KindOneWay, Method: method}, request)
 	}
@@ -157,6 +162,8 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 		payload, err = nil, &RemoteError{Address: c.target.Address, Message: string(payload)}
 	case KindRefusal:
 		payload, err = nil, newCallError(c.target.Address, errors.New(string(payload)), false)
+	case KindStaleAccounts:
+		payload, err = nil, c.newStaleAccountsError()
 	case KindWrongNode:
 		payload, err = nil, newCallError(c.target.Address, fmt.Errorf("%w: %s", ErrWrongNode, payload), false)
 	default:

@@ -79,6 +79,9 @@ const (
 
 	KindGreeting  Kind = 8 // The first frame of each side.
 	KindWrongNode Kind = 9 // A refusal of a client whose greeting names another node.
+
+	KindAccountsVersion Kind = 10 // The call id is the client's version; see AccountsReport.
+	KindStaleAccounts   Kind = 11 // A refusal of a client whose version is too old.
 )
 
 // Header describes a frame.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -19,10 +20,11 @@ const (
 // Pool keeps one lazily dialed connection for each Target. Separate Pools use
 // separate connections. It is safe for concurrent use.
 type Pool struct {
-	network Network
-	ctx     context.Context
-	cancel  context.CancelCauseFunc // Called with mu held, so that no goroutine starts afterwards.
-	group   sync.WaitGroup
+	network  Network
+	ctx      context.Context
+	cancel   context.CancelCauseFunc // Called with mu held, so that no goroutine starts afterwards.
+	group    sync.WaitGroup
+	accounts atomic.Pointer[AccountsReport]
 
 	mu          sync.RWMutex
 	cluster     Cluster                      // Guarded by mu.
@@ -192,7 +194,7 @@ func (p *Pool) dial(target Target) (*clientConnection, error) {
 			return nil, context.Cause(previous.ctx)
 		}
 	}
-	connection := &clientConnection{target: target, backoff: backoff, calls: map[uint64]pendingCall{}}
+	connection := &clientConnection{target: target, accounts: &p.accounts, backoff: backoff, calls: map[uint64]pendingCall{}}
 	connection.initialize(p.ctx, maxRequestQueueBytes)
 	p.connections[target] = connection
 	cluster := p.cluster

@@ -32,6 +32,8 @@ type Server struct {
 	group       sync.WaitGroup
 	clientReads roundLimiter
 
+	minAccountsVersion atomic.Uint64
+
 	mu        sync.Mutex
 	isClosed  bool           // Guarded by mu.
 	listeners []net.Listener // Guarded by mu.

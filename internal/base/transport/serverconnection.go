@@ -57,10 +57,11 @@ type serverConnection struct {
 	server *Server
 
 	// Used only by the reader goroutine.
-	greeting     *nodeName // The node that the client means. Nil if it has named none.
-	hasRequest   bool      // The current read contained a request.
-	hasTurn      bool      // The current read has passed server.clientReads.
-	lastPongTime time.Time
+	greeting        *nodeName // The node that the client means. Nil if it has named none.
+	hasRequest      bool      // The current read contained a request.
+	hasTurn         bool      // The current read has passed server.clientReads.
+	lastPongTime    time.Time
+	accountsVersion uint64
 }
 
 func (c *serverConnection) serve(socket net.Conn) {
@@ -90,6 +91,9 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 		}
 		c.lastPongTime = time.Now() // The server's greeting answers it.
 	}
+	if header.Kind == KindAccountsVersion {
+		c.accountsVersion = header.CallID
+	}
 	if header.Kind != KindRequest && header.Kind != KindOneWay {
 		return
 	}
@@ -98,6 +102,10 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 	// Each frame is checked, because a controller gets its identity while it serves.
 	if kind, reason := c.server.identity.Load().checkGreeting(c.greeting); kind != 0 {
 		call.answerText(kind, reason)
+		return
+	}
+	if !c.admitByAccounts(header.Method) {
+		call.answerText(KindStaleAccounts, "")
 		return
 	}
 	if !c.hasTurn && (header.Method == protocol.MethodRead || header.Method == protocol.MethodWrite) {

@@ -22,7 +22,13 @@ type WatcherConfig struct {
 	OnRoutes func(routes []*protocol.Route)
 	// OnCatalog receives each newer catalog, in order, before Get returns it.
 	OnCatalog func(snapshot *catalog.Snapshot)
-	Logger    *slog.Logger
+	// AfterCatalog is called once Get returns a newer catalog.
+	AfterCatalog func()
+	// BeforeWatch may block briefly. The watch that follows reports the catalog as in force.
+	BeforeWatch func(context.Context)
+	// ListStores returns a new list of the stores whose catalog copies may be read.
+	ListStores func() []*protocol.NodeAddress
+	Logger     *slog.Logger
 }
 
 // Watcher keeps a router's copy of the catalog current. It is safe for
@@ -43,6 +49,12 @@ type Watcher struct {
 	// not been sent yet. Joining a read in flight would not be linearizable.
 	nextRefresh    atomic.Pointer[refreshResult]
 	refreshPending chan struct{}
+
+	copyPending chan struct{}
+	// watchTime is when a controller last answered a watch.
+	watchTime atomic.Pointer[time.Time]
+	// copiedMinVersion is the highest min_privileges_version in the copies that were read.
+	copiedMinVersion atomic.Uint64
 }
 
 type refreshResult struct {
@@ -66,10 +78,15 @@ func (c *Client) StartWatcher(ctx context.Context, config WatcherConfig) (*Watch
 		return nil, err
 	}
 	w.nextRefresh.Store(&refreshResult{done: make(chan struct{})})
+	w.copyPending = make(chan struct{}, 1)
+	w.watchTime.Store(new(time.Now()))
 	ctx, w.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	w.closed = ctx.Done()
 	w.waitGroup.Go(func() { w.followChanges(ctx) })
 	w.waitGroup.Go(func() { w.serveRefreshes(ctx) })
+	if config.ListStores != nil {
+		w.waitGroup.Go(func() { w.followCopies(ctx) })
+	}
 	return w, nil
 }
 
@@ -95,6 +112,7 @@ func (w *Watcher) Get() *catalog.Snapshot {
 func (w *Watcher) Refresh(ctx context.Context) (*catalog.Snapshot, error) {
 	result := w.nextRefresh.Load()
 	wait.Notify(w.refreshPending)
+	defer time.AfterFunc(slowRefreshDelay, w.ReadCatalogCopies).Stop()
 	select {
 	case <-result.done:
 		if result.err != nil {
@@ -118,18 +136,6 @@ func (w *Watcher) ChangeSchema(ctx context.Context, request *protocol.ChangeSche
 		return changeErr
 	}
 	return err
-}
-
-// SetPrivileges replaces the catalog's privileges if their version is
-// expectedVersion. In either case Get then returns the current ones.
-func (w *Watcher) SetPrivileges(ctx context.Context, expectedVersion uint64, privileges []byte) (swapped bool, err error) {
-	request := &protocol.SetPrivilegesRequest{RequestId: newRequestID(), ExpectedVersion: expectedVersion, Privileges: privileges}
-	response, err := callLeader[protocol.SetPrivilegesResponse](ctx, w.client, protocol.MethodSetPrivileges, requestTimeout, request)
-	if err != nil {
-		return false, err
-	}
-	_, err = w.Refresh(ctx)
-	return response.Swapped, err
 }
 
 func (w *Watcher) serveRefreshes(ctx context.Context) {
@@ -159,7 +165,9 @@ func (w *Watcher) readCatalog(ctx context.Context) error {
 func (w *Watcher) followChanges(ctx context.Context) {
 	request := &protocol.WatchRequest{BinaryVersion: binaryVersion}
 	for ctx.Err() == nil {
-		request.CatalogVersion = w.Get().GetVersion()
+		if request.CatalogVersion = w.Get().GetVersion(); w.config.BeforeWatch != nil {
+			w.config.BeforeWatch(ctx)
+		}
 		response, err := callLeader[protocol.WatchResponse](ctx, w.client, protocol.MethodWatch, longPollTimeout, request)
 		if err == nil {
 			err = w.installCatalog(response.ClusterId, response.Catalog)
@@ -171,6 +179,7 @@ func (w *Watcher) followChanges(ctx context.Context) {
 			sleepWithJitter(ctx, time.Second)
 			continue
 		}
+		w.watchTime.Store(new(time.Now()))
 		request.Epoch, request.Sequence = response.Epoch, response.Sequence
 		w.client.updateAddresses(response.ControllerAddresses)
 		if len(response.Routes) > 0 && w.config.OnRoutes != nil {
@@ -209,6 +218,8 @@ func (w *Watcher) installCatalog(clusterID uint64, definition *protocol.Catalog)
 	if w.config.OnCatalog != nil {
 		w.config.OnCatalog(snapshot)
 	}
-	w.snapshot.Store(snapshot)
+	if w.snapshot.Store(snapshot); w.config.AfterCatalog != nil {
+		w.config.AfterCatalog()
+	}
 	return nil
 }

@@ -36,6 +36,8 @@ type catalogCopier struct {
 	// sharedStoreID is the highest store id in a copy that every controller has saved. A reader's
 	// list of stores may end there, or at any later store. It is guarded by the state's mu.
 	sharedStoreID uint64
+	// minPrivilegesVersion is the accounts version that stores require of routers. It is guarded by the state's mu.
+	minPrivilegesVersion uint64
 }
 
 func countNodes(nodes []*protocol.NodeAddress, isCounted map[uint64]bool) (count int) {
@@ -125,8 +127,9 @@ func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	}
 	defer c.lock.release()
 	next := c.buildCatalogCopy(c.last.GetVersion().GetSequence())
-	// A sole controller has no standby, and an older one would acknowledge changes without a copy.
-	isUnused := len(next.Controllers) == 1 || clusterversion.Decode(next.Catalog.ClusterVersion) < clusterversion.V2
+	// An older controller would acknowledge changes without a copy. A sole one has no standby,
+	// but its copies supersede those of a larger group.
+	isUnused := clusterversion.Decode(next.Catalog.ClusterVersion) < clusterversion.V2
 	if isUnused || (c.isCopied && proto.Equal(next, c.last)) {
 		return nil
 	}
@@ -177,7 +180,7 @@ func (c *catalogCopier) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy 
 	next := &protocol.CatalogCopy{
 		Version: &protocol.CatalogCopyVersion{CatalogVersion: c.state.catalog.GetVersion(), Term: c.state.term, Sequence: sequence},
 		Catalog: c.state.catalog.Catalog, Controllers: route.GetPartition().ListNodes(),
-		VoterIds: route.GetPartition().ListVoterStoreIDs(),
+		VoterIds: route.GetPartition().ListVoterStoreIDs(), MinPrivilegesVersion: c.getMinPrivilegesVersion(),
 	}
 	for _, state := range c.state.stores.listStores() {
 		if record := state.record; !record.Forgotten {

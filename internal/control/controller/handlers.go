@@ -41,7 +41,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodGetWitnesses, bindPart(getState, (*clusterState).getWitnesses))
 	handleOnLeader(c, protocol.MethodListRoutes, bindPart(getRoutePages, (*routePageCache).listRoutes))
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
-	handleOnLeader(c, protocol.MethodSetPrivileges, withCatalogCopy(bindPart(getJobs, (*jobRunner).setPrivileges)))
+	handleOnLeader(c, protocol.MethodSetPrivileges, (*service).setPrivileges)
 	handleOnLeader(c, protocol.MethodChangeNamedLock, bindPart(getNamedLocks, (*namedLockTable).changeNamedLock))
 	handleOnLeader(c, protocol.MethodKill, bindPart(getKills, (*killRelay).deliverRequest))
 	handleOnLeader(c, protocol.MethodPollKills, bindPart(getKills, (*killRelay).waitForRequest))

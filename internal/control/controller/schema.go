@@ -158,15 +158,16 @@ func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRe
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.GetCatalogResponse{ClusterId: s.state.clusterID}
+	s.state.mu.Lock()
+	response := &protocol.GetCatalogResponse{ClusterId: s.state.clusterID, MinPrivilegesVersion: s.copier.getMinPrivilegesVersion()}
+	s.state.mu.Unlock()
 	if definition.Version != request.KnownVersion {
 		response.Catalog = definition
 	}
 	return response, nil
 }
 
-func (r *jobRunner) setPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (*protocol.SetPrivilegesResponse, error) {
-	routerCount := r.state.watchers.getRouterCount()
+func (r *jobRunner) swapPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (*protocol.SetPrivilegesResponse, error) {
 	response, err := r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
 		if r.state.catalog.Catalog.PrivilegesVersion != request.ExpectedVersion {
 			return sqlerror.New(sqlerror.Retryable, "the privileges changed meanwhile")
@@ -182,9 +183,6 @@ func (r *jobRunner) setPrivileges(ctx context.Context, request *protocol.SetPriv
 		return &protocol.SetPrivilegesResponse{}, nil
 	case err == nil && !response.Done:
 		return nil, errBusy
-	case err == nil:
-		// A grant must not stay usable through another router after REVOKE has returned.
-		r.state.watchers.waitForRouters(ctx, routerCount)
 	}
 	return &protocol.SetPrivilegesResponse{Swapped: true}, err
 }

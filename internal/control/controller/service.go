@@ -78,6 +78,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.members.superviseMembers)
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.monitor.start()
+	s.copier.minPrivilegesVersion = s.state.catalog.Catalog.PrivilegesVersion // An earlier leader may have fenced it.
 	s.state.startGoroutine(s.copier.runCatalogCopies)
 	for _, saved := range s.state.operators {
 		s.operators.launchOperator(saved)

@@ -138,6 +138,7 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.Close())
 	}
 	s.registerMetrics()
+	s.restoreAccountsFence()
 	s.node.Start(config.Server)
 	s.registerHandlers(config.Server)
 	for _, gate := range s.gates.list() {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
 
 // catalogCopyFileName holds a protocol.CatalogCopy and its big-endian CRC-32.
@@ -29,6 +30,8 @@ func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest
 	if request.IncludeWaits {
 		response.Waits = s.node.ListWaits()
 	}
+	// The controller relies on the routes being read after this.
+	s.config.Server.RaiseMinAccountsVersion(request.NewCopy.GetMinPrivilegesVersion())
 	if request.IncludeRoutes {
 		for _, r := range s.replicas.list() {
 			response.Routes = append(response.Routes, r.getRoute())
@@ -46,11 +49,26 @@ func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest
 	if request.NewCopy != nil {
 		return response, s.catalogCopy.saveCopy(request.NewCopy)
 	}
+	if saved := s.catalogCopy.version; saved != nil && saved.Compare(request.KnownVersion) <= 0 {
+		return response, nil
+	}
 	stored, err := s.catalogCopy.loadCopy()
 	if stored.GetVersion().Compare(request.KnownVersion) > 0 {
 		response.Copy = stored
 	}
 	return response, err
+}
+
+// restoreAccountsFence must precede the service of requests.
+func (s *Store) restoreAccountsFence() {
+	server := s.config.Server
+	stored, err := s.catalogCopy.loadCopy()
+	if err != nil {
+		s.logger.Warn("cannot read the catalog copy; the minimum accounts version will come from peers", "error", err)
+	}
+	server.RaiseMinAccountsVersion(stored.GetMinPrivilegesVersion())
+	// A store that has missed a revocation must not relay the lists of a router that has too.
+	s.pool.ReportAccounts(transport.AccountsReport{GetVersion: func() uint64 { return max(1, server.GetMinAccountsVersion()) }})
 }
 
 // loadCatalogCopy returns nil if the store has never saved one.

@@ -96,8 +96,10 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	})
 	r.closers = append(r.closers, kv.Close)
 	r.pool, r.kv, r.controller = pool, kv, controller
+	enforcer := newAccountsEnforcer()
 	watcher, err := controller.StartWatcher(ctx, controlclient.WatcherConfig{
 		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion, Logger: logger,
+		AfterCatalog: enforcer.notifyChange, BeforeWatch: enforcer.enforceBeforeWatch, ListStores: kv.ListStores,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
@@ -113,6 +115,8 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open router: %w", err)
 	}
+	enforcer.start(engine, pool, watcher)
+	r.closers = append(r.closers, enforcer.close)
 	kills := startKillListener(ctx, controller, engine)
 	r.closers = append(r.closers, kills.close)
 	plans := fastpath.NewCache(engine, kv, watcher)

@@ -107,6 +107,7 @@ func (s *session) finishStatement(isTemplate bool, err error) error {
 	if errors.Is(err, mysqlserver.ErrPending) {
 		return err
 	}
+	s.engine.EndStatement()
 	if refusal := s.engine.ChargeTransaction(); refusal != nil {
 		err = refusal
 	}

@@ -76,6 +76,7 @@ type Engine struct {
 	startTime            time.Time
 	statementMemoryBytes int
 	accounts             atomic.Pointer[accountsVersion]
+	enforcedVersion      atomic.Uint64
 	requiresRootPassword bool
 	planReuseCount       atomic.Uint64
 	// sessions maps connection ids to *Session.
@@ -92,6 +93,7 @@ func New(ctx context.Context, config Config) (*Engine, error) {
 	if err := e.initializeAccounts(ctx, config); err != nil {
 		return nil, err
 	}
+	e.enforcedVersion.Store(e.getAccounts().version)
 	return e, nil
 }
 

@@ -28,13 +28,17 @@ type activity struct {
 	startSecond atomic.Int64
 	// text is nil between statements.
 	text atomic.Pointer[string]
+	// runningNumber is statementCount during a statement, and otherwise zero.
+	runningNumber  atomic.Uint64
+	statementCount uint64
 
 	// ctx is shared by the statements up to the next KILL QUERY, so that none has to allocate one.
 	ctx context.Context
 
-	mu       sync.Mutex
-	database string             // Guarded by mu.
-	cancel   context.CancelFunc // Guarded by mu. Cancels ctx.
+	mu         sync.Mutex
+	database   string             // Guarded by mu.
+	cancel     context.CancelFunc // Guarded by mu. Cancels ctx.
+	usedGrants []usedGrants       // Guarded by mu. The oldest first.
 }
 
 func (a *activity) setStartTime(startTime time.Time) {
@@ -47,6 +51,8 @@ func (a *activity) setStartTime(startTime time.Time) {
 // pass the same connection context.
 func (s *Session) StartStatement(connection context.Context, startTime time.Time) context.Context {
 	a := &s.activity
+	a.statementCount++
+	a.runningNumber.Store(a.statementCount)
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -54,6 +60,9 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 	}
 	return a.ctx
 }
+
+// EndStatement follows a statement that sends no more requests.
+func (s *Session) EndStatement() { s.activity.runningNumber.Store(0) }
 
 // GetStatementContext returns the result of the latest StartStatement.
 func (s *Session) GetStatementContext() context.Context { return s.activity.ctx }
@@ -134,14 +143,19 @@ func (e *Engine) Kill(request *protocol.KillRequest) error {
 	if target.account != caller && !request.IsPrivileged {
 		return sqlerror.New(sqlerror.KillDenied, "You are not owner of thread %d", request.ConnectionId)
 	}
-	target.activity.mu.Lock()
-	cancel := target.activity.cancel
-	target.activity.mu.Unlock()
+	target.interrupt(request.ClosesConnection)
+	return nil
+}
+
+// interrupt ends the running statement. Any goroutine may call it.
+func (s *Session) interrupt(closesConnection bool) {
+	s.activity.mu.Lock()
+	cancel := s.activity.cancel
+	s.activity.mu.Unlock()
 	if cancel != nil {
 		cancel()
 	}
-	if request.ClosesConnection && target.options.CloseConnection != nil {
-		target.options.CloseConnection()
+	if closesConnection && s.options.CloseConnection != nil {
+		s.options.CloseConnection()
 	}
-	return nil
 }

@@ -41,12 +41,10 @@ type SessionOptions struct {
 
 // Session is the state of one connection. It is not safe for concurrent use.
 type Session struct {
-	engine  *Engine
-	options SessionOptions
-	account accounts.Identity
-	// grants caches the account's privileges at grantsVersion.
-	grants         *accounts.Grants
-	grantsVersion  uint64
+	engine         *Engine
+	options        SessionOptions
+	account        accounts.Identity
+	login          login
 	database       string
 	loginCollation *rowcodec.Collation
 	activity       activity
@@ -100,7 +98,9 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 		Controller: e.controller, ConnectionID: options.ConnectionID, CloseConnection: options.CloseConnection,
 	}
 	s.activity.setStartTime(time.Now())
-	s.account, _, _ = e.getAccounts().FindLogin(options.User, options.Host)
+	current := e.getAccounts()
+	s.account, s.login.passwordHash, _ = current.FindLogin(options.User, options.Host)
+	s.login.version = current.version
 	s.Reset()
 	e.sessions.Store(options.ConnectionID, s)
 	return s, nil
@@ -202,13 +202,6 @@ func (s *Session) FailStatement(err error) error {
 // catalog's PrivilegesVersion is unchanged.
 func (s *Session) CheckTablePrivilege(database, table string, privilege Privilege) error {
 	return s.getGrants().Check(database, table, privilege)
-}
-
-func (s *Session) getGrants() *accounts.Grants {
-	if current := s.engine.getAccounts(); s.grants == nil || s.grantsVersion != current.version {
-		s.grants, s.grantsVersion = current.GetGrants(s.account), current.version
-	}
-	return s.grants
 }
 
 // expressionSession implements scalar.Session.

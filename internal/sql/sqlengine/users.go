@@ -24,7 +24,7 @@ func (e *Engine) initializeAccounts(ctx context.Context, config Config) error {
 	if current := e.watcher.Get().Catalog; len(current.Privileges) == 0 {
 		root := accounts.NewRoot(config.RootPassword, config.RootPassword != "" || config.AllowsRemoteRoot)
 		// If another router wins the swap, its root account applies.
-		if _, err := e.swapAccounts(ctx, current.PrivilegesVersion, root); err != nil {
+		if _, err := e.swapAccounts(ctx, current.PrivilegesVersion, root, false); err != nil {
 			return fmt.Errorf("create the root account: %w", err)
 		}
 	}
@@ -35,12 +35,15 @@ func (e *Engine) initializeAccounts(ctx context.Context, config Config) error {
 	return nil
 }
 
-func (e *Engine) swapAccounts(ctx context.Context, version uint64, changed *accounts.Accounts) (bool, error) {
+func (e *Engine) swapAccounts(ctx context.Context, version uint64, changed *accounts.Accounts, revokesAccess bool) (bool, error) {
 	encoded, err := changed.Encode(clusterversion.Decode(e.watcher.Get().Catalog.ClusterVersion))
 	if err != nil {
 		return false, err
 	}
-	return e.watcher.SetPrivileges(ctx, version, encoded)
+	if revokesAccess {
+		return e.watcher.SetPrivileges(ctx, version, encoded)
+	}
+	return e.watcher.ExtendPrivileges(ctx, version, encoded)
 }
 
 // getAccounts returns the accounts of the newest known catalog.
@@ -89,7 +92,8 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 		if name, found := changed.FindUnprotectedRoot(); found && !wasUnprotected && x.engine.requiresRootPassword {
 			return sqlerror.New(sqlerror.AccountOperationFailed, "%s needs a password on a router off loopback", name)
 		}
-		if isSwapped, err := x.engine.swapAccounts(x.ctx, current.version, changed); err != nil || isSwapped {
+		revokesAccess := current.MayRevokeAccess(statement)
+		if isSwapped, err := x.engine.swapAccounts(x.ctx, current.version, changed, revokesAccess); err != nil || isSwapped {
 			return err
 		}
 		x.discardAttempt()

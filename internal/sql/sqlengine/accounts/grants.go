@@ -1,8 +1,11 @@
 package accounts
 
 import (
+	"slices"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // Grants holds the privileges of one account, including those of its roles.
@@ -70,6 +73,32 @@ func (g *Grants) Check(database, table string, privilege Privilege) error {
 	default:
 		return g.NewTableError(missing.String(), database, table)
 	}
+}
+
+// Includes reports whether g allows everything that other does.
+func (g *Grants) Includes(other *Grants) bool {
+	for target, privileges := range other.privileges {
+		if privileges&^g.getEffective(target) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// MayRevokeAccess reports whether statement can deny a login or a statement that a allows.
+func (a *Accounts) MayRevokeAccess(statement syntax.AccountStatement) bool {
+	switch statement := statement.(type) {
+	case *syntax.ChangePrivileges:
+		return statement.IsRevoke
+	case *syntax.ChangeRoles:
+		return statement.IsRevoke
+	case *syntax.CreateAccounts:
+		// A more specific host takes over logins.
+		return slices.ContainsFunc(statement.Accounts, func(definition syntax.AccountDefinition) bool {
+			return len(a.listAccountsOfUser(definition.Name.User)) > 0
+		})
+	}
+	return true
 }
 
 // CanSee reports whether the account has any privilege on a table, or within a

@@ -1,0 +1,132 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// fenceSurveyTimeout bounds each of the two surveys of fenceAccess. The client repeats its request.
+const fenceSurveyTimeout = 900 * time.Millisecond
+
+// setPrivileges changes the accounts. A revocation also returns the stores that may still serve
+// a router without it. See journal/bug-revoked_access_continues.md.
+func (s *service) setPrivileges(
+	ctx context.Context, request *protocol.SetPrivilegesRequest,
+) (*protocol.SetPrivilegesResponse, error) {
+	routerCount := s.state.watchers.getRouterCount()
+	response, err := s.jobs.swapPrivileges(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	s.state.mu.Lock()
+	version := s.state.catalog.Catalog.PrivilegesVersion
+	isFenced := s.copier.minPrivilegesVersion >= version
+	needsFence := response.Swapped && request.RevokesAccess && s.state.getClusterVersion() >= clusterversion.V3
+	s.state.mu.Unlock()
+	if response.Swapped && (!needsFence || !isFenced) {
+		// Routers that follow the catalog are thereby never refused by a store.
+		s.state.watchers.waitForRouters(ctx, routerCount)
+	}
+	if needsFence {
+		s.state.mu.Lock()
+		s.copier.minPrivilegesVersion = max(s.copier.minPrivilegesVersion, version)
+		s.state.mu.Unlock()
+	}
+	if err := s.copier.copyCatalog(ctx); err != nil || !needsFence {
+		return response, err
+	}
+	response.UnconfirmedStoreIds, err = s.copier.fenceAccess(ctx)
+	return response, err
+}
+
+// fenceAccess gives the latest copy to all stores. It returns those that have not
+// saved it and may be able to serve a partition.
+func (c *catalogCopier) fenceAccess(ctx context.Context) (unconfirmedIDs []uint64, err error) {
+	if !c.lock.acquire(ctx) {
+		return nil, ctx.Err()
+	}
+	written := c.last
+	c.lock.release()
+	survey := func(includesRoutes bool) map[uint64]*protocol.SurveyResponse {
+		ctx, cancel := context.WithTimeout(ctx, fenceSurveyTimeout)
+		defer cancel()
+		request := &protocol.SurveyRequest{ClusterId: c.state.clusterID, NewCopy: written, IncludeRoutes: includesRoutes}
+		return maps.Collect(c.state.controller.client.SurveyNodes(ctx, written.Stores, request))
+	}
+	if len(survey(false)) == len(written.Stores) {
+		return nil, nil
+	}
+	responses := survey(true)
+	var routes []*protocol.Route
+	c.state.mu.Lock()
+	for _, entry := range c.state.directory.byID {
+		routes = append(routes, entry.route.CloneVT())
+	}
+	c.state.mu.Unlock()
+	return listUnconfirmedStores(routes, responses), nil
+}
+
+// listUnconfirmedStores returns the stores without a response that may lead a partition of routes.
+//
+// A store reads the routes of its response after it has raised its minimum. If a majority of a
+// partition's voters then follow one store that has responded, no other leads it, or can be elected
+// without a vote that carries the minimum.
+func listUnconfirmedStores(routes []*protocol.Route, responses map[uint64]*protocol.SurveyResponse) []uint64 {
+	type replicaKey struct{ partitionID, storeID uint64 }
+	newest, reports := newDirectory(func(*protocol.Route, bool) {}), map[replicaKey]*protocol.Route{}
+	for _, route := range routes {
+		newest.mergeRoute(route)
+	}
+	for storeID, response := range responses {
+		for _, route := range response.Routes {
+			// The replicas of a dropped table group have no owner.
+			if route.Partition != nil && newest.findOwner(route.Partition.Start) != nil {
+				newest.mergeRoute(route)
+				reports[replicaKey{route.Partition.PartitionId, storeID}] = route
+			}
+		}
+	}
+	unconfirmed := map[uint64]bool{}
+	for partitionID, entry := range newest.byID {
+		route := entry.route
+		isFollower := func(storeID uint64) bool {
+			report := reports[replicaKey{partitionID, storeID}]
+			return report != nil && report.LeaderStoreId == route.LeaderStoreId && report.LeaderTerm == route.LeaderTerm
+		}
+		if isFollower(route.LeaderStoreId) && hasMajority(route.Partition, (*protocol.Replica).IsOldVoter, isFollower) &&
+			hasMajority(route.Partition, (*protocol.Replica).IsNewVoter, isFollower) {
+			continue
+		}
+		for _, replica := range route.Partition.Replicas {
+			if responses[replica.StoreId] == nil {
+				unconfirmed[replica.StoreId] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(unconfirmed))
+}
+
+func hasMajority(partition *protocol.Descriptor, isVoter func(*protocol.Replica) bool, isCounted func(storeID uint64) bool) bool {
+	margin := 0
+	for _, replica := range partition.Replicas {
+		if isVoter(replica) && isCounted(replica.StoreId) {
+			margin++
+		} else if isVoter(replica) {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// getMinPrivilegesVersion returns zero while a node may not know the fence. The caller holds the state's mu.
+func (c *catalogCopier) getMinPrivilegesVersion() uint64 {
+	if c.state.getClusterVersion() < clusterversion.V3 {
+		return 0
+	}
+	return c.minPrivilegesVersion
+}
