@@ -8,9 +8,13 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
-const maxNamedLockCount = 10_000
+const (
+	maxNamedLockCount  = 10_000
+	lockExpiryInterval = time.Second
+)
 
 // namedLockTable holds the locks of GET_LOCK. They are replicated, but their leases are
 // not: a new leader starts each again.
@@ -26,6 +30,29 @@ type namedLockLease struct {
 
 func (t *namedLockTable) addLock(lock *protocol.NamedLock) {
 	t.leases[lock.Name] = &namedLockLease{lock, time.Now()}
+}
+
+// expireLocks deletes the locks whose leases have ended, which a new leader would start again.
+func (t *namedLockTable) expireLocks() {
+	for wait.Sleep(t.state.ctx, lockExpiryInterval) == nil {
+		// A failed commit ends the service.
+		_ = t.state.commitUpdate(t.state.ctx, func(u *update) error {
+			t.deleteExpiredLocks(u, "")
+			return nil
+		})
+	}
+}
+
+// deleteExpiredLocks leaves the record of keptName alone, and returns the number of held locks.
+func (t *namedLockTable) deleteExpiredLocks(u *update, keptName string) (heldCount int) {
+	for name := range t.leases {
+		if t.getHolder(name).Token != 0 {
+			heldCount++
+		} else if name != keptName {
+			t.deleteLock(u, name)
+		}
+	}
+	return heldCount
 }
 
 // getHolder returns an empty lock if name is free.
@@ -55,6 +82,8 @@ func (t *namedLockTable) changeNamedLock(
 		case holder.Token == 0 && request.Action == protocol.NamedLockRequest_ACQUIRE:
 			holder = lock
 			return t.putLock(u, lock)
+		case holder.Token == 0 && t.leases[lock.Name] != nil:
+			t.deleteLock(u, lock.Name) // A lock that is reported as free must not get a new lease.
 		}
 		return nil
 	})
@@ -65,15 +94,7 @@ func (t *namedLockTable) putLock(u *update, lock *protocol.NamedLock) error {
 	if u.state.getClusterVersion() < clusterversion.V2 {
 		return sqlerror.New(sqlerror.NotSupported, "GET_LOCK is unavailable until every node is upgraded")
 	}
-	heldCount := 0
-	for name := range t.leases {
-		if t.getHolder(name).Token != 0 {
-			heldCount++
-		} else if name != lock.Name {
-			t.deleteLock(u, name)
-		}
-	}
-	if heldCount >= maxNamedLockCount {
+	if t.deleteExpiredLocks(u, lock.Name) >= maxNamedLockCount {
 		return sqlerror.New(sqlerror.CapacityExceeded, "a cluster can have %d locks of GET_LOCK", maxNamedLockCount)
 	}
 	u.putRecord(newKey(namedLockTag, []byte(lock.Name)...), lock)

@@ -77,6 +77,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.scheduler.runPlanner)
 	s.state.startGoroutine(s.members.superviseMembers)
 	s.state.startGoroutine(s.upgrader.runUpgrade)
+	s.state.startGoroutine(s.namedLocks.expireLocks)
 	s.monitor.start()
 	s.copier.minPrivilegesVersion = s.state.catalog.Catalog.PrivilegesVersion // An earlier leader may have fenced it.
 	s.state.startGoroutine(s.copier.runCatalogCopies)
