@@ -160,8 +160,31 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 	if err != nil {
 		return err
 	}
+	if !x.mayJoinGroup(request.GroupName) {
+		if node.Like.IsEmpty() {
+			return sqlerror.New(sqlerror.PrivilegeRequired,
+				"Access denied; joining TABLEGROUP %.100s needs CREATE or ALTER on each of its tables", request.GroupName)
+		}
+		request.GroupName = ""
+	}
 	operation := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}
 	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfNotExists, sqlerror.TableExists)
+}
+
+// mayJoinGroup protects a group's tables: a member shows their load, and must permit their splits.
+func (x *execution) mayJoinGroup(name string) bool {
+	group := x.snapshot.GetGroup(name)
+	if group == nil {
+		return true
+	}
+	for _, member := range x.snapshot.ListGroupTables(group.Id) {
+		database, table := member.Table.Database, member.Table.Name
+		if x.CheckTablePrivilege(database, table, accounts.PrivilegeCreate) != nil &&
+			x.CheckTablePrivilege(database, table, accounts.PrivilegeAlter) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (x *execution) isClusterUpgraded() bool {
