@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,6 +50,8 @@ type connection struct {
 	polled *poller.Socket
 	ctx    context.Context
 	cancel context.CancelFunc
+	// commandCount counts the commands that were read.
+	commandCount atomic.Uint64
 
 	capabilities uint32
 	scramble     []byte
@@ -133,7 +136,7 @@ func (c *connection) serveCommand() error {
 	if c.pending.isActive {
 		return c.sendResponse(c.resumeCommand())
 	}
-	if c.server.isDraining.Load() && c.session.GetStatus()&StatusInTransaction == 0 {
+	if c.server.isDraining.Load() && (c.session.GetStatus()&StatusInTransaction == 0 || c.ctx.Err() != nil) {
 		// A client whose next command is already in flight reads this packet as
 		// the response, and so learns that the command was not run.
 		c.sequence = 1
@@ -151,7 +154,7 @@ func (c *connection) serveCommand() error {
 	} else if err != nil {
 		return err
 	}
-	if len(payload) == 0 {
+	if c.commandCount.Add(1); len(payload) == 0 {
 		return c.refusePacket(newMalformedPacketError("empty command"))
 	}
 	if payload[0] == commandQuit {

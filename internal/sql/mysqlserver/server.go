@@ -90,6 +90,7 @@ func Start(listener net.Listener, config Config) *Server {
 	server := &Server{config: config, listener: listener, startTime: time.Now(), done: make(chan struct{})}
 	server.connections = map[uint32]*connection{}
 	go server.acceptConnections()
+	go server.closeAbandonedConnections()
 	return server
 }
 
@@ -171,9 +172,17 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 }
 
-// Close cancels running statements, closes all connections and waits for their
-// goroutines.
+// Close cancels running statements, closes all connections once they have sent
+// their errors, and waits for their goroutines.
 func (s *Server) Close() {
+	s.stop(func(c *connection) {
+		c.cancel()
+		c.interruptRead()
+	})
+	select {
+	case <-s.done:
+	case <-time.After(finalResponseTimeout):
+	}
 	s.stop((*connection).close)
 	<-s.done
 }
@@ -181,10 +190,15 @@ func (s *Server) Close() {
 func (s *Server) stop(stopConnection func(*connection)) {
 	s.mu.Lock()
 	s.isDraining.Store(true)
-	connections := slices.Collect(maps.Values(s.connections))
 	s.mu.Unlock()
 	s.listener.Close()
-	for _, c := range connections {
+	for _, c := range s.listConnections() {
 		stopConnection(c)
 	}
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.connections))
 }

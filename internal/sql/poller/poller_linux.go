@@ -104,6 +104,21 @@ func (p *Poller) Adopt(connection net.Conn, resume Task) (*Socket, error) {
 	return s, nil
 }
 
+// IsPeerClosed reports whether the peer has ended its stream, even behind unread input.
+// Any goroutine may call it.
+func (s *Socket) IsPeerClosed() bool {
+	s.mu.Lock()
+	mayBeClosed := s.mayReadShort
+	s.mu.Unlock()
+	if !mayBeClosed {
+		return false
+	}
+	readyCount, _ := s.transfer(func(descriptor uintptr, _ []byte) (int, error) {
+		return unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+	}, nil)
+	return readyCount > 0
+}
+
 func duplicateDescriptor(connection syscall.Conn) (duplicate int, err error) {
 	raw, err := connection.SyscallConn()
 	if err != nil {

@@ -20,3 +20,6 @@ func (*Poller) Adopt(net.Conn, Task) (*Socket, error) { return nil, errors.ErrUn
 func (p *Poller) Close() { p.workers.close() }
 
 func (*Poller) removeSocket(int) {}
+
+// IsPeerClosed returns false.
+func (*Socket) IsPeerClosed() bool { return false }
