@@ -255,15 +255,15 @@ func (s *Store) Close() error {
 	return s.closeFiles()
 }
 
-// IsReady reports whether every replica has finished waiting for its peers'
-// reports. A rolling restart must wait for it before it stops the next store.
+// IsReady reports whether every replica has finished waiting for its peers' reports, and every voter
+// has what it missed. A rolling restart must wait for it before it stops the next store.
 func (s *Store) IsReady() bool {
 	for _, r := range s.replicas.list() {
 		if r.group.GetStatus().Recovering {
 			return false
 		}
 	}
-	return s.ctx.Err() == nil && !s.stopping.Load()
+	return s.ctx.Err() == nil && !s.stopping.Load() && !s.hasLaggingVoter()
 }
 
 // GetLeadership returns the route of a local replica, or nil, and whether it leads.
