@@ -8,7 +8,8 @@
 It led, crashed, restarted in the previous term, and won the same term again with other entries at the same indexes.
 `answerProbe` had the same mistake: it reported a fence term that a crash could undo.
 
-**Fix.** Vote requests wait for the log write of the term, and so does a report of a term that is not durable yet.
+**Fix.** Vote requests wait for the log write of the term, and the campaign's timeout starts only then. A report carries the durable term,
+and is repeated after the write. The first version withheld the report, so a peer with a stalled disk would have blocked a rebooted replica.
 
 **Cost.** An election takes one more log write in sequence. Ignoring the responses until then would overlap the two writes, but lets a message leave that depends on an unsaved term.
 

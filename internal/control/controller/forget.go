@@ -14,15 +14,25 @@ func (t *storeTable) isForgotten(storeID uint64) bool {
 	return isFound
 }
 
+func (t *storeTable) isRunning(storeID uint64) bool {
+	state := t.byID[storeID]
+	return state != nil && state.isRunning() && !isLost(state.record)
+}
+
 // isRequired reports whether replica votes, and partition would have no quorum if its store were forgotten.
 // Forgetting it then gains nothing, and bars a disk that may be needed. The caller holds mu.
 func (t *storeTable) isRequired(partition *protocol.Descriptor, replica *protocol.Replica) bool {
-	isRunning := func(storeID uint64) bool {
-		state := t.byID[storeID]
-		return state != nil && state.isRunning() && !isLost(state.record)
-	}
 	isForgotten := func(storeID uint64) bool { return storeID == replica.StoreId || t.isForgotten(storeID) }
-	return replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !partition.HasQuorumWithProxies(isRunning, isForgotten)
+	return replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !partition.HasQuorumWithProxies(t.isRunning, isForgotten)
+}
+
+// isRequiredByGrant reports whether replica is the voter or the learner of a substitution whose other side
+// is not running. Those two may have committed writes that the directory does not show. The caller holds mu.
+func (s *clusterState) isRequiredByGrant(partition *protocol.Descriptor, replica *protocol.Replica) bool {
+	grant := s.substitutions[partition.PartitionId].GetSubstitution()
+	voter, learner := partition.FindReplica(grant.GetVoterId()), partition.FindReplica(grant.GetLearnerId())
+	return voter != nil && learner != nil &&
+		(replica == voter && !s.stores.isRunning(learner.StoreId) || replica == learner && !s.stores.isRunning(voter.StoreId))
 }
 
 // checkQuorumsWithout refuses to forget a store that a partition requires. The caller holds mu.
@@ -31,7 +41,8 @@ func (s *clusterState) checkQuorumsWithout(storeID uint64) error {
 	requiredCount := 0
 	for _, entry := range s.directory.byID {
 		partition := entry.route.Partition
-		if replica := partition.FindReplicaOnStore(storeID); replica == nil || !s.stores.isRequired(partition, replica) {
+		replica := partition.FindReplicaOnStore(storeID)
+		if replica == nil || !s.stores.isRequired(partition, replica) && !s.isRequiredByGrant(partition, replica) {
 			continue
 		}
 		if requiredCount++; first == nil || partition.PartitionId < first.PartitionId {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
@@ -120,5 +121,15 @@ func TestReplacedDisksDoNotBlockSchemaChanges(t *testing.T) {
 		}
 		c.waitForStatus("the new disks have joined", func(status *protocol.ClusterStatus) bool { return len(status.Stores) == 5 })
 		require.NoError(c.t, c.changeSchema(newCreateDatabase("second")))
+	})
+}
+
+// The leader that removes itself hands over first, and the client does not ask its successor.
+func TestInterruptedControllerRemovalIsFinished(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		leader := c.findLeader()
+		request := &protocol.RemoveControllerRequest{Address: leader.address}
+		_ = c.pool.Call(c.ctx, transport.Target{Address: leader.address}, protocol.MethodRemoveController, request, &protocol.JobResponse{})
+		c.waitForStatus("two controllers remain", func(status *protocol.ClusterStatus) bool { return len(status.Controllers) == 2 })
 	})
 }

@@ -58,7 +58,11 @@ func (m *membership) correctRole(group *protocol.Descriptor, member *protocol.Re
 	otherVoters := slices.DeleteFunc(group.ListVoterStoreIDs(), func(storeID uint64) bool { return storeID == member.StoreId })
 	runningVoters := slices.DeleteFunc(slices.Clone(otherVoters), func(storeID uint64) bool { return silentProbes[storeID] > 0 })
 	switch {
-	case isRemoved || isAddressShared:
+	case isAddressShared:
+	case isRemoved: // The client that began the removal may not repeat its request.
+		if 2*len(runningVoters) > len(otherVoters) {
+			_, _ = m.reconfigureGroup(ctx, member.Address, nil, "was removed")
+		}
 	case isDead && member.Role != protocol.ReplicaRole_ROLE_LEARNER:
 		if len(runningVoters) >= minVoterCount && 2*len(runningVoters) > len(otherVoters) {
 			_, _ = m.reconfigureGroup(ctx, member.Address, newMember(member, false), "is dead and no longer votes")

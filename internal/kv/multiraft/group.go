@@ -195,9 +195,8 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	if !isContinued {
 		n.logQueue.batch.Reset(g.id, g.replicaID, g.hardState, config.AppliedIndex, config.AppliedTerm)
 		g.queueLogWrite(nil)
-	} else {
-		g.durableTerm = g.hardState.Term // It is that of the log, or of an applied entry in the log.
 	}
+	g.durableTerm = g.hardState.Term // It is that of the log, or of the applied entry.
 	g.raw, err = raft.NewRawNode(&raft.Config{
 		ID:                        g.replicaID,
 		ElectionTick:              transferTicks,

@@ -147,15 +147,15 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 	if g := n.groups[probe.PartitionId]; g != nil {
 		g.raiseTerm(probe.Term)
 		g.processReady()
-		// A reported term fences the prober's forgotten votes, which it must still do after a crash.
+		// A reported term fences the prober's forgotten votes, which it must still do after a crash. Nothing
+		// depends on a later term yet, so a replica with a full or stalled disk can still report.
 		if g.durableTerm < g.hardState.Term {
 			g.deferProbe(p, probe)
-			return
 		}
 		// An idle leader believes that the prober is up to date, and an old descriptor
 		// may not name this replica, so that no ping of the prober reaches it.
 		g.sendHeartbeats()
-		report.From, report.Term, report.Unverified = g.replicaID, g.hardState.Term, g.recovery.isActive()
+		report.From, report.Term, report.Unverified = g.replicaID, g.durableTerm, g.recovery.isActive()
 		report.LogTerm, report.Index, report.CommitIndex = g.lastQueued.term, g.lastQueued.index, g.hardState.Commit
 		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
 	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
@@ -172,7 +172,7 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 	n.sendNotice(p, report)
 }
 
-// deferredProbe waits for the log write of the term that its report would carry.
+// deferredProbe is answered again after the log write of a term that its first report lacked.
 type deferredProbe struct {
 	from  *peer
 	probe *protocol.RaftNotice

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,14 +35,16 @@ func runWithVotingPair(t *testing.T, quickSeedCount uint64, script func(*votingP
 
 func (s *scenario) getStoreID(n *node) uint64 { return uint64(slices.Index(s.stores, n) + 1) }
 
+func (s *scenario) tryChangeStore(n *node, action protocol.StoreAction) error {
+	ctx, cancel := newCallContext()
+	defer cancel()
+	return s.control.ChangeStore(ctx, strconv.FormatUint(s.getStoreID(n), 10), action)
+}
+
 // changeStore repeats a "hotsplit store" command until the controller accepts it.
 func (s *scenario) changeStore(n *node, action protocol.StoreAction) {
 	logf("%v %s", action, n.name)
-	waitUntil(action.String(), recoveryTimeout, func() error {
-		ctx, cancel := newCallContext()
-		defer cancel()
-		return s.control.ChangeStore(ctx, strconv.FormatUint(s.getStoreID(n), 10), action)
-	})
+	waitUntil(action.String(), recoveryTimeout, func() error { return s.tryChangeStore(n, action) })
 }
 
 func (n *node) loseDisk() {
@@ -146,5 +149,29 @@ func TestRandomForgetsDuringPromotions(t *testing.T) {
 		p.forgetLeader()
 		p.readDirectly(rand.N(3*time.Second), p.getStoreID(p.follower))
 		heal()
+	})
+}
+
+// The controllers learn of no descriptor after the grant, so they still list the substitute as a learner.
+func TestForgetKeepsOneSideOfASubstitution(t *testing.T) {
+	runWithVotingPair(t, 1, func(p *votingPair) {
+		defer p.cutFollower()()
+		var heal func()
+		p.leader.onLog = func(message string) {
+			if message == substitutionMessage && heal == nil {
+				heal = p.cut([]*node{p.leader, p.learner}, p.controllers)
+			}
+		}
+		p.learner.start()
+		p.writeWatchedRow()
+		p.leader.kill()
+		p.learner.kill()
+		heal()
+		time.Sleep(3 * time.Second)
+		for _, n := range []*node{p.learner, p.leader} {
+			if err := p.tryChangeStore(n, protocol.StoreAction_STORE_ACTION_FORGET); err == nil || !strings.Contains(err.Error(), "no majority") {
+				failf("forget %s: %v, expected a refusal", n.name, err)
+			}
+		}
 	})
 }

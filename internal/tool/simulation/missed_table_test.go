@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
@@ -51,5 +53,34 @@ func TestOlderPartitionRecoversAfterASnapshot(t *testing.T) {
 			return route != nil
 		})
 		s.readDirectly(5*time.Second, 2, 4)
+	})
+}
+
+// As above, but store 3 was killed, and restarts with its disk and its restart marker.
+func TestTableThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) {
+	const symptom = "the new table waits for the lost store"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() {
+		s := newScenario(newDefaultOptions())
+		s.getStore(3).kill()
+		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+		defer cancel()
+		create := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: newTable("missed")}}
+		requireSuccess("create the table", s.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: create}))
+		s.getStore(2).loseDisk()
+		s.getStore(3).start()
+		s.writeWatchedRow()
+		s.workloads.stop()
+		time.Sleep(stepTimeout)
+		status, err := s.control.GetStatus(ctx)
+		if requireSuccess("get the status", err); status.UnavailableCount > 0 {
+			failf(symptom)
+		}
+	})
+	knownissue.Expect(t, "restart_needs_forget", func() error {
+		if strings.Contains(output, symptom) {
+			return knownissue.NewViolation(symptom)
+		}
+		return err
 	})
 }

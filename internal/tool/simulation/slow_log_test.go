@@ -135,3 +135,29 @@ func TestRandomCrashesDuringSlowLogWrites(t *testing.T) {
 		j.injectFaults([]fault{{"slow-log-crash", (*injector).crashDuringSlowLogWrites}}, faultPeriod)
 	})
 }
+
+// An election takes the candidate's log write and then a voter's, which together outlast a first campaign.
+func TestStoresWithSlowLogsElectALeader(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) {
+		s.workloads.stop()
+		time.Sleep(time.Second)
+		for _, n := range s.stores {
+			defer n.slowDownSyncs()()
+		}
+		s.getStore(1).kill()
+		requireWithin("an election", 15*time.Second, func() { s.waitForLeader(s.parentID, 1) })
+	})
+}
+
+// Store 3 cannot save the term of an election. The rebooted store 1 needs its report all the same.
+func TestStoreWithAStalledLogStillReports(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		third := s.getStore(3)
+		normal := third.diskFaults
+		third.setDiskFaults(simdisk.Faults{SyncDelay: time.Minute})
+		defer third.setDiskFaults(normal)
+		s.move(s.parentID, 2, 1, 3)
+		s.getStore(1).cutPower()()
+		requireWithin("a write after the reboot", restartTimeout, s.writeWatchedRow)
+	})
+}
