@@ -53,8 +53,12 @@ func TestSplitHoldsMetadataOfFewPieces(t *testing.T) {
 		piece.PartitionId, piece.Start = uint64(10+index), append(bytes.Clone(f.partition.Start), byte(index))
 		pieces[index-1].End, pieces = piece.Start, append(pieces, piece)
 	}
-	_, err := f.applier.Split(f.state, pieces)
+	insert := newRequest(newInsert(f.items, 1, 1, 0))
+	insert.Session, insert.Sequence, insert.IssuedAt = 1, 1, f.timestamp
+	require.Nil(t, f.write(insert).Failure)
+	states, err := f.applier.Split(f.state, pieces)
 	require.NoError(t, err)
+	require.Same(t, states[1].outcomes[getSlotID(insert)], states[2].outcomes[getSlotID(insert)])
 	require.Less(t, f.applier.Batch().Len(), fullRunBytes+2*definitionBytes)
 	require.NoError(t, f.applier.Commit())
 	for _, piece := range pieces {
@@ -62,6 +66,10 @@ func TestSplitHoldsMetadataOfFewPieces(t *testing.T) {
 		require.NoError(t, err)
 		require.Same(t, f.state.tables[20].schema, loaded.tables[20].schema, "each partition has its own copy of a schema")
 	}
+	// The slot's next request in one piece leaves the outcome of the others.
+	require.Nil(t, f.write(&protocol.WriteRequest{Session: 1, Sequence: 2, IssuedAt: f.timestamp}).Failure)
+	f.state = states[1]
+	require.EqualValues(t, 1, f.write(insert).AffectedRows)
 }
 
 func TestLargeRequestsExceedMemoryGateOneAtATime(t *testing.T) {

@@ -30,6 +30,8 @@ type outcome struct {
 	sequence uint64
 	issuedAt int64
 	response []byte // An encoded WriteResponse.
+	// isShared makes the outcome immutable: the pieces of a split all refer to it.
+	isShared bool
 }
 
 func getSlotID(request *protocol.WriteRequest) (id slotID) {
@@ -90,6 +92,9 @@ func (a *Applier) evaluateOnce(state *State, request *protocol.WriteRequest) (*p
 	}
 	if recorded == nil {
 		recorded = &outcome{issuedAt: request.IssuedAt}
+		state.outcomes[id] = recorded
+	} else if recorded.isShared {
+		recorded = &outcome{issuedAt: recorded.issuedAt}
 		state.outcomes[id] = recorded
 	}
 	recorded.sequence, recorded.issuedAt = request.Sequence, max(recorded.issuedAt, request.IssuedAt)

@@ -41,13 +41,17 @@ func (s *State) DescribeTransactions() *protocol.PartitionTransactions {
 type ExportPlan struct {
 	partition *protocol.Descriptor
 	prepared  []*protocol.PreparedFragment
+	abridged  abridgedFragments
 	tables    map[uint32]table
 }
 
 // PlanExport returns the plan that goes with a snapshot of the current rows.
 func (s *State) PlanExport(partition *protocol.Descriptor) ExportPlan {
-	return ExportPlan{partition: partition, prepared: slices.Clone(s.prepared), tables: maps.Clone(s.tables)}
+	return ExportPlan{partition: partition, prepared: slices.Clone(s.prepared), abridged: maps.Clone(s.abridged), tables: maps.Clone(s.tables)}
 }
+
+// ReadsMetadata reports whether the snapshot must also hold the partition's metadata span.
+func (p ExportPlan) ReadsMetadata() bool { return len(p.abridged) > 0 }
 
 // ReadPage returns the next rows of the requested tables, as they are once the
 // committed transactions are resolved. It calls onKey for each key that it visits.
@@ -58,7 +62,7 @@ func (p ExportPlan) ReadPage(
 		bytes.Compare(request.Start, request.End) >= 0 || bytes.Compare(request.End, p.partition.End) > 0 {
 		return nil, newInvalidRequest("span [%x, %x) is not inside partition %d", request.Start, request.End, p.partition.PartitionId)
 	}
-	writes, err := p.listCommittedWrites(request)
+	writes, err := p.listCommittedWrites(snapshot, request)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +102,9 @@ func (p ExportPlan) ReadPage(
 }
 
 // listCommittedWrites returns one write for each changed key inside the request's span, sorted by key.
-func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes []*protocol.PreparedWrite, err error) {
+func (p ExportPlan) listCommittedWrites(
+	snapshot pebble.Reader, request *protocol.ExportRequest,
+) (writes []*protocol.PreparedWrite, err error) {
 	var increments []*protocol.PreparedWrite
 	incrementedRows := map[string][]byte{}
 	for _, fragment := range p.prepared {
@@ -106,6 +112,12 @@ func (p ExportPlan) listCommittedWrites(request *protocol.ExportRequest) (writes
 		isCommitted := slices.ContainsFunc(request.CommittedIds, isOwnID)
 		first, _ := slices.BinarySearchFunc(fragment.Writes, request.Start, compareWriteKey)
 		last, _ := slices.BinarySearchFunc(fragment.Writes, request.End, compareWriteKey)
+		if isCommitted && first < last && p.abridged[fragment] > 0 {
+			prefix, _ := GetMetadataSpan(p.partition.PartitionId)
+			if fragment, err = readFragment(snapshot, prefix, fragment); err != nil {
+				return nil, err
+			}
+		}
 		for _, write := range fragment.Writes[first:last] {
 			if row := write.Increment.GetCommittedRow(); len(row) > 0 {
 				incrementedRows[string(write.Key)] = row

@@ -190,7 +190,9 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 		a.writeSet.Add(write.Key, row, int64(len(row)-len(write.Value)))
 		return nil
 	}
-	a.makeExclusive(state, batch.findCarrier().fragment)
+	if err := a.makeExclusive(state, batch.findCarrier().fragment); err != nil {
+		return err
+	}
 	state.locks.findBatch(write.Key).findCarrier().Increment.CommittedRow = row
 	return nil
 }

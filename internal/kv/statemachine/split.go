@@ -16,23 +16,31 @@ import (
 // is full. The run must be empty before the call. Nothing reads that metadata until the caller commits
 // the children's descriptors with the rest, and a replay of the split writes the same keys again.
 func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, error) {
+	fragments, err := a.listCompleteFragments(state)
+	if err != nil {
+		return nil, err
+	}
 	states := []*State{state}
 	state.restartChangeLog()
 	// Every child gets every outcome, and requests wait meanwhile. In key order, a
 	// memtable insert starts where the previous one ended.
 	ids := slices.SortedFunc(maps.Keys(state.outcomes), func(a, b slotID) int { return bytes.Compare(a[:], b[:]) })
+	for _, recorded := range state.outcomes {
+		if !recorded.isShared { // The appliers of other partitions read a shared one.
+			recorded.isShared = true
+		}
+	}
 	for _, piece := range pieces[1:] {
 		child := newState(piece.PartitionId)
-		child.outcomes = make(map[slotID]*outcome, len(ids))
-		outcomes := make([]outcome, len(ids))
-		for index, id := range ids {
-			outcomes[index] = *state.outcomes[id]
-			outcomes[index].response = slices.Clone(outcomes[index].response)
-			child.outcomes[id] = &outcomes[index]
-			a.saveOutcome(child, id, &outcomes[index])
+		child.outcomes = maps.Clone(state.outcomes)
+		for _, id := range ids {
+			a.saveOutcome(child, id, child.outcomes[id])
 		}
 		child.rows.shareEpoch(&state.rows)
 		a.copyMetadata(child, state, piece)
+		if err := a.addClippedFragments(child, fragments, piece); err != nil {
+			return nil, err
+		}
 		a.putBarrier(child, state.barrier)
 		if states = append(states, child); a.IsRunFull() {
 			if err := a.Commit(); err != nil {
@@ -45,19 +53,20 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 			a.deleteRecord(state, record.Transaction.Id)
 		}
 	}
-	for _, fragment := range slices.Clone(state.prepared) {
+	for _, fragment := range fragments {
 		a.removeFragment(state, fragment.Transaction.Id)
-		a.addFragment(state, clipFragment(fragment, pieces[0]))
 	}
-	return states, nil
+	return states, a.addClippedFragments(state, fragments, pieces[0])
 }
 
 // Merge makes left the State of merged, which keeps its partition id, and returns it.
 // It deletes the metadata of right, which must not be used afterwards.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
-	if err := a.saveFragments(); err != nil { // The deletion of right's metadata must follow them.
+	fragments, err := a.listCompleteFragments(right)
+	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(a.unsavedFragments, func(_ *protocol.PreparedFragment, unsaved unsavedFragment) bool { return unsaved.state == right })
 	left.restartChangeLog()
 	for id, recorded := range right.outcomes {
 		united := *recorded
@@ -72,13 +81,16 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 	}
 	left.rows.startEpoch()
 	a.copyMetadata(left, right, merged)
+	if err := a.addClippedFragments(left, fragments, merged); err != nil {
+		return nil, err
+	}
 	a.putBarrier(left, mergeBarriers(left.barrier, right.barrier))
 	// Every kind byte is below 0xff.
 	return left, a.metadata.batch.DeleteRange(right.prefix, append(slices.Clone(right.prefix), 0xff), nil)
 }
 
 // copyMetadata unites target with the part of source that belongs to partition,
-// except for the outcomes.
+// except for the outcomes and the fragments.
 func (a *Applier) copyMetadata(target, source *State, partition *protocol.Descriptor) {
 	a.raiseExpiryFloor(target, source.expiryFloor)
 	for _, t := range source.tables {
@@ -89,9 +101,16 @@ func (a *Applier) copyMetadata(target, source *State, partition *protocol.Descri
 			a.putRecord(target, record)
 		}
 	}
-	for _, fragment := range source.prepared {
-		a.addFragment(target, clipFragment(fragment, partition))
+}
+
+// addClippedFragments adds the parts of fragments, which are complete, that partition owns.
+func (a *Applier) addClippedFragments(target *State, fragments []*protocol.PreparedFragment, partition *protocol.Descriptor) error {
+	for _, fragment := range fragments {
+		if err := a.addFragment(target, clipFragment(fragment, partition)); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func belongsTo(record *protocol.TransactionRecord, partition *protocol.Descriptor) bool {
@@ -100,7 +119,7 @@ func belongsTo(record *protocol.TransactionRecord, partition *protocol.Descripto
 
 // clipFragment returns the part of fragment that partition owns.
 func clipFragment(fragment *protocol.PreparedFragment, partition *protocol.Descriptor) *protocol.PreparedFragment {
-	clipped := &protocol.PreparedFragment{Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt}
+	clipped := &protocol.PreparedFragment{Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt, IsSavedInParts: fragment.IsSavedInParts}
 	for _, prepared := range fragment.Writes {
 		if partition.ContainsKey(prepared.Key) {
 			clipped.Writes = append(clipped.Writes, prepared)

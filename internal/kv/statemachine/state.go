@@ -24,7 +24,7 @@ const (
 	kindBarrier       = 'b' // No identifier.
 	kindDeduplication = 'd' // Session and slot.
 	kindExpiryFloor   = 'e' // No identifier.
-	kindPrepared      = 'p' // Transaction id.
+	kindPrepared      = 'p' // Transaction id, and for each part after the first its index.
 	kindRecord        = 'r' // Transaction id.
 	kindTable         = 't' // Table id.
 )
@@ -51,6 +51,9 @@ type State struct {
 	records     map[string]*protocol.TransactionRecord // By transaction id.
 	prepared    []*protocol.PreparedFragment           // One for each transaction, sorted by id.
 	locks       lockFilter                             // Summarizes prepared.
+	abridged    abridgedFragments
+	// extraPartCounts has, by transaction id, how many keys a saved fragment has beyond its first. No read uses it.
+	extraPartCounts map[string]int
 
 	barrier     *protocol.BarrierState // Of the newest backup, or nil.
 	keys        *cachedKeys            // Replaced whenever the partition's span changes.
@@ -94,6 +97,9 @@ func Load(reader pebble.Reader, partition *protocol.Descriptor) (*State, error) 
 			err = fmt.Errorf("load metadata key %x of partition %d: %w", iterator.Key(), partition.PartitionId, err)
 		}
 	}
+	if err == nil {
+		state.finishLoadedFragment()
+	}
 	return state, errors.Join(err, iterator.Close())
 }
 
@@ -110,11 +116,7 @@ func (s *State) loadEntry(key, value []byte) error {
 		s.expiryFloor = int64(binary.BigEndian.Uint64(value))
 		return nil
 	case kind == kindPrepared:
-		fragment := &protocol.PreparedFragment{}
-		s.prepared = append(s.prepared, fragment)
-		err := fragment.UnmarshalVT(value)
-		s.locks.countFragment(fragment, 1)
-		return err
+		return s.loadFragmentPart(identifier, value)
 	case kind == kindBarrier:
 		s.barrier = &protocol.BarrierState{}
 		return s.barrier.UnmarshalVT(value)

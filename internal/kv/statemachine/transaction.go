@@ -125,12 +125,12 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		}
 		if isDecision {
 			a.putRecord(state, (&protocol.TransactionRecord{Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans}).CloneVT())
-		} else {
-			a.prepareWrites(request)
-			if request.Budget != nil {
-				response.Cost = a.current.cost.CloneVT()
-			}
+			return nil
 		}
+		if request.Budget != nil {
+			response.Cost = a.current.cost.CloneVT()
+		}
+		return a.prepareWrites(request)
 	case protocol.TransactionStep_ABORT:
 		response.Committed = record.GetCommitted()
 		if record == nil {
@@ -139,7 +139,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED, protocol.TransactionStep_RESOLVE_AND_FENCE:
 		response.ResumeKey = a.current.partition.End
 		isCommitted := action == protocol.TransactionStep_RESOLVE_COMMITTED
-		if err := a.resolveFragment(a.removeFragment(state, transaction.Id), isCommitted); err != nil {
+		if err := a.resolveFragment(transaction.Id, isCommitted); err != nil {
 			return err
 		}
 		if action == protocol.TransactionStep_RESOLVE_AND_FENCE && record == nil {
@@ -154,8 +154,10 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 }
 
 // prepareWrites moves the request's writes from the write set to a fragment.
-func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
-	fragment := &protocol.PreparedFragment{Transaction: request.GetStep().Transaction, PreparedAt: a.current.timestamp}
+func (a *Applier) prepareWrites(request *protocol.WriteRequest) error {
+	fragment := &protocol.PreparedFragment{
+		Transaction: request.GetStep().Transaction, PreparedAt: a.current.timestamp, IsSavedInParts: request.Budget != nil,
+	}
 	for _, pending := range a.writeSet.Writes[a.current.firstWrite:] {
 		if pending.IsSuperseded {
 			continue
@@ -181,11 +183,17 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) {
 		fragment.ReadRanges = append(fragment.ReadRanges, check.Selection)
 	}
 	a.writeSet.Truncate(a.current.firstWrite)
-	a.addFragment(a.current.state, fragment.CloneVT())
+	return a.addFragment(a.current.state, fragment.CloneVT())
 }
 
-// resolveFragment writes or discards what a transaction prepared. fragment may be nil.
-func (a *Applier) resolveFragment(fragment *protocol.PreparedFragment, isCommitted bool) error {
+// resolveFragment writes or discards what a transaction prepared, if anything.
+func (a *Applier) resolveFragment(transactionID []byte, isCommitted bool) (err error) {
+	var fragment *protocol.PreparedFragment
+	if !isCommitted {
+		fragment = a.removeFragment(a.current.state, transactionID)
+	} else if fragment, err = a.takeFragment(a.current.state, transactionID); err != nil {
+		return err
+	}
 	for _, prepared := range fragment.GetWrites() {
 		if isCommitted || prepared.Increment != nil {
 			a.memory.addBytes(len(prepared.Key) + len(prepared.Value) + writeMemoryBytes)
@@ -213,14 +221,18 @@ func (s *State) findFragment(transactionID []byte) (index int, found bool) {
 	})
 }
 
-// addFragment takes ownership of fragment and unites it with the one that its
-// transaction already has here, whose keys are disjoint from it.
-func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment) {
+// addFragment takes ownership of fragment, which is complete, and unites it with the one
+// that its transaction already has here, whose keys are disjoint from it.
+func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment) error {
 	if getAnyKey(fragment) == nil {
-		return
+		return nil
 	}
-	if existing := a.removeFragment(state, fragment.Transaction.Id); existing != nil {
-		fragment.PreparedAt = existing.PreparedAt
+	existing, err := a.takeFragment(state, fragment.Transaction.Id)
+	if err != nil {
+		return err
+	}
+	if existing != nil {
+		fragment.PreparedAt, fragment.IsSavedInParts = existing.PreparedAt, fragment.IsSavedInParts || existing.IsSavedInParts
 		fragment.Writes = append(fragment.Writes, existing.Writes...)
 		fragment.ReadKeys = append(fragment.ReadKeys, existing.ReadKeys...)
 		fragment.ReadRanges = append(fragment.ReadRanges, existing.ReadRanges...)
@@ -229,23 +241,31 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 	slices.SortFunc(fragment.ReadKeys, bytes.Compare)
 	fragment.ReadKeys = slices.CompactFunc(fragment.ReadKeys, bytes.Equal)
 	a.runBytes += fragment.SizeVT()
-	a.putFragment(state, fragment)
+	a.putFragment(unsavedFragment{state: state, complete: fragment})
+	return nil
 }
 
 // putFragment replaces any fragment of the same transaction.
-func (a *Applier) putFragment(state *State, fragment *protocol.PreparedFragment) {
+func (a *Applier) putFragment(unsaved unsavedFragment) {
+	state, fragment := unsaved.state, unsaved.state.abridgeFragment(unsaved.complete)
 	if index, found := state.findFragment(fragment.Transaction.Id); found {
-		state.locks.countFragment(state.prepared[index], -1)
-		delete(a.unsavedFragments, state.prepared[index])
+		a.forgetFragment(state, state.prepared[index])
 		state.prepared[index] = fragment
 	} else {
 		state.prepared = slices.Insert(state.prepared, index, fragment)
 	}
 	state.locks.countFragment(fragment, 1)
-	a.unsavedFragments[fragment] = unsavedFragment{state: state}
+	a.unsavedFragments[fragment] = unsaved
 }
 
-// removeFragment returns the removed fragment, or nil.
+// forgetFragment ends the locks and the records of a fragment that leaves state.prepared.
+func (a *Applier) forgetFragment(state *State, fragment *protocol.PreparedFragment) {
+	state.locks.countFragment(fragment, -1)
+	delete(state.abridged, fragment)
+	delete(a.unsavedFragments, fragment)
+}
+
+// removeFragment returns the removed fragment, which may be abridged, or nil.
 func (a *Applier) removeFragment(state *State, transactionID []byte) *protocol.PreparedFragment {
 	index, found := state.findFragment(transactionID)
 	if !found {
@@ -253,9 +273,8 @@ func (a *Applier) removeFragment(state *State, transactionID []byte) *protocol.P
 	}
 	fragment := state.prepared[index]
 	state.prepared = slices.Delete(state.prepared, index, index+1)
-	state.locks.countFragment(fragment, -1)
-	delete(a.unsavedFragments, fragment)
-	a.metadata.delete(state, kindPrepared, transactionID)
+	a.forgetFragment(state, fragment)
+	a.setPartCount(state, transactionID, 0)
 	return fragment
 }
 

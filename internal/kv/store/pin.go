@@ -86,7 +86,7 @@ func (e *exports) pinReplicas(backupID uint64) error {
 	replicas, isIncomplete := e.replicas.list(), e.node.ListIncompleteLogs()
 	added := &pin{plans: make(map[uint64]statemachine.ExportPlan, len(replicas))}
 	// Any other span may be under an excise that has begun, and Pebble panics if a new snapshot covers that.
-	var spans []pebble.KeyRange
+	var spans, metadataSpans []pebble.KeyRange
 	for _, r := range replicas {
 		r.applyMu.Lock()
 		defer r.applyMu.Unlock() // After the snapshot.
@@ -99,11 +99,17 @@ func (e *exports) pinReplicas(backupID uint64) error {
 			spans = append(spans, getRowSpan(r.getPartition()))
 		}
 		added.plans[r.id] = r.machine.PlanExport(r.getPartition())
+		if added.plans[r.id].ReadsMetadata() {
+			start, end := statemachine.GetMetadataSpan(r.id)
+			metadataSpans = append(metadataSpans, pebble.KeyRange{Start: start, End: end})
+		}
 		added.replicas = append(added.replicas, &protocol.PinnedReplica{
 			Partition: r.getPartition(), AppliedIndex: r.appliedIndex.Load(), ChangeIndex: r.changeIndex,
 			HasAppliedLog: r.hasAppliedLog() && !isIncomplete[r.id], Transactions: r.machine.DescribeTransactions(),
 		})
 	}
+	spans = append(spans, metadataSpans...)
+	slices.SortFunc(spans, func(left, right pebble.KeyRange) int { return bytes.Compare(left.Start, right.Start) }) // As Pebble requires.
 	added.snapshot = e.engine.openSnapshot(spans)
 	e.addPin(backupID, added)
 	return nil
