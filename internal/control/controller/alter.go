@@ -102,6 +102,12 @@ func (u *update) dropIndex(record *protocol.JobRecord, request *protocol.DropInd
 			return sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP '%s'; check that column/key exists", request.Name)
 		}
 		if index := table.Indexes[position]; index.Global != nil {
+			// The index stays in the table for a while, and nothing can refuse its removal then.
+			final := table.CloneVT()
+			final.Indexes = slices.Delete(final.Indexes, position, position+1)
+			if err := catalog.ValidateTable(final); err != nil {
+				return err
+			}
 			index.Public, record.RetiredIndexId = false, index.Id
 		} else {
 			u.removeIndex(record, table, index.Id)

@@ -20,7 +20,7 @@ func (u *update) placeGlobalIndexes(table *protocol.Table, indexes ...*protocol.
 		if u.state.getClusterVersion() < clusterversion.V2 {
 			return sqlerror.New(sqlerror.NotSupported, "Can't create global index '%s' until every node is upgraded", index.Name)
 		}
-		if err := catalog.ValidateTable(table); err != nil {
+		if err := catalog.ValidateStoredTable(table); err != nil {
 			return err
 		}
 		group, err := u.editGroupOf(table, "")

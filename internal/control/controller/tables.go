@@ -47,7 +47,7 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 	}
 	requestedLayout := table.Layout
 	table.Layout = nil
-	if err := cmp.Or(s.claimTableName(table), checkLastHashBits(requestedLayout), catalog.ValidateTable(table)); err != nil {
+	if err := cmp.Or(s.claimTableName(table), checkLastHashBits(requestedLayout), catalog.ValidateStoredTable(table)); err != nil {
 		return err
 	}
 	group, err := u.editGroupOf(table, request.GroupName)

@@ -37,7 +37,13 @@ func ValidateName(name string, code sqlerror.Code) error {
 
 // ValidateTable checks a table definition. Its table, group and index ids may
 // be unassigned and its Layout nil.
-func ValidateTable(table *protocol.Table) error {
+func ValidateTable(table *protocol.Table) error { return validateTable(table, true) }
+
+// ValidateStoredTable is ValidateTable for a definition that may come from a backup. Earlier
+// releases could leave an AUTO_INCREMENT column without a key, which does the rows no harm.
+func ValidateStoredTable(table *protocol.Table) error { return validateTable(table, false) }
+
+func validateTable(table *protocol.Table, requiresAutoIncrementKey bool) error {
 	if err := ValidateName(table.GetName(), sqlerror.WrongTableName); err != nil {
 		return err
 	}
@@ -53,7 +59,7 @@ func ValidateTable(table *protocol.Table) error {
 		return err
 	}
 	for columnIndex := range schema.GetVisibleColumns() {
-		if err := validateColumn(schema, columnIndex); err != nil {
+		if err := validateColumn(schema, columnIndex, requiresAutoIncrementKey); err != nil {
 			return err
 		}
 	}
@@ -88,7 +94,7 @@ func validateCounts(table *protocol.Table) error {
 	return nil
 }
 
-func validateColumn(schema *rowcodec.Schema, columnIndex int) error {
+func validateColumn(schema *rowcodec.Schema, columnIndex int, requiresAutoIncrementKey bool) error {
 	column := schema.Columns[columnIndex]
 	if err := ValidateName(column.Name, sqlerror.WrongColumnName); err != nil {
 		return err
@@ -110,7 +116,7 @@ func validateColumn(schema *rowcodec.Schema, columnIndex int) error {
 		return sqlerror.New(sqlerror.InvalidOnUpdate, "Invalid ON UPDATE clause for '%s' column", column.Name)
 	}
 	if column.Definition.AutoIncrement {
-		return validateAutoIncrement(schema, columnIndex)
+		return validateAutoIncrement(schema, columnIndex, requiresAutoIncrementKey)
 	}
 	if column.ValueKind == rowcodec.KindEnum {
 		return validateEnum(column)
@@ -118,13 +124,13 @@ func validateColumn(schema *rowcodec.Schema, columnIndex int) error {
 	return nil
 }
 
-func validateAutoIncrement(schema *rowcodec.Schema, columnIndex int) error {
+func validateAutoIncrement(schema *rowcodec.Schema, columnIndex int, requiresKey bool) error {
 	if column := schema.Columns[columnIndex]; !column.ValueKind.IsInteger() {
 		return sqlerror.New(sqlerror.WrongColumnSpecifier, "Incorrect column specifier for column '%s': AUTO_INCREMENT needs an integer type", column.Name)
 	}
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, columnIndex) }
 	firstIndex := slices.IndexFunc(schema.Columns, func(column *rowcodec.Column) bool { return column.Definition.AutoIncrement })
-	if firstIndex != columnIndex || !hasColumn(schema.Primary) && !slices.ContainsFunc(schema.AllIndexes, hasColumn) {
+	if firstIndex != columnIndex || requiresKey && !hasColumn(schema.Primary) && !slices.ContainsFunc(schema.AllIndexes, hasColumn) {
 		return sqlerror.New(sqlerror.WrongAutoIncrementKey, "Incorrect table definition; there can be only one auto column and it must be defined as a key")
 	}
 	return nil

@@ -41,6 +41,20 @@ func (p *snapshot) choosePieces() error {
 	return nil
 }
 
+// listMissingPrimaryGroups returns the table groups that decide a transaction of the pieces, and are not in the catalog.
+func (p *snapshot) listMissingPrimaryGroups() []uint32 {
+	missing := map[uint32]bool{}
+	for _, piece := range p.pieces {
+		for _, groupID := range piece.Transactions.GetPrimaryGroupIds() {
+			missing[groupID] = true
+		}
+	}
+	for _, group := range p.catalog.Groups {
+		delete(missing, group.Id)
+	}
+	return slices.Sorted(maps.Keys(missing))
+}
+
 // listNewestReplicas returns disjoint replicas in key order. Of two that overlap, it keeps the newer.
 func (p *snapshot) listNewestReplicas() (newest []*protocol.PinnedReplica) {
 	isNewer := func(left, right *protocol.PinnedReplica) bool {
@@ -117,18 +131,6 @@ func (p *snapshot) addPiece(newest *protocol.PinnedReplica) error {
 			"fewer than a quorum of the replicas of partition %d are reachable and caught up",
 			partition.PartitionId,
 		)
-	}
-	for _, groupID := range newest.Transactions.GetPrimaryGroupIds() {
-		if !slices.ContainsFunc(
-			p.catalog.Groups,
-			func(group *protocol.TableGroup) bool { return group.Id == groupID },
-		) {
-			return fmt.Errorf(
-				"partition %d has a transaction whose outcome is in table group %d, which is being dropped",
-				partition.PartitionId,
-				groupID,
-			)
-		}
 	}
 	p.pieces = append(p.pieces, added)
 	return nil

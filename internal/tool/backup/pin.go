@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 const (
@@ -45,9 +46,13 @@ func (s *pinnedStore) getTarget() transport.Target {
 
 // pinSnapshot repeats the steps until the pins prove the state of every partition.
 func (s *session) pinSnapshot(ctx context.Context) (*snapshot, error) {
+	deletedGroups := map[uint32]bool{}
 	for attempt := 1; ; attempt++ {
 		pinned := &snapshot{backupID: rand.Uint64() | 1}
 		err := s.tryPin(ctx, pinned)
+		if err == nil {
+			err = s.checkPrimaryGroups(ctx, pinned, deletedGroups)
+		}
 		if err == nil {
 			return pinned, nil
 		}
@@ -60,6 +65,27 @@ func (s *session) pinSnapshot(ctx context.Context) (*snapshot, error) {
 			return nil, err
 		}
 	}
+}
+
+// checkPrimaryGroups fails if pinned has a transaction whose commit record it may lack. A group is deleted only
+// after its commits are resolved, so if that was before the pins, its transactions are aborted. deletedGroups
+// holds the groups that earlier attempts found deleted, and receives those of this one.
+func (s *session) checkPrimaryGroups(ctx context.Context, pinned *snapshot, deletedGroups map[uint32]bool) (result error) {
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	for _, groupID := range pinned.listMissingPrimaryGroups() {
+		if deletedGroups[groupID] {
+			continue
+		}
+		start, end := hashvector.GetGroupSpan(groupID)
+		routes, err := s.Controller.ListRoutes(ctx, start, end, 1)
+		if err != nil {
+			return err
+		}
+		deletedGroups[groupID] = len(routes) == 0
+		result = fmt.Errorf("the outcome of a prepared transaction is in table group %d, which is being dropped", groupID)
+	}
+	return result
 }
 
 func (s *session) tryPin(ctx context.Context, pinned *snapshot) (err error) {
