@@ -53,6 +53,10 @@ type partitionHistory struct {
 	failureCounts                      [classCount]uint8
 	retryTimes                         [classCount]time.Duration
 
+	// repairTargetIDs are the new voters of the running repair.
+	repairTargetIDs []uint64
+	repairStartTime time.Duration
+
 	nextRepairTime, nextSpreadTime time.Duration
 	cooldown, cooldownEndTime      time.Duration
 }

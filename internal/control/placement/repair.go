@@ -21,6 +21,10 @@ const (
 	// report the freed space, and receives none for fullHoldDuration.
 	reliefInterval   = 5 * time.Second
 	fullHoldDuration = 10 * time.Minute
+	// A repair that ends after stalledRepairDuration without its new voter has stalled. That store may
+	// be cut off from its peers, so for stallHoldDuration repairs use it only if there is no other.
+	stalledRepairDuration = 10 * time.Second
+	stallHoldDuration     = 2 * time.Minute
 )
 
 // repairPartitions restores each partition's replication factor, and then its
@@ -66,9 +70,27 @@ func (r *round) repairPartitions() {
 }
 
 func (r *round) addRepair(p *partition, target placement, operator Operator) {
+	p.history.repairStartTime, p.history.repairTargetIDs = r.now, nil
+	for _, s := range target.voters {
+		if !slices.Contains(p.voters, s) {
+			p.history.repairTargetIDs = append(p.history.repairTargetIDs, s.ID)
+		}
+	}
 	r.addMove(p, target, operator)
 	p.history.pendingClass = repairClass
 }
+
+// recordRepairEnd holds the targets of a repair that has stalled.
+func (r *round) recordRepairEnd(p *partition) {
+	for _, storeID := range p.history.repairTargetIDs {
+		if s := r.getStore(storeID); r.now-p.history.repairStartTime >= stalledRepairDuration && !slices.Contains(p.voters, s) {
+			s.history.stallHoldEndTime = r.now + stallHoldDuration
+		}
+	}
+	p.history.repairTargetIDs = nil
+}
+
+func (r *round) hasStalledRepair(s *store) bool { return r.now < s.history.stallHoldEndTime }
 
 // demoteLostVoter makes the lost one of three voters a learner, and reports whether
 // it did. That copies nothing, so it does not queue behind the repair. While the lost
@@ -124,7 +146,7 @@ func (r *round) repairMembership(p *partition) {
 	// A learner may already hold the data, so it is promoted before any other
 	// store is considered.
 	for _, s := range learners {
-		if s.isActive() && len(kept) < p.group.ReplicaCount {
+		if s.isActive() && !r.hasStalledRepair(s) && len(kept) < p.group.ReplicaCount {
 			kept = append(kept, s)
 		}
 	}
@@ -132,6 +154,7 @@ func (r *round) repairMembership(p *partition) {
 		kept = removeStore(kept, findWorstVoter(kept))
 	}
 	selector := r.newSelector(p)
+	selector.avoidsStalledTargets = true
 	target := selector.selectPlacement(kept)
 	if len(target.voters) < p.group.ReplicaCount {
 		selector.ignoresFullHold = true // A missing replica is worse than another move for space.

@@ -165,6 +165,7 @@ func (r *round) addRunningOperators() {
 		switch {
 		case p.operator == nil && p.history.hasPendingResult:
 			p.history.recordOperatorEnd(p.Route, r.now)
+			r.recordRepairEnd(p)
 		case p.operator != nil && p.operator.Kind == Merge:
 			p.countMerge()
 		case p.operator != nil && len(p.operator.Voters) > 0:

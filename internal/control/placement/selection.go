@@ -93,6 +93,8 @@ type selector struct {
 	excluded *store
 	// ignoresFullHold admits stores that were recently full but have space again.
 	ignoresFullHold bool
+	// avoidsStalledTargets ranks the stores to which a repair has stalled below the slow ones.
+	avoidsStalledTargets bool
 }
 
 func (r *round) newSelector(p *partition) selector {
@@ -203,6 +205,9 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 			candidateRank.cost += copyCost
 			if candidate.isSlow() {
 				candidateRank.slowCount = 1
+			}
+			if s.avoidsStalledTargets && s.hasStalledRepair(candidate) {
+				candidateRank.slowCount = 2
 			}
 		}
 		if candidate.State != StoreUp || (!isMember && !s.isUrgent && candidate.copyCount >= maxCopiesPerStore) {

@@ -52,7 +52,7 @@ type storeHistory struct {
 	nextSearchTime time.Duration
 	overloadCount  int
 
-	nextReliefTime, fullHoldEndTime time.Duration
+	nextReliefTime, fullHoldEndTime, stallHoldEndTime time.Duration
 
 	// See round.applyCPUPenalties.
 	utilization, congestion, cpuPenalty float64
