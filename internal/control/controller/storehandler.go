@@ -22,6 +22,9 @@ func (h *storeHandler) registerStore(ctx context.Context, request *protocol.Regi
 	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "register store %q: expected a host:port address and a nonzero nonce", request.Address)
 	}
+	if err := h.checkAddressIsFree(ctx, request); err != nil {
+		return nil, err
+	}
 	response := &protocol.RegisterStoreResponse{ClusterId: h.state.clusterID}
 	return response, h.state.commitUpdate(ctx, func(u *update) error {
 		if err := h.state.checkNodeVersion("store "+request.Address, request.BinaryVersion); err != nil {
@@ -45,6 +48,23 @@ func (h *storeHandler) registerStore(ctx context.Context, request *protocol.Regi
 		u.putStore(record, "registered")
 		return nil
 	})
+}
+
+// checkAddressIsFree refuses a registration at the address of a store that answers there.
+func (h *storeHandler) checkAddressIsFree(ctx context.Context, request *protocol.RegisterStoreRequest) error {
+	var predecessors []*protocol.NodeAddress
+	h.state.mu.Lock()
+	for _, state := range h.state.stores.listStores() {
+		if record := state.record; record.Address == request.Address && record.Nonce != request.Nonce && !record.Superseded {
+			predecessors = append(predecessors, &protocol.NodeAddress{StoreId: record.StoreId, Address: record.Address})
+		}
+	}
+	h.state.mu.Unlock()
+	for storeID := range h.state.controller.client.SurveyNodes(ctx, predecessors, &protocol.SurveyRequest{ClusterId: h.state.clusterID}) {
+		return sqlerror.New(sqlerror.WrongArguments,
+			"register store %s: store %d is running at that address; set --advertise to this store's own address", request.Address, storeID)
+	}
+	return nil
 }
 
 // supersedeStoresAt makes the other stores at successor's address lost.

@@ -1,0 +1,14 @@
+# A store with a copied `--advertise` evicted the running store
+
+**Found** by a model that did not write the code, which started a fourth store with another's address.
+
+**Symptom.** The running store became `lost` and stopped voting, nothing could be copied to the new one, and the next crash stopped every partition.
+
+**Cause.** A registration superseded the store at its address without asking that address.
+
+**Fix.** The controller surveys the address first, and refuses the registration if the registered store answers. A store that is paused
+just then is still superseded, and takes its place back with its next heartbeat unless the new one has sent one.
+
+**Cost.** A store that replaces a lost disk registers up to 750 ms later, because its port accepts the survey and does not answer yet.
+
+**Test.** `TestStoreCannotRegisterAtARunningStoresAddress`.
