@@ -73,7 +73,7 @@ func (c *Client) tryReads(
 		index int
 		reply
 	}
-	if len(requests) <= 1 {
+	if len(requests) <= 1 || findSnapshot(ctx) != nil || checkMayRead(ctx) != nil {
 		return nil
 	}
 	replies := make(chan indexedReply, maxRequestsAtOnce)

@@ -9,6 +9,11 @@ import (
 // maxParallelRequests at a time, and starts no more after an error. It returns
 // the first error once all calls have returned.
 func runUntilError(count int, task func(index int) error) error {
+	return runOnWorkers(count, maxParallelRequests, task)
+}
+
+// runOnWorkers is runUntilError with at most workerCount calls at a time.
+func runOnWorkers(count, workerCount int, task func(index int) error) error {
 	if count == 1 {
 		return task(0)
 	}
@@ -24,7 +29,7 @@ func runUntilError(count int, task func(index int) error) error {
 			}
 		}
 	}
-	for range min(count, maxParallelRequests) - 1 {
+	for range min(count, workerCount) - 1 {
 		shared.workers.Go(work)
 	}
 	work()

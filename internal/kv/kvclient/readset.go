@@ -38,6 +38,7 @@ type ReadSet struct {
 	isRetained bool
 	// isAbandoned marks a set that has passed a limit and records nothing more.
 	isAbandoned atomic.Bool
+	largeQuery
 
 	mu        sync.Mutex
 	reads     []recordedRead // Guarded by mu.

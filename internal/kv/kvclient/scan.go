@@ -141,7 +141,8 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 			s.err = s.copyWrites(&base)
 		}
 	}
-	if reads := findReadSet(ctx); reads != nil && !reads.isRetained && scan.Order == Descending {
+	reads := findReadSet(ctx)
+	if reads.addScannedPrefix(scan.Range.Prefix); reads != nil && !reads.isRetained && scan.Order == Descending {
 		s.list = &descendingList{reads: reads, schema: scan.Schema}
 		if base.list = s.list; transaction != nil {
 			transaction.firstRead.disprove() // The rounds of a list are shared with other sessions.

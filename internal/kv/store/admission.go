@@ -112,7 +112,9 @@ func (q *read) submit() {
 // Admit implements admission.Owner.
 func (q *read) Admit() {
 	q.isAdmitted = true
-	if required, readIndex := q.replica.group.DelegateConfirmation(q.request.FollowerStoreId); required != nil {
+	if q.readsPin() {
+		q.Confirm(0)
+	} else if required, readIndex := q.replica.group.DelegateConfirmation(q.request.FollowerStoreId); required != nil {
 		q.requiredReport = required
 		q.Confirm(readIndex)
 	} else if !q.replica.group.ConfirmLeadership(&q.confirmation) {

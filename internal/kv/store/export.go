@@ -23,6 +23,7 @@ type exports struct {
 	replicas *replicaSet
 	node     *multiraft.Node
 	pause    writePause
+	queries  queryPins
 
 	mu   sync.Mutex
 	pins map[uint64]*pin // By backup id. Guarded by mu.
@@ -71,6 +72,7 @@ func (e *exports) acquirePin(backupID uint64) *pin {
 }
 
 func (e *exports) closeIdle(timeout time.Duration) {
+	e.queries.closeIdle(timeout)
 	e.closePins(func(_ uint64, p *pin) bool { return time.Since(p.lastUse) >= timeout })
 }
 

@@ -46,6 +46,7 @@ type read struct {
 	scannedKeyCount int
 	backlogDeadline time.Duration // From lifecycle.start. Zero until the read is deferred.
 	reservedBytes   int64         // Of Store.largeReplies.
+	holdDelay       time.Duration // See protocol.PinResult.
 }
 
 // Read executes request like the network handler.
@@ -71,6 +72,10 @@ func (s *Store) handleRead(call transport.Call) {
 func (q *read) start(payload []byte) {
 	if err := q.request.UnmarshalVTUnsafe(payload); err != nil {
 		q.refuse(newInvalidFailure(err))
+		return
+	}
+	if q.request.Pin != nil {
+		q.startPinStep()
 		return
 	}
 	r, failure := q.store.findLeader(q.request.Key)
@@ -172,13 +177,18 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, r
 // plan sets changeIndex to that of the applied state. The caller holds a read lock on replica.mu.
 func (q *read) plan() (p plannedRead) {
 	r := q.replica
+	if q.readsPin() {
+		return q.planPinnedRead()
+	}
 	if r.stopped.Load() {
 		return plannedRead{response: &protocol.ReadResponse{Failure: r.newRefusal(false)}}
 	}
 	if failure := r.checkServing(q.request.Key); failure != nil {
 		return plannedRead{response: &protocol.ReadResponse{Failure: failure}}
 	}
-	q.changeIndex = r.changeIndex
+	if q.changeIndex = r.changeIndex; q.request.Pin != nil {
+		return q.planPin()
+	}
 	p.plan, p.response = r.machine.PlanRead(r.getPartition(), &q.request)
 	if p.response == nil && (r.committingIndex == 0 || !r.machine.MayReadLastRun(&q.request)) {
 		p.iterator, p.err = r.store.seeker.NewIterator(&p.plan)

@@ -76,11 +76,12 @@ type replica struct {
 
 	readsAfterEvaluation, readsAfterCommit readQueue // They wait for mu, and for commitMu.
 
-	tracker  atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
-	queues   queues
-	holds    writeHolds
-	listRate listRate
-	locks    lockTransfer
+	tracker      atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
+	queues       queues
+	holds        writeHolds
+	snapshotHold snapshotHold
+	listRate     listRate
+	locks        lockTransfer
 	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64

@@ -23,7 +23,8 @@ type write struct {
 	call       transport.Call
 	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
 
-	hasPassedPause bool
+	hasPassedPause     bool
+	wasHeldForSnapshot bool
 }
 
 // Write executes request like the network handler.
@@ -94,7 +95,7 @@ func isAllowedOnFullDisk(request *protocol.WriteRequest) bool {
 }
 
 func (w *write) propose() {
-	if !w.store.exports.pause.admitWrite(w) {
+	if w.replica.snapshotHold.delayWrite(w) || !w.store.exports.pause.admitWrite(w) {
 		return
 	}
 	// The partition may have split while the write waited for admission.

@@ -124,6 +124,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 	}
 	e.isSnapshot, err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
+		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
 		return s.scanRanges(ctx, e, e.kv, bound, offset, reads)
 	})
 	if err == nil {
@@ -163,11 +164,19 @@ func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, 
 			e.skippedRowCount++
 			continue
 		}
-		if e.heldRows = append(e.heldRows, row.Value); reads == nil || reads.IsAbandoned() {
-			if err := s.writeHeldRows(e); err != nil {
-				return err
-			}
-		} else if err := e.memory.Set(&e.heldCharge, int(e.heldCharge)+len(row.Key)+len(row.Value)); err != nil {
+		mayStream, err := true, error(nil)
+		if reads != nil {
+			mayStream, err = reads.MayStream(len(e.heldRows), int(e.heldCharge))
+		}
+		if err != nil {
+			return err
+		}
+		if e.heldRows = append(e.heldRows, row.Value); mayStream {
+			err = s.writeHeldRows(e)
+		} else {
+			err = e.memory.Set(&e.heldCharge, int(e.heldCharge)+len(row.Key)+len(row.Value))
+		}
+		if err != nil {
 			return err
 		}
 	}

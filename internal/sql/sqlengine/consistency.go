@@ -12,17 +12,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// Limits on the result that a query holds back until its reads are validated.
-const (
-	maxHeldRowCount = 20_000
-	maxHeldBytes    = 8 << 20
-)
-
 var (
 	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
 		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
 	warningNotSnapshot = sqlerror.New(sqlerror.Unknown,
-		"the query read more than 10,000 keys or 4 MiB, so its result is not a snapshot and can show part of a concurrent transaction; add FOR SHARE to require one")
+		"the query read more than 10,000 keys or 4 MiB, so until the upgrade to cluster version 3 has ended its result is not a snapshot; add FOR SHARE to require one")
 	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
 		"LOCK TABLES blocks no other session, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
 )
@@ -124,7 +118,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 }
 
 // emitValidatedRows holds the rows of a query back until its reads are validated.
-// A query that turns out to be too large for that is streamed.
+// A query that turns out to be too large for that is streamed from a snapshot.
 func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
 	var heldRows [][]rowcodec.Value
 	statement, isRetry := first, false
@@ -137,13 +131,14 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 				return err
 			}
 		}
-		statement.Context, heldRows, isRetry = ctx, nil, true
+		statement.Context, heldRows, isRetry, reads.ListExtents = ctx, nil, true, statement.ListExtents
 		heldBytes, reservation := 0, statement.NewReservation("the result")
 		return relation.Run(func(row []rowcodec.Value) error {
-			if len(heldRows) == maxHeldRowCount || heldBytes > maxHeldBytes {
-				reads.Abandon()
+			mayStream, err := reads.MayStream(len(heldRows), heldBytes)
+			if err != nil {
+				return err
 			}
-			if reads.IsAbandoned() {
+			if mayStream {
 				released := append(heldRows, row) //nolint:gocritic // heldRows is dropped.
 				heldRows = nil
 				defer reservation.Release()

@@ -1,0 +1,170 @@
+package kvclient
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+const (
+	// maxHeldRowCount and maxQueryBytes limit the result that a query holds back.
+	maxHeldRowCount = 20_000
+	// maxLostSnapshots limits how often a query starts again because a store has lost a pin.
+	maxLostSnapshots = 2
+)
+
+// errNewSnapshot ends an attempt of a query, which runs again on a new snapshot. A client gets it
+// only if rows were already sent.
+var errNewSnapshot = sqlerror.New(sqlerror.Retryable, "the query read rows outside its snapshot; not applied, retry")
+
+// Extent is the keys that a query may read from one table.
+type Extent struct {
+	// Scan has the table, and with Ranges the unused columns.
+	Scan Scan
+	// Ranges is nil if any row may be read, through any index.
+	Ranges []rowcodec.Range
+}
+
+// largeQuery is the state of a ReadSet of RunQuery that concerns snapshots.
+type largeQuery struct {
+	// ListExtents may be set by RunQuery's body, and is called after it has returned. Without
+	// it, a query that sends rows before it has used a partition can fail.
+	ListExtents func() []Extent
+
+	// requiresSnapshot makes an abandoned set end its attempt, instead of streaming unvalidated rows.
+	requiresSnapshot bool
+	scannedSpans     []keySpan // Guarded by ReadSet.mu.
+	snapshot         *snapshot
+	// isComplete says that the snapshot has all extents, and needsExtents that the attempt ended for lack of that.
+	isComplete, needsExtents bool
+	isStreaming              bool
+}
+
+// MayStream reports whether RunQuery's body must send the rows that it has held back, of which
+// it passes the number and the size, and all further ones. After an error it must return.
+func (s *ReadSet) MayStream(heldRowCount, heldBytes int) (bool, error) {
+	isFull := heldRowCount >= maxHeldRowCount || heldBytes > maxQueryBytes
+	if isFull {
+		s.Abandon()
+	}
+	switch {
+	case s.isStreaming || !s.IsAbandoned():
+	case !s.requiresSnapshot || isFull && s.isComplete:
+		s.isStreaming = true
+	case isFull || s.snapshot == nil:
+		s.needsExtents = isFull
+		return false, errNewSnapshot
+	}
+	return s.isStreaming, nil
+}
+
+// checkMayRead ends an attempt whose reads have become too many to validate.
+func checkMayRead(ctx context.Context) error {
+	if s, _ := ctx.Value(readSetKey{}).(*ReadSet); s != nil && s.requiresSnapshot && s.IsAbandoned() {
+		return errNewSnapshot
+	}
+	return nil
+}
+
+// addScannedPrefix records the whole span of a scan, which may end early.
+func (s *ReadSet) addScannedPrefix(prefix []byte) {
+	if s != nil && s.requiresSnapshot {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.scannedSpans = append(s.scannedSpans, newPrefixSpan(prefix))
+	}
+}
+
+// runOnSnapshot calls body, whose first attempt abandoned first, until it has read one snapshot. That
+// has at first only the partitions that the query is known to read, and grows with each further attempt.
+func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(context.Context, *ReadSet) error) error {
+	spans, possibleSpans := first.scannedSpans, []keySpan(nil)
+	if first.ListExtents != nil {
+		for _, extent := range first.ListExtents() {
+			if possibleSpans = extent.appendSpans(possibleSpans); extent.Ranges != nil {
+				spans = extent.appendSpans(spans)
+			}
+		}
+	}
+	for set, lossCount := first, 0; ; {
+		if set.needsExtents {
+			spans = append(spans, possibleSpans...)
+		}
+		spans = uniteSpans(spans)
+		taken, err := c.takeSnapshot(ctx, spans)
+		if err != nil {
+			return err
+		}
+		set = &ReadSet{client: c}
+		set.requiresSnapshot, set.snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans)
+		set.Abandon()
+		err = body(context.WithValue(ctx, snapshotKey{}, taken), set)
+		taken.close()
+		switch missedKey := taken.getMissedKey(); {
+		case err == nil || set.isStreaming:
+			return err
+		case missedKey != nil:
+			spans = append(spans, newGroupSpan(hashvector.GetGroupID(missedKey)))
+		case errors.Is(err, errSnapshotLost) && lossCount < maxLostSnapshots:
+			lossCount++
+		case !set.needsExtents:
+			return err
+		}
+	}
+}
+
+func (s *snapshot) getMissedKey() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.missedKey
+}
+
+func (e *Extent) appendSpans(spans []keySpan) []keySpan {
+	schema := e.Scan.Schema
+	readsAnyRow := e.Ranges == nil
+	if readsAnyRow {
+		for _, index := range schema.GlobalIndexes {
+			spans = append(spans, newGroupSpan(index.Global.Entries.Table.GroupId))
+		}
+	}
+	for _, keys := range e.Ranges {
+		if len(keys.Lower) < 4 { // The range is empty.
+			continue
+		}
+		index := schema.FindIndex(binary.BigEndian.Uint32(keys.Lower))
+		readsAnyRow = readsAnyRow || index != nil && index.Global != nil && !e.Scan.IsCoveredBy(index)
+		spans = append(spans, newPrefixSpan(keys.Prefix))
+	}
+	if readsAnyRow {
+		spans = append(spans, newGroupSpan(schema.Table.GroupId))
+	}
+	return spans
+}
+
+func newPrefixSpan(prefix []byte) keySpan {
+	return keySpan{string(prefix), string(hashvector.GetPrefixEnd(prefix))}
+}
+
+func newGroupSpan(groupID uint32) keySpan {
+	return newPrefixSpan(hashvector.AppendGroupPrefix(nil, groupID))
+}
+
+// uniteSpans sorts spans and joins those that overlap, in place.
+func uniteSpans(spans []keySpan) []keySpan {
+	slices.SortFunc(spans, func(left, right keySpan) int { return strings.Compare(left.start, right.start) })
+	united := spans[:0]
+	for _, span := range spans {
+		if last := len(united) - 1; last >= 0 && span.start <= united[last].end {
+			united[last].end = max(united[last].end, span.end)
+		} else {
+			united = append(united, span)
+		}
+	}
+	return united
+}

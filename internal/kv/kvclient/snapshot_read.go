@@ -1,0 +1,95 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+var errSnapshotLost = sqlerror.New(sqlerror.Retryable,
+	"no store has the snapshot of this large query any more; not applied, retry")
+
+// partitionPin is one partition's part of a snapshot.
+type partitionPin struct {
+	*protocol.PinResult
+	changeIndex uint64
+	stores      []transport.Target // The leader, which has the pin, and then the others, which may.
+	storeIndex  atomic.Int64       // Of the store that answered last.
+}
+
+func newPartitionPin(response *protocol.ReadResponse) *partitionPin {
+	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex}
+	for _, replica := range pin.Partition.Replicas {
+		if replica.StoreId == pin.StoreId {
+			pin.stores = slices.Insert(pin.stores, 0, transport.NewTarget(replica))
+		} else {
+			pin.stores = append(pin.stores, transport.NewTarget(replica))
+		}
+	}
+	return pin
+}
+
+func (p *partitionPin) hasSameState(other *partitionPin) bool {
+	return p.Partition.PartitionId == other.Partition.PartitionId && p.changeIndex == other.changeIndex
+}
+
+type snapshotKey struct{}
+
+// findSnapshot returns the snapshot that the reads under ctx must use, or nil.
+func findSnapshot(ctx context.Context) *snapshot {
+	s, _ := ctx.Value(snapshotKey{}).(*snapshot)
+	return s
+}
+
+// read is Client.readInto on the pinned state. It asks the partition's stores in turn.
+func (s *snapshot) read(
+	op operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse,
+) error {
+	pin := s.findPin(request.Key)
+	if pin == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.missedKey = bytes.Clone(request.Key)
+		return errNewSnapshot
+	}
+	request.Pin = s.newStep(protocol.PinStep_READ, pin)
+	defer func() { request.Pin = nil }()
+	op.deadline = op.deadline.Add(maxExtension) // A failure can discard much work.
+	index, timeout := int(pin.storeIndex.Load()), fanOutTimeout
+	for lossCount := 0; lossCount < len(pin.stores); {
+		response.Reset()
+		ctx, cancel := context.WithTimeout(op.ctx, min(timeout, time.Until(op.deadline)))
+		err := s.client.config.Pool.Call(ctx, pin.stores[index], protocol.MethodRead, request, response)
+		cancel()
+		reason := response.Failure.GetMessage()
+		switch code := response.Failure.GetCode(); {
+		case errors.Is(err, context.DeadlineExceeded): // The store may only be busy.
+			reason, index, timeout, lossCount = err.Error(), (index+1)%len(pin.stores), 2*timeout, 0
+		case err != nil || code == protocol.FailureCode_EXPIRED || code == protocol.FailureCode_NOT_LEADER ||
+			code == protocol.FailureCode_UNAVAILABLE:
+			index, lossCount = (index+1)%len(pin.stores), lossCount+1
+		case response.Failure == nil:
+			pin.storeIndex.Store(int64(index))
+			return nil
+		case code == protocol.FailureCode_SCHEMA_MISSING && request.Pin.Table == nil:
+			if request.Pin.Table, err = schema.Table.MarshalVT(); err != nil {
+				return err
+			}
+			continue
+		case code != protocol.FailureCode_OVERLOADED:
+			return convertFailure(response.Failure, response.Detail)
+		}
+		if err := op.waitToRetry(reason); err != nil {
+			return err
+		}
+	}
+	return errSnapshotLost
+}

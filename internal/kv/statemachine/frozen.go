@@ -1,0 +1,66 @@
+package statemachine
+
+import (
+	"maps"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// FrozenState plans the reads of a snapshot of a partition's rows. It uses no cache, and is immutable.
+type FrozenState struct {
+	partition *protocol.Descriptor
+	tables    map[uint32]table
+}
+
+// Freeze returns the state that goes with a snapshot of the current rows. It returns nil if those
+// may lack a committed transaction, and then adds the transactions with prepared writes to result.
+func (s *State) Freeze(partition *protocol.Descriptor, result *protocol.PinResult) *FrozenState {
+	for _, fragment := range s.prepared {
+		if len(fragment.Writes) == 0 {
+			continue
+		}
+		result.LastStartedAt = max(result.LastStartedAt, fragment.Transaction.StartedAt)
+		if len(result.Holders) < maxReportedTransactions {
+			result.Holders = append(result.Holders, newLockHolder(fragment, fragment.Writes[0].Key))
+		}
+	}
+	if len(result.Holders) > 0 {
+		return nil
+	}
+	return &FrozenState{partition: partition, tables: maps.Clone(s.tables)}
+}
+
+// PlanRead is State.PlanRead for a read of keys or a scan.
+func (f *FrozenState) PlanRead(request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
+	tables, err := f.addMissingTable(request.Pin.GetTable())
+	if err == nil && (!f.partition.ContainsKey(request.Key) || request.List != nil || request.ChangeCheck != nil) {
+		err = newInvalidRequest("the request at key %x is no read of pinned partition %d", request.Key, f.partition.PartitionId)
+	}
+	if err != nil {
+		response, _ := toReadResponse(nil, err)
+		return ReadPlan{}, response
+	}
+	state := &State{tables: tables, keys: &cachedKeys{}, changes: &changeLog{}}
+	return state.PlanRead(f.partition, request)
+}
+
+// addMissingTable returns the tables as they would be had the partition received encoded, which may be empty.
+// That changes no row.
+func (f *FrozenState) addMissingTable(encoded []byte) (map[uint32]table, error) {
+	if len(encoded) == 0 {
+		return f.tables, nil
+	}
+	definition := &protocol.Table{}
+	if err := definition.UnmarshalVT(encoded); err != nil {
+		return nil, newInvalidRequest("decode table: %v", err)
+	}
+	if f.tables[definition.Id].definition.GetVersion() >= definition.Version {
+		return f.tables, nil
+	}
+	schema, err := rowcodec.NewSchema(definition)
+	if err != nil {
+		return nil, newInvalidRequest("compile table %d: %v", definition.Id, err)
+	}
+	return map[uint32]table{definition.Id: {definition: definition, schema: schema}}, nil
+}

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// Queries that always want a hold, and never end it, get a bounded share of the partition's time.
+func TestSnapshotHoldsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const totalDuration, step = time.Minute, time.Millisecond
+		var hold snapshotHold
+		var heldDuration, longestDuration, currentDuration time.Duration
+		for id := range uint64(totalDuration / step) {
+			synctest.Wait()
+			if !hold.isActive.Load() {
+				currentDuration = 0
+			}
+			if hold.join(&protocol.PinStep{SnapshotId: id % 100, HoldNanoseconds: int64(time.Hour)}) == 0 {
+				require.True(t, hold.delayWrite(&write{}))
+				hold.writes = nil // It has no replica to be proposed to.
+				heldDuration, currentDuration = heldDuration+step, currentDuration+step
+				longestDuration = max(longestDuration, currentDuration)
+			}
+			time.Sleep(step)
+		}
+		require.Equal(t, maxSnapshotHold, longestDuration)
+		require.InDelta(t, totalDuration/holdDebtFactor, heldDuration, float64(maxHoldDebt))
+	})
+}
+
+func TestQueryPinsAreBoundedAndExpire(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	s := c.stores[0]
+	c.put(makeKey(1), "old")
+	send := func(step *protocol.PinStep) *protocol.ReadResponse {
+		return s.Read(t.Context(), &protocol.ReadRequest{Key: makeKey(1), Pin: step})
+	}
+	var pinned *protocol.ReadResponse
+	for id := range uint64(maxQuerySnapshots) {
+		pinned = send(&protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: id})
+		require.Nil(t, pinned.Failure)
+		send(&protocol.PinStep{Action: protocol.PinStep_RELEASE_WRITES, SnapshotId: id})
+	}
+	refused := send(&protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: maxQuerySnapshots})
+	require.Equal(t, protocol.FailureCode_OVERLOADED, refused.Failure.GetCode())
+
+	read := &protocol.PinStep{PartitionId: pinned.PartitionId, ChangeIndex: pinned.AppliedIndex}
+	s.exports.closeIdle(0)
+	require.Contains(t, string(send(read).Rows), "old", "an unchanged replica is pinned again")
+	c.put(makeKey(1), "new")
+	require.Contains(t, string(send(read).Rows), "old")
+	s.exports.closeIdle(0)
+	require.Equal(t, protocol.FailureCode_EXPIRED, send(read).Failure.GetCode())
+	require.Zero(t, s.exports.queries.pinCount)
+}

@@ -1,0 +1,241 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+// Limits on what a store keeps for large queries. A pin keeps replaced table files on the disk.
+const (
+	maxQuerySnapshots = 256
+	maxQueryPins      = 1 << 16
+)
+
+// queryPins keeps states of partitions for large queries. See docs/queries.md.
+type queryPins struct {
+	mu        sync.Mutex
+	snapshots map[uint64]*querySnapshot // By id. Guarded by mu, with their fields.
+	pinCount  int                       // Guarded by mu.
+}
+
+type querySnapshot struct {
+	pins    map[uint64]*queryPin // By partition id.
+	held    map[*replica]bool    // The replicas whose writes it may be holding.
+	lastUse time.Time
+}
+
+// queryPin is a partition's state at changeIndex. It outlasts the replica.
+type queryPin struct {
+	replica     *replica
+	changeIndex uint64
+	state       *statemachine.FrozenState
+	rows        *spanSnapshot
+}
+
+// startPinStep starts a request that has a PinStep.
+func (q *read) startPinStep() {
+	step, pins := q.request.Pin, &q.store.exports.queries
+	switch step.Action {
+	case protocol.PinStep_PIN:
+		r, failure := q.store.findLeader(q.request.Key)
+		if failure == nil && !pins.addHold(step.SnapshotId, r) {
+			failure = newPinLimitFailure()
+		}
+		if failure != nil {
+			q.refuse(failure)
+			return
+		}
+		q.replica, q.confirmation.Owner, q.holdDelay = r, q, r.snapshotHold.join(step)
+		q.submit()
+	case protocol.PinStep_READ, protocol.PinStep_COPY:
+		if q.replica = pins.findReplica(step); q.replica == nil {
+			q.replica = q.store.replicas.get(step.PartitionId)
+		}
+		switch {
+		case q.replica == nil:
+			q.refuse(newPinLostFailure())
+		case step.Action == protocol.PinStep_COPY:
+			q.Confirm(step.ChangeIndex)
+		default:
+			q.submit()
+		}
+	default:
+		pins.updateSnapshot(step)
+		q.reply(&protocol.ReadResponse{})
+	}
+}
+
+func newPinLostFailure() *protocol.Failure {
+	return protocol.NewFailure(protocol.FailureCode_EXPIRED, "the store does not have the pinned state")
+}
+
+func newPinLimitFailure() *protocol.Failure {
+	return protocol.NewFailure(protocol.FailureCode_OVERLOADED, "too many large queries are running")
+}
+
+// readsPin reports whether the read needs no leader, because it names the state that it reads.
+func (q *read) readsPin() bool {
+	return q.request.Pin != nil && q.request.Pin.Action != protocol.PinStep_PIN
+}
+
+// planPinnedRead is plan for a read that names its state.
+func (q *read) planPinnedRead() plannedRead {
+	r, step, pins := q.replica, q.request.Pin, &q.store.exports.queries
+	q.changeIndex = step.ChangeIndex
+	if pins.findReplica(step) == nil && !r.stopped.Load() && r.changeIndex == step.ChangeIndex && r.partialWriteCount == 0 {
+		if r.committingIndex != 0 {
+			return plannedRead{}
+		}
+		if state := r.machine.Freeze(r.getPartition(), &protocol.PinResult{}); state != nil {
+			pins.addPin(step.SnapshotId, r, state)
+		}
+	}
+	if step.Action == protocol.PinStep_COPY {
+		return plannedRead{response: &protocol.ReadResponse{}}
+	}
+	return pins.planRead(&q.request)
+}
+
+// planPin is plan for PinStep_PIN, at a replica that serves the key.
+func (q *read) planPin() plannedRead {
+	r := q.replica
+	if r.committingIndex != 0 {
+		return plannedRead{}
+	}
+	result := &protocol.PinResult{
+		Partition: r.getPartition(), StoreId: r.store.config.Identity.StoreId, HoldDelayNanoseconds: int64(q.holdDelay),
+	}
+	state := r.machine.Freeze(result.Partition, result)
+	if state != nil && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r, state) {
+		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLimitFailure()}}
+	}
+	return plannedRead{response: &protocol.ReadResponse{Pin: result}}
+}
+
+// useSnapshot returns the snapshot of id, which it creates if needed, or nil at the limit. The caller holds mu.
+func (p *queryPins) useSnapshot(id uint64) *querySnapshot {
+	snapshot := p.snapshots[id]
+	if snapshot == nil {
+		if len(p.snapshots) >= maxQuerySnapshots {
+			return nil
+		}
+		if p.snapshots == nil {
+			p.snapshots = map[uint64]*querySnapshot{}
+		}
+		snapshot = &querySnapshot{pins: map[uint64]*queryPin{}, held: map[*replica]bool{}}
+		p.snapshots[id] = snapshot
+	}
+	snapshot.lastUse = time.Now()
+	return snapshot
+}
+
+func (p *queryPins) addHold(snapshotID uint64, r *replica) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	snapshot := p.useSnapshot(snapshotID)
+	if snapshot != nil {
+		snapshot.held[r] = true
+	}
+	return snapshot != nil
+}
+
+// addPin pins the state of r, or returns false at a limit. The caller holds replica.mu, and no run is being committed.
+func (p *queryPins) addPin(snapshotID uint64, r *replica, state *statemachine.FrozenState) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	snapshot := p.useSnapshot(snapshotID)
+	if snapshot == nil {
+		return false
+	}
+	switch previous := snapshot.pins[r.id]; {
+	case previous == nil && p.pinCount >= maxQueryPins:
+		return false
+	case previous == nil:
+		p.pinCount++
+	case previous.changeIndex == r.changeIndex:
+		return true
+	default:
+		_ = previous.rows.Close() // Only releases references.
+	}
+	rows := r.store.openSnapshot([]pebble.KeyRange{getRowSpan(r.getPartition())})
+	snapshot.pins[r.id] = &queryPin{replica: r, changeIndex: r.changeIndex, state: state, rows: rows}
+	return true
+}
+
+// findPin returns the pin that step names, or nil. The caller holds mu.
+func (p *queryPins) findPin(step *protocol.PinStep) *queryPin {
+	if snapshot := p.snapshots[step.SnapshotId]; snapshot != nil {
+		if pin := snapshot.pins[step.PartitionId]; pin != nil && pin.changeIndex == step.ChangeIndex {
+			snapshot.lastUse = time.Now()
+			return pin
+		}
+	}
+	return nil
+}
+
+// findReplica returns the replica of the pin that step names, or nil.
+func (p *queryPins) findReplica(step *protocol.PinStep) *replica {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if pin := p.findPin(step); pin != nil {
+		return pin.replica
+	}
+	return nil
+}
+
+// planRead returns a plan whose iterator stays valid when the pin is closed.
+func (p *queryPins) planRead(request *protocol.ReadRequest) (planned plannedRead) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pin := p.findPin(request.Pin)
+	if pin == nil {
+		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLostFailure()}}
+	}
+	if planned.plan, planned.response = pin.state.PlanRead(request); planned.response == nil {
+		planned.iterator, planned.err = pin.rows.NewIter(nil)
+	}
+	return planned
+}
+
+// updateSnapshot renews a snapshot, releases the writes that it holds, or closes it.
+func (p *queryPins) updateSnapshot(step *protocol.PinStep) {
+	var held map[*replica]bool
+	p.mu.Lock()
+	if snapshot := p.snapshots[step.SnapshotId]; snapshot != nil {
+		if snapshot.lastUse = time.Now(); step.Action != protocol.PinStep_RENEW {
+			held, snapshot.held = snapshot.held, map[*replica]bool{}
+		}
+		if step.Action == protocol.PinStep_CLOSE {
+			p.closeSnapshot(step.SnapshotId)
+		}
+	}
+	p.mu.Unlock()
+	for r := range held {
+		r.snapshotHold.leave(step.SnapshotId)
+	}
+}
+
+// closeIdle closes the snapshots that have had no request for timeout.
+func (p *queryPins) closeIdle(timeout time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, snapshot := range p.snapshots {
+		if time.Since(snapshot.lastUse) >= timeout {
+			p.closeSnapshot(id)
+		}
+	}
+}
+
+// closeSnapshot requires mu.
+func (p *queryPins) closeSnapshot(id uint64) {
+	for _, pin := range p.snapshots[id].pins {
+		_ = pin.rows.Close() // Only releases references.
+		p.pinCount--
+	}
+	delete(p.snapshots, id)
+}
