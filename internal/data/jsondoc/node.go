@@ -84,6 +84,17 @@ func (n *Node) Encode() string { return string(n.appendText(nil, "")) }
 // FormatIndented returns JSON_PRETTY.
 func (n *Node) FormatIndented() string { return RemoveTypeMarks(string(n.appendText(nil, "\n"))) }
 
+// MeasureIndentation returns a lower bound on the spaces that FormatIndented adds.
+func (n *Node) MeasureIndentation() int { return n.sumIndentation(0) }
+
+func (n *Node) sumIndentation(width int) int {
+	total := width
+	for index := range n.Children {
+		total += n.Children[index].sumIndentation(width + 2)
+	}
+	return total
+}
+
 // appendText writes one line if lineStart, a line break and the indentation, is empty.
 func (n *Node) appendText(text []byte, lineStart string) []byte {
 	brackets, mark := "[]", strings.Repeat(typeMark, int(n.SQLType))

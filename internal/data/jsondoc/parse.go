@@ -125,3 +125,19 @@ func (p *parser) parseString() string {
 	}
 	return content
 }
+
+// CountSeparators bounds the nodes below the root that Parse builds from text, which need not be valid.
+func CountSeparators(text string) (count int) {
+	isInString := false
+	for index := 0; index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '"':
+			isInString = !isInString
+		case isInString && character == '\\':
+			index++
+		case !isInString && (character == ',' || character == '[' || character == '{'):
+			count++
+		}
+	}
+	return min(count, maxNodeCount)
+}

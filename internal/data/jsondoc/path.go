@@ -118,9 +118,21 @@ func (n *Node) Find(path Path) []*Node { return n.Select(path, true) }
 
 // Select is Find, but takes a node for an array of itself only if wrapsNodes.
 func (n *Node) Select(path Path, wrapsNodes bool) []*Node {
+	return n.selectNodes(path, wrapsNodes, nil)
+}
+
+// Search is Find for a path with wildcards. It returns nothing once isInterrupted reports true.
+func (n *Node) Search(path Path, isInterrupted func() bool) []*Node {
+	return n.selectNodes(path, true, isInterrupted)
+}
+
+func (n *Node) selectNodes(path Path, wrapsNodes bool, isInterrupted func() bool) []*Node {
 	nodes := []*Node{n}
 	var selected selection
 	for _, current := range path {
+		if isInterrupted != nil && isInterrupted() {
+			return nil
+		}
 		if selected.nodes = nil; selected.isAdded != nil || current.kind == descendantStep {
 			selected.isAdded = map[*Node]bool{}
 		}
@@ -177,10 +189,10 @@ func (s *selection) applyStep(node *Node, current step, wrapsNodes bool) {
 
 // VisitStrings calls visit, once each, for the strings at or below the nodes that
 // paths select. The location is a path, and valid only during the call.
-func (n *Node) VisitStrings(paths []Path, visit func(location []byte, content string)) {
+func (n *Node) VisitStrings(paths []Path, isInterrupted func() bool, visit func(location []byte, content string)) {
 	isSelected := map[*Node]bool{}
 	for _, path := range paths {
-		for _, node := range n.Select(path, false) {
+		for _, node := range n.selectNodes(path, false, isInterrupted) {
 			isSelected[node] = true
 		}
 	}

@@ -182,6 +182,8 @@ func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequ
 	extensions := request.Extensions
 	request.Keys, request.Extensions = nil, nil
 	defer func() { request.Keys = keys }()
+	meter := c.newRowMeter(ctx)
+	defer meter.release()
 	return outcomes, runUntilError(len(starts)-1, func(index int) error {
 		part := request.CloneVT()
 		for start, end := starts[index], starts[index+1]; start < end; {
@@ -194,6 +196,11 @@ func (c *Client) sendLockRequest(ctx context.Context, request *protocol.LockRequ
 			}
 			copy(outcomes[start:end], response.Outcomes)
 			start += int(response.KeyCount)
+			if request.TableId != 0 { // The response has rows.
+				if err := meter.addBytes(response.SizeVT()); err != nil {
+					return err
+				}
+			}
 		}
 		return nil
 	})

@@ -3,9 +3,11 @@ package kvclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 // entryMemoryBytes estimates the structures around one written or read key, those of the commit included.
@@ -29,12 +31,37 @@ func WithRowMeter(ctx context.Context, meter func(byteCount int) error) context.
 	})
 }
 
-func meterRows(ctx context.Context, byteCount int) error {
-	if meter, ok := ctx.Value(rowMeterKey{}).(func(int) error); ok {
-		return meter(byteCount)
-	}
-	return nil
+// maxCallRowBytes is what one statement may hold.
+const maxCallRowBytes = 256 << 20
+
+// rowMeter charges the rows of one call: to the meter of its context, or else to the router's
+// budget until release. It is safe for concurrent use.
+type rowMeter struct {
+	addToCaller func(byteCount int) error
+	hasBudget   bool
+	memory      backgroundMemory
+	totalBytes  atomic.Int64
 }
+
+func (c *Client) newRowMeter(ctx context.Context) *rowMeter {
+	meter := &rowMeter{hasBudget: c.config.Memory != nil}
+	meter.addToCaller, _ = ctx.Value(rowMeterKey{}).(func(int) error)
+	meter.memory.initialize(c.config.Memory)
+	return meter
+}
+
+func (m *rowMeter) addBytes(byteCount int) error {
+	if m.addToCaller != nil {
+		return m.addToCaller(byteCount)
+	}
+	if m.hasBudget && m.totalBytes.Add(int64(byteCount)) > maxCallRowBytes {
+		return sqlerror.New(sqlerror.CapacityExceeded,
+			"the rows that the statement names exceed %d MiB of router memory; not applied, name fewer rows", maxCallRowBytes>>20)
+	}
+	return m.memory.addBytes(byteCount)
+}
+
+func (m *rowMeter) release() { m.memory.releaseAll() }
 
 // maxFetchBytes is about the most that one fetch of an ordered scan keeps of its pages.
 const maxFetchBytes = maxQueryBytes + 2*maxRoundBytes

@@ -86,8 +86,9 @@ func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 		}
 		groups, order = append(groups, order[:count]), order[count:]
 	}
-	rows := make([][]byte, len(keys))
-	err := runUntilError(len(groups), func(index int) error { return c.readGroup(ctx, schema, keys, groups[index], rows) })
+	rows, meter := make([][]byte, len(keys)), c.newRowMeter(ctx)
+	defer meter.release()
+	err := runUntilError(len(groups), func(index int) error { return c.readGroup(ctx, schema, keys, groups[index], rows, meter) })
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 }
 
 // readGroup sets rows[index] for each index in group, which is sorted by key.
-func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, rows [][]byte) error {
+func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, rows [][]byte, meter *rowMeter) error {
 	for len(group) > 0 {
 		reads := findReadSet(ctx)
 		request := &protocol.ReadRequest{Key: keys[group[0]], TableId: schema.Table.Id, TableVersion: schema.Table.Version, TracksChanges: reads.tracksChanges()}
@@ -110,7 +111,7 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 			return sqlerror.New(sqlerror.Unknown, "store returned %d rows for %d keys", response.RowCount, len(group))
 		}
 		packed := response.Rows
-		if err := meterRows(ctx, len(packed)); err != nil {
+		if err := meter.addBytes(len(packed)); err != nil {
 			return err
 		}
 		for _, index := range group[:response.RowCount] {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -112,6 +113,9 @@ func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.V
 		return nil, err
 	}
 	encoded, err := t.schema.AppendRow(nil, newRow)
+	if err == nil {
+		err = cmp.Or(t.NewReservation("UPDATE").AddEntry(len(encoded)), t.CheckContext())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -110,9 +110,15 @@ func (g *grouping) run(emit func() error) error {
 	for position, key := range g.keys {
 		order[position] = sortKey{Expression: key, position: position}
 	}
-	slices.SortFunc(groups, func(left, right *group) int { return compareRows(order, left.values, right.values) })
+	compareGroups := func(left, right *group) int { return compareRows(order, left.values, right.values) }
+	if err := scalar.SortInterruptibly(g.scope.Environment, groups, compareGroups); err != nil {
+		return err
+	}
 	g.detachSources()
 	for _, current := range groups {
+		if err := g.scope.CheckContext(); err != nil {
+			return err
+		}
 		restoreColumns(g.retained, current.values[len(g.keys):])
 		for index, accumulator := range current.accumulators {
 			if g.results.Row[index], err = accumulator.GetResult(); err != nil {
@@ -143,7 +149,9 @@ func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*gro
 		if err := scalar.EvaluateAll(g.keys, values); err != nil {
 			return err
 		}
-		key = scalar.AppendRowHashKey(key[:0], keyTypes, values)
+		if key, err = g.scope.AppendRowHashKey(key[:0], keyTypes, values); err != nil {
+			return err
+		}
 		current := groupsByKey[string(key)]
 		if current == nil {
 			saveColumns(g.retained, values[len(g.keys):])

@@ -118,7 +118,7 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 		return nil
 	}
 
-	buffer := sorter{keys: o.order, maxRowCount: o.offset + o.limit, reservation: o.NewReservation("sort")}
+	buffer := sorter{environment: o.Environment, keys: o.order, maxRowCount: o.offset + o.limit, reservation: o.NewReservation("sort")}
 	defer buffer.reservation.Release()
 	if o.countsAllRows {
 		buffer.maxRowCount = noLimit
@@ -156,6 +156,9 @@ func (o *output) projectRows(emit func([]rowcodec.Value) error) error {
 		defer seen.reservation.Release()
 	}
 	return o.runInput(func() error {
+		if err := o.CheckContext(); err != nil {
+			return err
+		}
 		if err := scalar.EvaluateAll(o.projections, row); err != nil {
 			return err
 		}
@@ -170,6 +173,7 @@ func (o *output) projectRows(emit func([]rowcodec.Value) error) error {
 
 // sorter keeps the first maxRowCount rows in the order of keys. It is stable.
 type sorter struct {
+	environment *scalar.Environment
 	keys        []sortKey
 	maxRowCount int
 	reservation *scalar.Reservation
@@ -183,8 +187,8 @@ func (s *sorter) addRow(row []rowcodec.Value) error {
 		return nil
 	}
 	retained, err := s.reservation.RetainRow(row, 0)
-	if s.rows = append(s.rows, retained); len(s.rows) > 2*s.maxRowCount {
-		s.sortRows()
+	if s.rows = append(s.rows, retained); err == nil && len(s.rows) > 2*s.maxRowCount {
+		err = s.sortRows()
 		for _, dropped := range s.rows[s.maxRowCount:] {
 			s.reservation.ReleaseRow(dropped)
 		}
@@ -193,12 +197,18 @@ func (s *sorter) addRow(row []rowcodec.Value) error {
 	return err
 }
 
-func (s *sorter) sortRows() {
-	slices.SortStableFunc(s.rows, func(left, right []rowcodec.Value) int { return compareRows(s.keys, left, right) })
+func (s *sorter) sortRows() error { return sortRows(s.environment, s.keys, s.rows) }
+
+func sortRows(environment *scalar.Environment, keys []sortKey, rows [][]rowcodec.Value) error {
+	return scalar.SortInterruptibly(environment, rows, func(left, right []rowcodec.Value) int {
+		return compareRows(keys, left, right)
+	})
 }
 
 func (s *sorter) emitRows(emit func([]rowcodec.Value) error) error {
-	s.sortRows()
+	if err := s.sortRows(); err != nil {
+		return err
+	}
 	for _, row := range s.rows {
 		if err := emit(row); err != nil {
 			return err
@@ -209,6 +219,7 @@ func (s *sorter) emitRows(emit func([]rowcodec.Value) error) error {
 
 // rowCounter counts rows that are equal under their columns' collations.
 type rowCounter struct {
+	environment *scalar.Environment
 	types       []scalar.Type
 	counts      map[string]int
 	key         []byte
@@ -216,12 +227,14 @@ type rowCounter struct {
 }
 
 func (s *Statement) newRowCounter(types []scalar.Type) *rowCounter {
-	return &rowCounter{types: types, counts: map[string]int{}, reservation: s.NewReservation("DISTINCT")}
+	return &rowCounter{environment: s.Environment, types: types, counts: map[string]int{}, reservation: s.NewReservation("DISTINCT")}
 }
 
 // addRow adds delta to the count of row and returns the new count.
 func (c *rowCounter) addRow(row []rowcodec.Value, delta int) (count int, err error) {
-	c.key = scalar.AppendRowHashKey(c.key[:0], c.types, row)
+	if c.key, err = c.environment.AppendRowHashKey(c.key[:0], c.types, row); err != nil {
+		return 0, err
+	}
 	count, exists := c.counts[string(c.key)]
 	if !exists && delta <= 0 {
 		return delta, nil

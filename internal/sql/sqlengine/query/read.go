@@ -103,6 +103,9 @@ func (t *table) newConsumer(conditions []*scalar.Expression, emit func() error) 
 	var row []rowcodec.Value
 	emit = filterRows(conditions, emit)
 	return func(encoded []byte) (err error) {
+		if err := t.CheckContext(); err != nil {
+			return err
+		}
 		if row, err = t.schema.DecodeRow(row[:0], encoded); err != nil {
 			return err
 		}

@@ -150,7 +150,9 @@ func (w *windowStage) run(runInput func(emit func() error) error, emit func() er
 	}
 	for index, function := range w.functions {
 		keys := slices.Concat(function.partition, function.order)
-		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(keys, left, right) })
+		if err := sortRows(g.scope.Environment, keys, rows); err != nil {
+			return err
+		}
 		for rest := rows; len(rest) > 0; {
 			partition := rest[:countEqualRows(function.partition, rest)]
 			if err := function.computePartition(partition, resultStart+index, restoreRow, reservation); err != nil {
@@ -212,6 +214,9 @@ func (f *windowFunction) computePartition(rows [][]rowcodec.Value, position int,
 				}
 			}
 			result, err = accumulator.GetResult()
+		}
+		if err == nil {
+			err = reservation.AddText(result)
 		}
 		if err != nil {
 			return err

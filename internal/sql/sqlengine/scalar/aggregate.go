@@ -261,7 +261,7 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 		if len(state.rows) == 0 {
 			return Value{}, nil
 		}
-		slices.SortStableFunc(state.rows, func(left, right []Value) int {
+		err = SortInterruptibly(c.Environment, state.rows, func(left, right []Value) int {
 			for position, item := range order {
 				index := a.argumentCount + position
 				if order := a.operands[index].Compare(left[index], right[index]); order != 0 && item.IsDescending {
@@ -272,6 +272,9 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 			}
 			return 0
 		})
+		if err != nil {
+			return Value{}, err
+		}
 		texts := make([]Value, len(state.rows))
 		for index, row := range state.rows {
 			if texts[index], err = a.joinTexts(row[:a.argumentCount], ""); err != nil {
@@ -318,6 +321,9 @@ func (s *accumulator) AddRow() error {
 	if a.isDistinct {
 		var key []byte
 		for index, value := range a.values[:a.argumentCount] {
+			if err := s.reservation.environment.CheckInterrupt(); err != nil {
+				return err
+			}
 			key = a.operands[index].AppendHashKey(key, value)
 		}
 		if _, isSeen := s.seen[string(key)]; isSeen {

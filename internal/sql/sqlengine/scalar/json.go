@@ -38,23 +38,30 @@ var jsonFunctions = map[string]builtin{
 var jsonTextType = newStringType(jsonType.Collation, coercibilityLiteral)
 
 // newDocumentFunction is NULL if the first operand is. compute gets that operand parsed, and the values of the others.
-func newDocumentFunction(
+func (c Compiler) newDocumentFunction(
 	resultType Type, operands []*Expression, compute func(*jsondoc.Node, []Value) (Value, error),
 ) *Expression {
-	values := make([]Value, len(operands)-1)
+	values, reservation := make([]Value, len(operands)-1), c.NewReservation(jsonOperation)
 	return newOperation(resultType, operands, func() (Value, error) {
 		text, err := operands[0].Evaluate()
 		if err != nil || text.IsNull() {
+			return Value{}, err
+		}
+		defer reservation.Release()
+		if err := reservation.addJSONTrees(text); err != nil {
 			return Value{}, err
 		}
 		document, err := text.ParseJSON()
 		if err == nil {
 			err = EvaluateAll(operands[1:], values)
 		}
+		if err == nil {
+			err = reservation.addJSONTrees(values...)
+		}
 		if err != nil {
 			return Value{}, err
 		}
-		return compute(&document, values)
+		return c.discardIfInterrupted(compute(&document, values))
 	})
 }
 
@@ -97,14 +104,14 @@ func (p pathCache) listPaths(values []Value) (paths []jsondoc.Path, ok bool, err
 	return paths, true, nil
 }
 
-func newJSONExtract(_ Compiler, arguments []*Expression) *Expression {
+func newJSONExtract(c Compiler, arguments []*Expression) *Expression {
 	cache := pathCache{}
-	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		paths, _, err := cache.listPaths(values)
 		var texts []string
 		byteCount := 0
 		for _, path := range paths {
-			for _, node := range document.Find(path) {
+			for _, node := range document.Search(path, c.isInterrupted) {
 				texts = append(texts, node.Encode())
 				if byteCount += len(texts[len(texts)-1]) + len(", "); byteCount > MaxStringBytes {
 					return Value{}, errStringTooLong
@@ -125,10 +132,10 @@ func newJSONExtract(_ Compiler, arguments []*Expression) *Expression {
 func newJSONValue(c Compiler, arguments []*Expression) *Expression {
 	const maxLength = 512
 	cache, resultType := pathCache{}, newStringType(mustLookupCollation("utf8mb4_0900_bin"), coercibilityLiteral)
-	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
+	return newStrictFunction(resultType, arguments, c.withJSONTrees(func(values []Value) (Value, error) {
 		path, _, err := cache.getPath(values, 1, true)
 		document, parseErr := values[0].ParseJSON()
-		nodes := document.Find(path)
+		nodes := document.Search(path, c.isInterrupted)
 		if err != nil || parseErr != nil || len(nodes) != 1 || nodes[0].Kind == jsondoc.Null {
 			return Value{}, err
 		}
@@ -140,14 +147,14 @@ func newJSONValue(c Compiler, arguments []*Expression) *Expression {
 			return Value{}, nil
 		}
 		return rowcodec.NewString(text), nil
-	})
+	}))
 }
 
 // newJSONProperty builds a function of a document, or of the node that an optional path selects.
 func newJSONProperty(resultType Type, compute func(*jsondoc.Node) (Value, error)) callBuilder {
-	return func(_ Compiler, arguments []*Expression) *Expression {
+	return func(c Compiler, arguments []*Expression) *Expression {
 		cache := pathCache{}
-		return newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		return c.newDocumentFunction(resultType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 			node, err := cache.findOptional(document, values, false)
 			if node == nil {
 				return Value{}, err
@@ -184,7 +191,12 @@ func getJSONDepth(node *jsondoc.Node) (Value, error) {
 	return rowcodec.NewInt(int64(node.GetDepth())), nil
 }
 
-func formatJSON(node *jsondoc.Node) (Value, error) { return textType.newText(node.FormatIndented()) }
+func formatJSON(node *jsondoc.Node) (Value, error) {
+	if node.MeasureIndentation() > MaxStringBytes {
+		return Value{}, errStringTooLong
+	}
+	return textType.newText(node.FormatIndented())
+}
 
 func newJSONLength(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) > 1 {
@@ -202,14 +214,17 @@ func getJSONTypeName(node *jsondoc.Node) (Value, error) {
 	return rowcodec.NewString(node.GetTypeName()), nil
 }
 
-func newJSONValid(_ Compiler, arguments []*Expression) *Expression {
+func newJSONValid(c Compiler, arguments []*Expression) *Expression {
 	if kind := arguments[0].Kind; !kind.IsString() && kind != rowcodec.KindNull {
 		arguments[0] = NewConstant(rowcodec.NewInt(0)) // Even NULL of such a type is invalid.
 	}
-	return newUnaryFunction(booleanType, arguments[0], func(value Value) (Value, error) {
-		_, err := value.ParseJSON()
-		return rowcodec.NewBoolean(value.Kind() == rowcodec.KindString && err == nil), nil
-	})
+	return newStrictFunction(booleanType, arguments, c.withJSONTrees(func(values []Value) (Value, error) {
+		_, err := values[0].ParseJSON()
+		if sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
+			return Value{}, err
+		}
+		return rowcodec.NewBoolean(values[0].Kind() == rowcodec.KindString && err == nil), nil
+	}))
 }
 
 func newJSONQuote(c Compiler, arguments []*Expression) *Expression {

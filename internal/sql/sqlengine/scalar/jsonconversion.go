@@ -93,7 +93,7 @@ func (c Compiler) newJSONCast(operand *Expression) *Expression {
 	if operand.IsJSON || operand.Kind != rowcodec.KindString {
 		return c.toJSONValue(operand)
 	}
-	return newDocumentFunction(jsonType, []*Expression{operand}, func(document *jsondoc.Node, _ []Value) (Value, error) {
+	return c.newDocumentFunction(jsonType, []*Expression{operand}, func(document *jsondoc.Node, _ []Value) (Value, error) {
 		return newJSONResult(document)
 	})
 }

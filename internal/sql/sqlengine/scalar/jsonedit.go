@@ -7,14 +7,14 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-func newJSONArray(_ Compiler, arguments []*Expression) *Expression {
-	return newFunction(jsonType, arguments, func(values []Value) (Value, error) {
+func newJSONArray(c Compiler, arguments []*Expression) *Expression {
+	return newFunction(jsonType, arguments, c.withJSONTrees(func(values []Value) (Value, error) {
 		elements := make([]jsondoc.Node, len(values))
 		for index, value := range values {
 			elements[index] = getJSONNode(value)
 		}
 		return newJSONResult(&jsondoc.Node{Kind: jsondoc.Array, Children: elements})
-	})
+	}))
 }
 
 // convertJSONPairs converts, in place, pairs of a name or path and a value.
@@ -34,7 +34,7 @@ func newJSONObject(c Compiler, arguments []*Expression) *Expression {
 		}
 	}
 	c.convertJSONPairs(arguments)
-	return newFunction(jsonType, arguments, func(values []Value) (Value, error) {
+	return newFunction(jsonType, arguments, c.withJSONTrees(func(values []Value) (Value, error) {
 		members := make([]jsondoc.Node, len(values)/2)
 		for index := range members {
 			switch name := values[2*index]; {
@@ -48,7 +48,7 @@ func newJSONObject(c Compiler, arguments []*Expression) *Expression {
 		}
 		object := jsondoc.NewObject(members)
 		return newJSONResult(&object)
-	})
+	}))
 }
 
 func newJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node)) callBuilder {
@@ -63,7 +63,7 @@ func newFallibleJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node) er
 	return func(c Compiler, arguments []*Expression) *Expression {
 		c.convertJSONPairs(arguments[1:])
 		cache := pathCache{}
-		return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+		return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 			for index := 0; index < len(values); index += 2 {
 				path, ok, err := cache.getPath(values, index, false)
 				if ok {
@@ -78,9 +78,9 @@ func newFallibleJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node) er
 	}
 }
 
-func newJSONRemove(_ Compiler, arguments []*Expression) *Expression {
+func newJSONRemove(c Compiler, arguments []*Expression) *Expression {
 	cache := pathCache{}
-	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		for index := range values {
 			path, ok, err := cache.getPath(values, index, false)
 			if ok {
@@ -94,8 +94,8 @@ func newJSONRemove(_ Compiler, arguments []*Expression) *Expression {
 	})
 }
 
-func newJSONMerge(_ Compiler, arguments []*Expression) *Expression {
-	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+func newJSONMerge(c Compiler, arguments []*Expression) *Expression {
+	return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		for _, value := range values {
 			if value.IsNull() {
 				return Value{}, nil

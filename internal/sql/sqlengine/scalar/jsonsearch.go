@@ -12,7 +12,7 @@ import (
 
 func newJSONContains(c Compiler, arguments []*Expression) *Expression {
 	cache := pathCache{}
-	return newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	return c.newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		if values[0].IsNull() {
 			return Value{}, nil
 		}
@@ -42,13 +42,13 @@ func parseQuantifier(value Value) (isAll, ok bool, err error) {
 	return isAll, ok, err
 }
 
-func newJSONContainsPath(_ Compiler, arguments []*Expression) *Expression {
+func newJSONContainsPath(c Compiler, arguments []*Expression) *Expression {
 	cache := pathCache{}
-	return newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	return c.newDocumentFunction(booleanType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		isAll, ok, err := parseQuantifier(values[0])
 		for index := 1; ok && index < len(values); index++ {
 			var path jsondoc.Path
-			if path, ok, err = cache.getPath(values, index, true); ok && len(document.Find(path)) > 0 != isAll {
+			if path, ok, err = cache.getPath(values, index, true); ok && len(document.Search(path, c.isInterrupted)) > 0 != isAll {
 				return rowcodec.NewBoolean(!isAll), nil
 			}
 		}
@@ -66,19 +66,25 @@ func newJSONSearch(c Compiler, arguments []*Expression) *Expression {
 	// The strings of a document have the claim of a literal, even if it is a column.
 	content := &Expression{Type: newStringType(arguments[0].Collation, coercibilityLiteral)}
 	cache, matcher := pathCache{}, characterMatcher{c.Environment, c.getResultType(content, arguments[2]).Collation}
-	return newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
+	return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		isAll, ok, err := parseQuantifier(values[0])
 		if !ok || values[1].IsNull() {
 			return Value{}, err
 		}
 		paths, _, err := cache.listPaths(values[3:])
 		var locations []jsondoc.Node
-		document.VisitStrings(paths, func(location []byte, content string) {
+		byteCount := 0
+		document.VisitStrings(paths, c.isInterrupted, func(location []byte, content string) {
 			isMatch := false
-			if err == nil {
+			if err == nil && (isAll || locations == nil) {
 				isMatch, err = matcher.matchLike(content, values[1].Text(), cmp.Or(values[2].Text(), `\`))
 			}
-			if isMatch {
+			if !isMatch {
+				return
+			}
+			if byteCount += len(location); byteCount > MaxStringBytes {
+				err = errStringTooLong
+			} else {
 				locations = append(locations, jsondoc.Node{Kind: jsondoc.String, Text: string(location)})
 			}
 		})

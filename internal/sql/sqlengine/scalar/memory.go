@@ -2,6 +2,8 @@ package scalar
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -57,14 +59,22 @@ func (r *Reservation) addBytes(byteCount int) error {
 // AddEntry reserves one map entry with a key of keyBytes.
 func (r *Reservation) AddEntry(keyBytes int) error { return r.addBytes(entryOverheadBytes + keyBytes) }
 
-// RetainRow reserves and returns a copy of row that aliases no scan buffer. The
-// copy is valid even with an error.
+// AddText reserves the text of a computed value that is kept. It also checks for an interrupt.
+func (r *Reservation) AddText(value Value) error {
+	return cmp.Or(r.addBytes(len(value.Text())), r.environment.CheckContext())
+}
+
+// RetainRow reserves and returns a copy of row that aliases no scan buffer. With an
+// error, which must end the use of the rows, its values are NULL.
 func (r *Reservation) RetainRow(row []Value, extraBytes int) ([]Value, error) {
 	retained := make([]Value, len(row))
+	if err := r.addBytes(getRowBytes(row) + extraBytes); err != nil {
+		return retained, err
+	}
 	for index, value := range row {
 		retained[index] = CloneValue(value)
 	}
-	return retained, r.addBytes(getRowBytes(row) + extraBytes)
+	return retained, nil
 }
 
 // ReleaseRow undoes RetainRow.
@@ -112,12 +122,17 @@ const minReservedResultBytes = 1 << 10
 
 // reserveResult charges the largest string that an operation has computed. The caller's
 // argument buffer, or the cache of a constant, holds that until the statement ends.
+// An operation on strings can be slow, so it also checks for an interrupt.
 func (e *Environment) reserveResult(operation *Expression) *Expression {
-	if len(operation.Operands) == 0 || !operation.Kind.IsString() {
+	isString := func(candidate *Expression) bool { return candidate.Kind.IsString() }
+	if len(operation.Operands) == 0 || !isString(operation) && !slices.ContainsFunc(operation.Operands, isString) {
 		return operation
 	}
 	evaluate, reservation := operation.Evaluate, e.NewReservation("the size of computed strings")
 	operation.Evaluate = func() (Value, error) {
+		if err := e.CheckContext(); err != nil {
+			return Value{}, err
+		}
 		value, err := evaluate()
 		if growth := len(value.Text()) - reservation.GetByteCount(); growth > minReservedResultBytes && err == nil {
 			err = reservation.addBytes(growth)

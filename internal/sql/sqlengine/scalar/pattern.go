@@ -34,6 +34,9 @@ func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) 
 	var hasWildcard bool
 	var retryText, retryPattern string
 	for text != "" || pattern != "" {
+		if err := m.CheckInterrupt(); err != nil {
+			return false, err
+		}
 		actual, restText := m.cutCharacter(text)
 		expected, restPattern := m.cutCharacter(pattern)
 		isEscaped := expected == escape && restPattern != ""
@@ -46,9 +49,6 @@ func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) 
 		case actual != "" && expected != "" && (expected == "_" && !isEscaped || m.areEqual(actual, expected)):
 			text, pattern = restText, restPattern
 		case hasWildcard && retryText != "":
-			if err := m.CheckInterrupt(); err != nil {
-				return false, err
-			}
 			_, retryText = m.cutCharacter(retryText)
 			text, pattern = retryText, retryPattern
 		default:
@@ -135,10 +135,15 @@ func newFindInSet(c Compiler, arguments []*Expression) *Expression {
 		if len(collation.EncodeText(getText(values[1]))) < max(len(collation.EncodeText(getText(values[0]))), 1) {
 			return rowcodec.NewInt(0), nil
 		}
-		return rowcodec.NewInt(
-			1 + int64(slices.IndexFunc(strings.Split(getText(values[1]), ","), func(item string) bool {
-				return collation.Compare(item+",", getText(values[0])+",") == 0 // Trailing spaces count.
-			})),
-		), nil
+		expected, position := getText(values[0])+",", int64(0) // Trailing spaces count.
+		for item := range strings.SplitSeq(getText(values[1]), ",") {
+			if position++; collation.Compare(item+",", expected) == 0 {
+				return rowcodec.NewInt(position), nil
+			}
+			if err := c.CheckInterrupt(); err != nil {
+				return Value{}, err
+			}
+		}
+		return rowcodec.NewInt(0), nil
 	})
 }

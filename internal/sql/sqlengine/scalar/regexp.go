@@ -65,9 +65,9 @@ func translateRegexp(pattern, flags string) (translated string, ok bool) {
 	return "(?" + flags + ")" + translated, ok
 }
 
-func compileRegexp(pattern, matchType string, ignoresCase bool) (*regexp.Regexp, error) {
+func compileRegexp(pattern, matchType string, ignoresCase bool, reservation *Reservation) (none regexpProgram, _ error) {
 	if strings.Trim(matchType, "cimnu") != "" {
-		return nil, sqlerror.New(sqlerror.WrongArguments, "Incorrect match type %.20q for regexp_like", matchType)
+		return none, sqlerror.New(sqlerror.WrongArguments, "Incorrect match type %.20q for regexp_like", matchType)
 	}
 	if index := strings.LastIndexAny(matchType, "ci"); index >= 0 {
 		ignoresCase = matchType[index] == 'i'
@@ -76,8 +76,15 @@ func compileRegexp(pattern, matchType string, ignoresCase bool) (*regexp.Regexp,
 	if ignoresCase {
 		flags = strings.Replace(flags, "-", "", 1)
 	}
+	reservation.Release()
+	if err := reservation.addBytes(bytesPerPatternByte * len(pattern)); err != nil {
+		return none, err
+	}
 	translated, isSupported := translateRegexp(pattern, flags)
-	compiled, err := regexp.Compile(translated)
+	compiled, err := compileProgram(translated, reservation)
+	if sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
+		return none, err
+	}
 	if problem, ok := errors.AsType[*regexpsyntax.Error](err); ok {
 		switch problem.Code {
 		case regexpsyntax.ErrMissingParen, regexpsyntax.ErrUnexpectedParen, regexpsyntax.ErrMissingBracket,
@@ -88,9 +95,9 @@ func compileRegexp(pattern, matchType string, ignoresCase bool) (*regexp.Regexp,
 	}
 	switch {
 	case !isSupported:
-		return nil, syntax.NewUnsupportedError("the regular expression %.60q", pattern)
+		return none, syntax.NewUnsupportedError("the regular expression %.60q", pattern)
 	case err != nil || pattern == "":
-		return nil, sqlerror.New(sqlerror.InvalidRegexp, "Invalid regular expression %.60q", pattern)
+		return none, sqlerror.New(sqlerror.InvalidRegexp, "Invalid regular expression %.60q", pattern)
 	}
 	return compiled, nil
 }
@@ -104,13 +111,17 @@ func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) == 2 {
 		arguments = append(arguments, NewConstant(rowcodec.NewString("")))
 	}
-	var compiled *regexp.Regexp
+	var program regexpProgram
+	reservation := c.NewReservation("the regular expression")
 	var pattern, matchType string
 	return newStrictFunction(booleanType, arguments, func(values []Value) (_ Value, err error) {
-		if compiled == nil || pattern != getText(values[1]) || matchType != values[2].Text() {
+		if program.compiled == nil || pattern != getText(values[1]) || matchType != values[2].Text() {
 			pattern, matchType = strings.Clone(getText(values[1])), strings.Clone(values[2].Text())
-			if compiled, err = compileRegexp(pattern, matchType, strings.HasSuffix(collation.Name, "_ci")); err != nil {
+			if program, err = compileRegexp(pattern, matchType, strings.HasSuffix(collation.Name, "_ci"), reservation); err != nil {
 				return Value{}, err
+			}
+			if reservation.GetByteCount() > maxIdleRegexpBytes {
+				c.IsReusable = false // An idle plan is charged to no session.
 			}
 		}
 		text := getText(values[0])
@@ -119,6 +130,7 @@ func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
 		if needsASCII && strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII }) {
 			return Value{}, syntax.NewUnsupportedError("a word boundary or a binary pattern on text that is not ASCII")
 		}
-		return rowcodec.NewBoolean(compiled.MatchString(text)), nil
+		isMatch, err := program.matchText(c.Environment, text)
+		return rowcodec.NewBoolean(isMatch), err
 	})
 }

@@ -262,8 +262,8 @@ func (c Compiler) newRowSet(hashTypes []Type) *rowSet {
 func (s *rowSet) addRow(row []Value) error {
 	hasNull := slices.ContainsFunc(row, Value.IsNull)
 	if s.hashTypes != nil && !hasNull {
-		if s.containsKey(row) {
-			return nil
+		if isFound, err := s.containsKey(row); isFound || err != nil {
+			return err
 		}
 		s.keys[string(s.key)] = struct{}{}
 	}
@@ -274,10 +274,10 @@ func (s *rowSet) addRow(row []Value) error {
 	return err
 }
 
-func (s *rowSet) containsKey(row []Value) bool {
-	s.key = AppendRowHashKey(s.key[:0], s.hashTypes, row)
-	_, isFound := s.keys[string(s.key)]
-	return isFound
+func (s *rowSet) containsKey(row []Value) (isFound bool, err error) {
+	s.key, err = s.reservation.environment.AppendRowHashKey(s.key[:0], s.hashTypes, row)
+	_, isFound = s.keys[string(s.key)]
+	return isFound, err
 }
 
 // newMembershipTest returns "left IN set", where the set's rows have rightTypes.
@@ -299,8 +299,8 @@ func (c Compiler) newMembershipTest(left []*Expression, rightTypes []Type, getSe
 		candidates, result := set.rows, rowcodec.NewBoolean(false)
 		hasNull := slices.ContainsFunc(leftSource.Row, Value.IsNull)
 		if set.hashTypes != nil && !hasNull {
-			if set.containsKey(leftSource.Row) {
-				return rowcodec.NewBoolean(true), nil
+			if isFound, err := set.containsKey(leftSource.Row); isFound || err != nil {
+				return rowcodec.NewBoolean(true), err
 			}
 			candidates, hasNull = set.rowsWithNull, true
 		}

@@ -273,9 +273,14 @@ func newReverse(c Compiler, arguments []*Expression) *Expression {
 			slices.Reverse(data)
 			return rowcodec.NewBytes(data), nil
 		}
-		characters := []rune(value.Text())
-		slices.Reverse(characters)
-		return rowcodec.NewString(string(characters)), nil
+		var reversed strings.Builder
+		reversed.Grow(len(value.Text()))
+		for rest := value.Text(); rest != ""; {
+			character, size := utf8.DecodeLastRuneInString(rest)
+			reversed.WriteRune(character)
+			rest = rest[:len(rest)-size]
+		}
+		return rowcodec.NewString(reversed.String()), nil
 	})
 }
 

@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -277,12 +278,22 @@ func GetHashType(left, right Type) (hashType Type, ok bool) {
 }
 
 // AppendHashKey appends an encoding that is equal exactly for equal values, and
-// that is no prefix of another.
+// that is no prefix of another. One that would make key long is replaced by its SHA-256,
+// because the key of a row is built before it is charged. key must hold only such encodings.
 func (t *Type) AppendHashKey(key []byte, value Value) []byte {
+	const nullTag, encodingTag, digestTag, maxKeyLength = 0, 1, 2, 64 << 10
 	if value.IsNull() {
-		return append(key, 0)
+		return append(key, nullTag)
 	}
-	key = append(key, 1)
+	start := len(key)
+	if key = t.appendHashEncoding(append(key, encodingTag), value); len(key) <= maxKeyLength {
+		return key
+	}
+	digest := sha256.Sum256(key[start:])
+	return append(append(key[:start], digestTag), digest[:]...)
+}
+
+func (t *Type) appendHashEncoding(key []byte, value Value) []byte {
 	switch {
 	case t.IsJSON:
 		document := getJSONNode(value)
@@ -302,9 +313,12 @@ func (t *Type) AppendHashKey(key []byte, value Value) []byte {
 }
 
 // AppendRowHashKey appends the hash keys of the first len(types) values of row.
-func AppendRowHashKey(key []byte, types []Type, row []Value) []byte {
+func (e *Environment) AppendRowHashKey(key []byte, types []Type, row []Value) ([]byte, error) {
 	for index := range types {
+		if err := e.CheckInterrupt(); err != nil {
+			return key, err
+		}
 		key = types[index].AppendHashKey(key, row[index])
 	}
-	return key
+	return key, nil
 }

@@ -1,0 +1,35 @@
+package scalar
+
+import "slices"
+
+// CheckContext is CheckInterrupt for a step that may be slow, and so checks at every call.
+func (e *Environment) CheckContext() error {
+	if e.Context == nil {
+		return nil // A template is being compiled.
+	}
+	return e.Context.Err()
+}
+
+func (e *Environment) isInterrupted() bool { return e.CheckContext() != nil }
+
+// discardIfInterrupted follows a computation that isInterrupted may have cut short.
+func (e *Environment) discardIfInterrupted(value Value, err error) (Value, error) {
+	if interruption := e.CheckContext(); interruption != nil {
+		return Value{}, interruption
+	}
+	return value, err
+}
+
+// SortInterruptibly is slices.SortStableFunc. After an error the order is unspecified.
+func SortInterruptibly[T any](e *Environment, items []T, compare func(left, right T) int) (err error) {
+	slices.SortStableFunc(items, func(left, right T) int {
+		if err == nil {
+			err = e.CheckInterrupt()
+		}
+		if err != nil {
+			return 0
+		}
+		return compare(left, right)
+	})
+	return err
+}
