@@ -76,6 +76,12 @@ func (t *Type) formatFloatingInput(value Value) string {
 }
 
 func (t *Type) readDateTimeInput(value Value, location *time.Location) (Value, sqlerror.Code) {
+	if t.Kind == protocol.TypeKind_TYPE_TIMESTAMP && location != time.UTC && value.kind.IsString() {
+		// In location, the instant could become the first pass through an hour that the clock repeats.
+		if parsed, _ := temporal.ParseDateTime(value.getUnquotedText(jsondoc.Date, jsondoc.DateTime), time.UTC); parsed.HasOffset {
+			location = time.UTC
+		}
+	}
 	value, status := value.ReadDateTime(location)
 	exists := true
 	if t.ValueKind == KindDate {

@@ -42,6 +42,8 @@ type DateTime struct {
 	// Scale is the number of fractional digits that the input had.
 	Scale   int
 	HasTime bool
+	// HasOffset says that the text has a UTC offset, and so names an instant.
+	HasOffset bool
 }
 
 // The indexes of fields.
@@ -165,6 +167,7 @@ func ParseDateTime(text string, location *time.Location) (DateTime, Status) {
 		return DateTime{}, Invalid
 	}
 	wallClock, status := scanned.toWallClock()
+	hasOffset := false
 	switch rest := strings.TrimRight(scanned.rest, whitespace); {
 	case status != Valid || rest == "" || rest == "Z" && scanned.fieldCount > minuteField && location == time.UTC:
 	case startsWithAny(rest, "+-"):
@@ -175,10 +178,11 @@ func ParseDateTime(text string, location *time.Location) (DateTime, Status) {
 		if wallClock = ToWallClock(wallClock.Add(-offset), location); !IsInRange(wallClock) {
 			return DateTime{}, Invalid
 		}
+		hasOffset = true
 	default:
 		status = Truncated
 	}
-	return DateTime{wallClock, scanned.scale, scanned.fieldCount > hourField}, status
+	return DateTime{wallClock, scanned.scale, scanned.fieldCount > hourField, hasOffset}, status
 }
 
 // GetIncompleteDateScale returns the number of fractional digits in text if its month or day is zero.

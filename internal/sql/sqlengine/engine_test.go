@@ -32,6 +32,8 @@ func TestEngine(t *testing.T) {
 		{"BatchedLoadWithSubquery", testBatchedLoadWithSubquery},
 		{"LoadReportsEmptyRows", testLoadReportsEmptyRows},
 		{"SelectIntoVariables", testSelectIntoVariables},
+		{"SetReadsOneSnapshot", testSetReadsOneSnapshot},
+		{"TimestampWithOffset", testTimestampWithOffset},
 		{"ConcurrentTransfers", testConcurrentTransfers},
 		{"Explain", testExplain},
 		{"Kill", testKill},

@@ -212,7 +212,8 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	case *syntax.Load:
 		return x.loadData(node)
 	case *syntax.Do:
-		return x.evaluateAndDiscard(node.Expressions)
+		_, _, err := x.evaluateAll(node.Expressions...)
+		return err
 	case *syntax.Begin:
 		return x.begin(node)
 	case *syntax.EndTransaction:
@@ -329,11 +330,6 @@ func (x *execution) releaseMemory() {
 	x.statements = nil
 }
 
-func (x *execution) evaluate(node ast.Expr) (rowcodec.Value, error) {
-	value, _, err := x.evaluateWithType(node)
-	return value, err
-}
-
 func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (rowcodec.Value, error) {
 	statement := x.newStatement()
 	value, _, err := statement.Evaluate(node)
@@ -341,13 +337,4 @@ func (x *execution) evaluateForColumn(node ast.Expr, column *rowcodec.Column) (r
 		return value, err
 	}
 	return statement.ConvertForStorage(column, value, 1)
-}
-
-func (x *execution) evaluateAndDiscard(nodes []ast.Expr) error {
-	for _, node := range nodes {
-		if _, err := x.evaluate(node); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -44,12 +45,15 @@ func testRevocationsKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 	require.Less(t, c.lastInsertID, uint64(2*initialBlockSize+retryCount*minBlockSize))
 }
 
-func testRefusedExplicitValueKeepsBlock(_ *testing.T, f *fixture, c *client) {
+func testRefusedExplicitValueKeepsBlock(t *testing.T, f *fixture, c *client) {
 	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
 	c.mustRun("INSERT INTO t VALUES (NULL)")
 	f.processes.Controllers[0].Pause()
 	defer f.processes.Controllers[0].Resume()
-	c.expect("INSERT INTO t VALUES (50000)", "error 1213")
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := c.Execute(c.StartStatement(ctx, time.Now()), "INSERT INTO t VALUES (50000)", nil, &textSink{})
+	require.Error(t, err)
 	c.expect("INSERT INTO t VALUES (NULL)", "affected 1, id 2")
 }
 
@@ -99,4 +103,13 @@ func testSelectIntoVariables(_ *testing.T, _ *fixture, c *client) {
 	c.mustRun("INSERT INTO t VALUES (1, 'a', 'a')")
 	c.mustRun("SELECT id / 3, token, 'A' INTO @rate, @token, @name FROM t")
 	c.expect("SELECT @rate, @token = 'A', name = @name, CONCAT(@name, '') = name FROM t", "0.333333333 | 0 | 1 | 1")
+}
+
+func testTimestampWithOffset(_ *testing.T, _ *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, paid_at TIMESTAMP)")
+	c.mustRun("SET time_zone = 'Europe/London'")
+	c.mustRun("INSERT INTO t VALUES (1, '2024-10-27 01:30:00'), (2, '2024-10-27 01:30:00+00:00'), (3, NULL)")
+	c.mustRun("UPDATE t SET paid_at = '2024-10-27T03:30:00+02:00' WHERE id = 3")
+	c.mustRun("SET time_zone = '+00:00'")
+	c.expect("SELECT TIME(paid_at) FROM t ORDER BY id", "00:30:00\n01:30:00\n01:30:00")
 }

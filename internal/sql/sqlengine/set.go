@@ -11,26 +11,22 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // setVariables evaluates all values first. It changes the variables only
 // if every assignment is valid.
-func (x *execution) setVariables(statement *syntax.Set) (err error) {
+func (x *execution) setVariables(statement *syntax.Set) error {
 	if statement.NamesCollation != "" {
 		if _, err := ddl.ResolveCollation(statement.NamesCharacterSet, statement.NamesCollation, ""); err != nil {
 			return err
 		}
 	}
 	assignments := statement.Assignments
-	values := make([]rowcodec.Value, len(assignments))
-	types := make([]scalar.Type, len(assignments))
-	for index, assignment := range assignments {
-		if values[index], types[index], err = x.evaluateAssignment(assignment); err != nil {
-			return err
-		}
+	values, types, err := x.evaluateAssignments(assignments)
+	if err != nil {
+		return err
 	}
 	changed, next, overrides := x.settings, x.next, map[string]rowcodec.Value{}
 	maps.Copy(overrides, x.systemVariables)
@@ -80,32 +76,15 @@ func (x *execution) installSettings(changed settings, overrides map[string]rowco
 	return nil
 }
 
-func (x *execution) evaluateAssignment(assignment syntax.VariableAssignment) (rowcodec.Value, scalar.Type, error) {
-	if _, isDefault := assignment.Value.(*ast.Default); isDefault {
-		value, err := expressionSession{x}.GetVariable(assignment.Name, ast.ScopeGlobal)
-		return value, scalar.Type{}, err
+func (x *execution) evaluateAssignments(assignments []syntax.VariableAssignment) ([]rowcodec.Value, []scalar.Type, error) {
+	nodes := make([]ast.Expr, len(assignments))
+	for index, assignment := range assignments {
+		nodes[index] = assignment.Value
+		if _, isDefault := assignment.Value.(*ast.Default); isDefault {
+			nodes[index] = &ast.Variable{Name: assignment.Name, Scope: ast.ScopeGlobal}
+		}
 	}
-	return x.evaluateWithType(assignment.Value)
-}
-
-// evaluateWithType validates the reads of a subquery in node like those of any query.
-func (x *execution) evaluateWithType(node ast.Expr) (value rowcodec.Value, valueType scalar.Type, err error) {
-	statement := x.newStatement()
-	if !ast.ContainsSubquery(node) {
-		return statement.Evaluate(node)
-	}
-	wrapper := &ast.Select{QueryClauses: ast.QueryClauses{IsAssigned: true}, Items: []ast.SelectItem{{Expr: node}}}
-	relation, err := statement.CompileSelect(wrapper)
-	if err != nil {
-		return value, valueType, err
-	}
-	err = x.runQuery(wrapper, statement, relation, func(_ *query.Statement, result *scalar.Relation) error {
-		return result.Run(func(row []rowcodec.Value) error {
-			value = scalar.CloneValue(row[0])
-			return nil
-		})
-	})
-	return value, relation.Fields[0].Type, err
+	return x.evaluateAll(nodes...)
 }
 
 func (x *execution) setSystemVariable(

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -174,6 +176,7 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 		_, err := rowcodec.NewType(column.Type)
 		return err
 	}
+	_, isParenthesized := node.(ast.Tuple)
 	node = ast.StripParentheses(node)
 	isLiteral, err := classifyDefault(node)
 	if err != nil {
@@ -183,8 +186,12 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 	switch {
 	case err != nil:
 		return err
+	case isParenthesized && !value.IsNull() && dependsOnEvaluation(node, column.Type):
+		column.DefaultSql = "(" + ast.Format(node) + ")"
 	case !isLiteral:
 		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+ast.Format(node)+")")
+	case value.Kind() == rowcodec.KindFloat:
+		column.DefaultSql = formatFloatExactly(value)
 	case value.Kind().IsNumber():
 		column.DefaultSql = value.String()
 	case value.Kind() == rowcodec.KindBytes:
@@ -193,6 +200,24 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 		column.DefaultSql = ast.QuoteString(value.String())
 	}
 	return nil
+}
+
+// dependsOnEvaluation reports whether node means something else as an expression than as a plain default: a
+// TIMESTAMP is in the zone of the inserting session, and NOW has its own fractional digits, not the column's.
+func dependsOnEvaluation(node ast.Expr, columnType *protocol.ColumnType) bool {
+	if formatCurrentTimestamp(node, columnType) == "" {
+		return columnType.Kind == protocol.TypeKind_TYPE_TIMESTAMP
+	}
+	scale, isClock := scalar.GetClockScale(node)
+	return !isClock || scale != int(columnType.Scale)
+}
+
+// formatFloatExactly gives more than the six digits of a FLOAT's text if those are another value.
+func formatFloatExactly(value rowcodec.Value) string {
+	if shown, _ := strconv.ParseFloat(value.String(), 32); shown == value.ToDouble() {
+		return value.String()
+	}
+	return rowcodec.NewDouble(value.ToDouble()).String()
 }
 
 // LocalizeDefault returns the default of column for a session in location.

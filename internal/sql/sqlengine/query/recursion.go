@@ -103,6 +103,9 @@ func (r *recursion) splitSteps(root *setNode) (seed *setNode, steps []*scalar.Re
 		if block.Err() != nil {
 			return nil, nil, false
 		}
+		for index := range r.types {
+			seed.right.relation.ReplaceField(index, (*scalar.Expression).GetUnrounded)
+		}
 		steps, seed = append(steps, seed.right.relation), seed.left
 	}
 	slices.Reverse(steps)

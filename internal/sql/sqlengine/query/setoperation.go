@@ -100,7 +100,9 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 	if node == nil {
 		casts := make([]converter, len(types))
 		for index := range types {
-			casts[index] = types[index].Cast
+			if casts[index] = types[index].Cast; types[index].Kind.IsNumber() {
+				n.relation.ReplaceField(index, (*scalar.Expression).GetUnrounded)
+			}
 		}
 		return &scalar.Relation{
 			Fields: newFields(n.relation.Fields, types), OuterSources: n.relation.OuterSources,

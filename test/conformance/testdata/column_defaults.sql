@@ -1,0 +1,7 @@
+-- A default keeps its digits, and an expression is evaluated by the inserting session.
+CREATE TABLE t (id INT PRIMARY KEY, a FLOAT DEFAULT 1234567, b FLOAT DEFAULT 0.1, c FLOAT DEFAULT -1.2345678e30, whole DATETIME(6) DEFAULT (NOW()), fixed TIMESTAMP DEFAULT '2024-01-01 12:00:00', local_noon TIMESTAMP DEFAULT ('2024-01-01 12:00:00'));
+INSERT INTO t (id) VALUES (1);
+SET time_zone = '+08:00';
+INSERT INTO t (id) VALUES (2);
+ALTER TABLE t ADD COLUMN d FLOAT DEFAULT 7654321;
+SELECT id, a + 0e0, b + 0e0, c + 0e0, d + 0e0, MICROSECOND(whole), fixed, local_noon FROM t ORDER BY id;
