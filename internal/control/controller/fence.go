@@ -148,11 +148,8 @@ func (j *schemaJob) listTablesOfOtherDrops(record *protocol.JobRecord) (tables [
 
 // runFenceStep repeats step until it succeeds, or another job has fenced table and deleted its group.
 func (j *schemaJob) runFenceStep(table *protocol.Table, step func(context.Context, *protocol.Table) error) error {
-	j.state.mu.Lock()
-	isRemoved := j.state.catalog.GetGroupByID(table.GroupId) == nil
-	j.state.mu.Unlock()
 	var err error
-	if isRemoved { // The job that was creating its partitions, if any, has given up.
+	if !j.state.isGroupInCatalog(table.GroupId) { // The job that was creating its partitions, if any, has given up.
 		err = j.createReplicas(table.GroupId, func() bool { return j.state.groups[table.GroupId] != nil })
 	}
 	if err == nil {
@@ -163,6 +160,12 @@ func (j *schemaJob) runFenceStep(table *protocol.Table, step func(context.Contex
 		return nil
 	}
 	return err
+}
+
+func (s *clusterState) isGroupInCatalog(groupID uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.catalog.GetGroupByID(groupID) != nil
 }
 
 // FindLostPartition implements kvclient.LostPartitionFinder.

@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -361,6 +362,48 @@ func TestDropGivesUpAPartitionOnlyAfterForget(t *testing.T) {
 		}
 		require.NoError(c.t, <-result)
 		require.Zero(c.t, c.getStatus().PartitionCount)
+	})
+}
+
+func TestDropEndsACreationWithoutAQuorum(t *testing.T) {
+	for _, isForgotten := range []bool{false, true} {
+		runAtEachVersion(t, fmt.Sprint("forgotten ", isForgotten), func(c *testCluster, _ clusterversion.Version) {
+			// This shows that the leader has heard from all stores.
+			require.NoError(c.t, c.changeSchema(newDropTable(c.createTable("first", "", 1).Table.Id)))
+			c.stores[0].kill()
+			c.stores[1].kill()
+			creation := c.startChange(newCreateTable("orders", "", 2))
+			drop := c.startChange(newDropTable(c.getTable("orders").Table.Id))
+			c.restartLeader()
+			time.Sleep(outageDuration)
+			for _, node := range c.stores[:2] {
+				if isForgotten {
+					c.forgetStore(node)
+				} else {
+					c.startStore(node)
+				}
+			}
+			require.NoError(c.t, <-drop)
+			c.t.Log("result of the creation:", <-creation)
+			require.Zero(c.t, c.getStatus().PartitionCount)
+		})
+	}
+}
+
+func TestTruncateDuringAnUpgradeIsVisibleOnlyAfterItsFence(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		defer c.holdClusterVersion(clusterversion.V2)()
+		orders := c.createTable("orders", "", 1)
+		c.loseWrites(func(request *protocol.WriteRequest) bool { return len(request.Mutations) == 0 })
+		result := c.startChange(newTruncateTable(orders.Table.Id))
+		knownissue.Expect(c.t, "truncate_visible_before_fence_during_upgrade", func() error {
+			if c.getTable("orders").Table.Id != orders.Table.Id && c.insertRows(orders, 1, 1, 1) == nil {
+				return knownissue.NewViolation("the old table accepted a write after the new one was in the catalog")
+			}
+			return nil
+		})
+		c.network.SetInterceptor(nil)
+		require.NoError(c.t, <-result)
 	})
 }
 

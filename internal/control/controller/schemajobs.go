@@ -159,6 +159,10 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route) e
 		if 2*len(missing) < len(route.Partition.Replicas) {
 			return nil
 		}
+		// A dropped group's partitions are created only to be fenced, which skips a lost one.
+		if !j.state.isGroupInCatalog(hashvector.GetGroupID(route.Partition.Start)) && j.state.FindLostPartition(route.Partition.Start) != nil {
+			return nil
+		}
 		_ = wait.Sleep(ctx, retryInterval)
 	}
 	return ctx.Err()
