@@ -165,6 +165,6 @@ func TestQueryAboveValidationLimitReturnsEachRowOnce(t *testing.T) {
 		text := queryText(t, f.db, query)
 		requireEqual(t, strings.Count(text, "\n")+1, rowCount)
 		requireEqual(t, sumLines(t, text), rowCount*(rowCount-1)/2)
-		requireEqual(t, strings.Contains(queryText(t, f.db, "SHOW WARNINGS"), "not a snapshot"), true)
+		requireEqual(t, queryText(t, f.db, "SHOW WARNINGS"), "")
 	}
 }

@@ -24,8 +24,9 @@ const (
 
 // RunQuery calls body, which reads through the Client under the context that it
 // is given, until those reads are serializable. body must hold its result back
-// unless reads.IsAbandoned; it is not called again after that, and the result is
-// not a snapshot.
+// until reads.MayStream, and is not called again after that. A query that is too large
+// to validate runs again on pinned partitions. Before cluster version 3 it is streamed
+// instead, and is not a snapshot.
 //
 // A descending scan that stops before its last row is validated only for the rows
 // that it returned. Otherwise the newest rows of a busy range could be listed
@@ -35,14 +36,22 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 	var start time.Time // Of the first validation.
 	var locks []*commitAttempt
 	var previousList *descendingList
-	defer func() {
+	releaseLocks := func() {
 		for _, lock := range locks {
 			lock.finish(errConflict)
 		}
-	}()
+		locks = nil
+	}
+	defer releaseLocks()
 	for attemptCount := 1; ; attemptCount++ {
 		set := &ReadSet{client: c}
-		if err := body(set.Attach(ctx), set); err != nil || set.IsAbandoned() || set.hasSingleVersion() {
+		set.requiresSnapshot = c.GetClusterVersion() >= clusterversion.V3
+		err := body(set.Attach(ctx), set)
+		if set.IsAbandoned() && set.requiresSnapshot {
+			releaseLocks()
+			return true, c.runOnSnapshot(ctx, set, body)
+		}
+		if err != nil || set.IsAbandoned() || set.hasSingleVersion() {
 			return !set.IsAbandoned(), err
 		}
 		if isCurrent, err := set.holdsAtAnchor(ctx); isCurrent || err != nil {

@@ -23,6 +23,15 @@ func (c *Client) readInto(op operation, schema *rowcodec.Schema, request *protoc
 	if op.started != nil && op.started.takeSuccess(response) {
 		return response, nil
 	}
+	if err := checkMayRead(op.ctx); err != nil {
+		return nil, err
+	}
+	if pinned := findSnapshot(op.ctx); pinned != nil && !request.Scan.GetIsSample() {
+		if err := pinned.read(op, schema, request, response); err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
 	for tracker := trackRequest(op.ctx, request); ; {
