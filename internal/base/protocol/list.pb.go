@@ -24,13 +24,15 @@ const (
 // ListRange is the rows of a ListStep's span and table that match filter and have
 // a key or an index entry with lower <= suffix < upper.
 type ListRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lower         []byte                 `protobuf:"bytes,1,opt,name=lower,proto3" json:"lower,omitempty"`
-	Upper         []byte                 `protobuf:"bytes,2,opt,name=upper,proto3" json:"upper,omitempty"`
-	Filter        []byte                 `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
-	RowLimit      uint32                 `protobuf:"varint,4,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Lower    []byte                 `protobuf:"bytes,1,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper    []byte                 `protobuf:"bytes,2,opt,name=upper,proto3" json:"upper,omitempty"`
+	Filter   []byte                 `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	RowLimit uint32                 `protobuf:"varint,4,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
+	// In a phantom check: leaves out a row if its writer has written no other row of the span.
+	OmitsSingleWrites bool `protobuf:"varint,5,opt,name=omits_single_writes,json=omitsSingleWrites,proto3" json:"omits_single_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRange) Reset() {
@@ -91,6 +93,13 @@ func (x *ListRange) GetRowLimit() uint32 {
 	return 0
 }
 
+func (x *ListRange) GetOmitsSingleWrites() bool {
+	if x != nil {
+		return x.OmitsSingleWrites
+	}
+	return false
+}
+
 // ListStep is one partition's share of one round, for all lists that a router is
 // running on one span of one table. The ReadRequest's scan names the table and the
 // part of the span, all of which the partition must own. The answer shows one state.
@@ -107,10 +116,12 @@ type ListStep struct {
 	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
 	KnownKeyCount uint32   `protobuf:"varint,6,opt,name=known_key_count,json=knownKeyCount,proto3" json:"known_key_count,omitempty"`
 	// If nonzero, the leader starts or renews (is_holding) or ends the write hold of this id.
-	HoldId        uint64 `protobuf:"fixed64,7,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	IsHolding     bool   `protobuf:"varint,8,opt,name=is_holding,json=isHolding,proto3" json:"is_holding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldId    uint64 `protobuf:"fixed64,7,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	IsHolding bool   `protobuf:"varint,8,opt,name=is_holding,json=isHolding,proto3" json:"is_holding,omitempty"`
+	// Asks for ListResult.shared_writes and two_phase_writer_ids.
+	ReportsWriters bool `protobuf:"varint,9,opt,name=reports_writers,json=reportsWriters,proto3" json:"reports_writers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListStep) Reset() {
@@ -199,7 +210,14 @@ func (x *ListStep) GetIsHolding() bool {
 	return false
 }
 
-// ListKeys answers one ListRange with packed rows that have no values.
+func (x *ListStep) GetReportsWriters() bool {
+	if x != nil {
+		return x.ReportsWriters
+	}
+	return false
+}
+
+// ListKeys answers one ListRange with packed rows. The value of a phantom is its WriterID; other rows have none.
 type ListKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -281,9 +299,14 @@ type ListResult struct {
 	// The writes after the cursor are unknown, so the phantom checks prove nothing.
 	IsCursorLost bool `protobuf:"varint,5,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
 	// The partition answers so many steps that routers should forward their lists to a relay.
-	IsBusy        bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBusy bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// Packed rows, with a WriterID as the value: the applied writes since the cursor whose
+	// writer may have written another row of the span, in any partition.
+	SharedWrites []byte `protobuf:"bytes,7,opt,name=shared_writes,json=sharedWrites,proto3" json:"shared_writes,omitempty"`
+	// If the step has scans: the two-phase commits with an applied write since the cursor, in any table.
+	TwoPhaseWriterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=two_phase_writer_ids,json=twoPhaseWriterIds,proto3" json:"two_phase_writer_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListResult) Reset() {
@@ -358,17 +381,32 @@ func (x *ListResult) GetIsBusy() bool {
 	return false
 }
 
+func (x *ListResult) GetSharedWrites() []byte {
+	if x != nil {
+		return x.SharedWrites
+	}
+	return nil
+}
+
+func (x *ListResult) GetTwoPhaseWriterIds() []uint64 {
+	if x != nil {
+		return x.TwoPhaseWriterIds
+	}
+	return nil
+}
+
 var File_list_proto protoreflect.FileDescriptor
 
 const file_list_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"list.proto\x12\bhotsplit\"l\n" +
+	"list.proto\x12\bhotsplit\"\x9c\x01\n" +
 	"\tListRange\x12\x14\n" +
 	"\x05lower\x18\x01 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x02 \x01(\fR\x05upper\x12\x16\n" +
 	"\x06filter\x18\x03 \x01(\fR\x06filter\x12\x1b\n" +
-	"\trow_limit\x18\x04 \x01(\rR\browLimit\"\x98\x02\n" +
+	"\trow_limit\x18\x04 \x01(\rR\browLimit\x12.\n" +
+	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xc1\x02\n" +
 	"\bListStep\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12)\n" +
@@ -378,14 +416,15 @@ const file_list_proto_rawDesc = "" +
 	"\x0fknown_key_count\x18\x06 \x01(\rR\rknownKeyCount\x12\x17\n" +
 	"\ahold_id\x18\a \x01(\x06R\x06holdId\x12\x1d\n" +
 	"\n" +
-	"is_holding\x18\b \x01(\bR\tisHolding\"\x85\x01\n" +
+	"is_holding\x18\b \x01(\bR\tisHolding\x12'\n" +
+	"\x0freports_writers\x18\t \x01(\bR\x0ereportsWriters\"\x85\x01\n" +
 	"\bListKeys\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vlast_suffix\x18\x02 \x01(\fR\n" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xd8\x01\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xae\x02\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +
@@ -394,7 +433,9 @@ const file_list_proto_rawDesc = "" +
 	"key_states\x18\x03 \x01(\fR\tkeyStates\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\fR\x04rows\x12$\n" +
 	"\x0eis_cursor_lost\x18\x05 \x01(\bR\fisCursorLost\x12\x17\n" +
-	"\ais_busy\x18\x06 \x01(\bR\x06isBusyB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12#\n" +
+	"\rshared_writes\x18\a \x01(\fR\fsharedWrites\x12/\n" +
+	"\x14two_phase_writer_ids\x18\b \x03(\x06R\x11twoPhaseWriterIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_list_proto_rawDescOnce sync.Once

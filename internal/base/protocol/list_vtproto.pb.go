@@ -26,6 +26,7 @@ func (m *ListRange) CloneVT() *ListRange {
 	}
 	r := new(ListRange)
 	r.RowLimit = m.RowLimit
+	r.OmitsSingleWrites = m.OmitsSingleWrites
 	if rhs := m.Lower; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -62,6 +63,7 @@ func (m *ListStep) CloneVT() *ListStep {
 	r.KnownKeyCount = m.KnownKeyCount
 	r.HoldId = m.HoldId
 	r.IsHolding = m.IsHolding
+	r.ReportsWriters = m.ReportsWriters
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ListRange, len(rhs))
 		for k, v := range rhs {
@@ -155,6 +157,16 @@ func (m *ListResult) CloneVT() *ListResult {
 		copy(tmpBytes, rhs)
 		r.Rows = tmpBytes
 	}
+	if rhs := m.SharedWrites; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SharedWrites = tmpBytes
+	}
+	if rhs := m.TwoPhaseWriterIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TwoPhaseWriterIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -182,6 +194,9 @@ func (this *ListRange) EqualVT(that *ListRange) bool {
 		return false
 	}
 	if this.RowLimit != that.RowLimit {
+		return false
+	}
+	if this.OmitsSingleWrites != that.OmitsSingleWrites {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -256,6 +271,9 @@ func (this *ListStep) EqualVT(that *ListStep) bool {
 		return false
 	}
 	if this.IsHolding != that.IsHolding {
+		return false
+	}
+	if this.ReportsWriters != that.ReportsWriters {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -348,6 +366,18 @@ func (this *ListResult) EqualVT(that *ListResult) bool {
 	if this.IsBusy != that.IsBusy {
 		return false
 	}
+	if string(this.SharedWrites) != string(that.SharedWrites) {
+		return false
+	}
+	if len(this.TwoPhaseWriterIds) != len(that.TwoPhaseWriterIds) {
+		return false
+	}
+	for i, vx := range this.TwoPhaseWriterIds {
+		vy := that.TwoPhaseWriterIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -387,6 +417,16 @@ func (m *ListRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsSingleWrites {
+		i--
+		if m.OmitsSingleWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RowLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowLimit))
@@ -446,6 +486,16 @@ func (m *ListStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportsWriters {
+		i--
+		if m.ReportsWriters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsHolding {
 		i--
@@ -607,6 +657,22 @@ func (m *ListResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TwoPhaseWriterIds) > 0 {
+		for iNdEx := len(m.TwoPhaseWriterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TwoPhaseWriterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TwoPhaseWriterIds)*8))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.SharedWrites) > 0 {
+		i -= len(m.SharedWrites)
+		copy(dAtA[i:], m.SharedWrites)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedWrites)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsBusy {
 		i--
 		if m.IsBusy {
@@ -689,6 +755,9 @@ func (m *ListRange) SizeVT() (n int) {
 	if m.RowLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowLimit))
 	}
+	if m.OmitsSingleWrites {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -730,6 +799,9 @@ func (m *ListStep) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsHolding {
+		n += 2
+	}
+	if m.ReportsWriters {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -791,6 +863,13 @@ func (m *ListResult) SizeVT() (n int) {
 	}
 	if m.IsBusy {
 		n += 2
+	}
+	l = len(m.SharedWrites)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.TwoPhaseWriterIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TwoPhaseWriterIds)*8)) + len(m.TwoPhaseWriterIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -946,6 +1025,26 @@ func (m *ListRange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsSingleWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsSingleWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1175,6 +1274,26 @@ func (m *ListStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHolding = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsWriters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsWriters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1560,6 +1679,92 @@ func (m *ListResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedWrites", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedWrites = append(m.SharedWrites[:0], dAtA[iNdEx:postIndex]...)
+			if m.SharedWrites == nil {
+				m.SharedWrites = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TwoPhaseWriterIds = append(m.TwoPhaseWriterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TwoPhaseWriterIds) == 0 {
+					m.TwoPhaseWriterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TwoPhaseWriterIds = append(m.TwoPhaseWriterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TwoPhaseWriterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1723,6 +1928,26 @@ func (m *ListRange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsSingleWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsSingleWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1951,6 +2176,26 @@ func (m *ListStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsHolding = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsWriters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsWriters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2324,6 +2569,89 @@ func (m *ListResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedWrites", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedWrites = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TwoPhaseWriterIds = append(m.TwoPhaseWriterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TwoPhaseWriterIds) == 0 {
+					m.TwoPhaseWriterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TwoPhaseWriterIds = append(m.TwoPhaseWriterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TwoPhaseWriterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
