@@ -31,5 +31,5 @@ times the budget each time. The commit of a large fragment reads it back. Each w
 The old entries of that upsert leave values of 90 MB, which Pebble compacts. Their form is replicated state, so it cannot change.
 
 **Tests.** `TestRewrittenRowsCountAgainstLimit`, `TestIndexEntriesCountAgainstLimit`, `TestLargeCommitsWaitForPreparedBytes`, `TestReadsCountAgainstBudget`,
-`TestExpressionsCountAgainstBudget`, `TestLargeRequestsExceedMemoryGateOneAtATime`, `TestSplitHoldsMetadataOfFewPieces`, `TestSnapshotCopiesFragmentAboveLargestChunk`,
+`TestProbedIndexEntriesCountAgainstBudget`, `TestExpressionsCountAgainstBudget`, `TestLargeRequestsExceedMemoryGateOneAtATime`, `TestSplitHoldsMetadataOfFewPieces`, `TestSnapshotCopiesLargeFragmentInParts`,
 `TestLargePreparedValuesLeaveMemoryAndAreCommitted`, `TestPinKeepsPreparedValuesThatAreOnlyOnDisk`.

@@ -51,6 +51,7 @@ type evaluation struct {
 	memory       *memoryGrant
 	budget       *protocol.WriteCost // Nil in a request of cluster version 2.
 	cost         protocol.WriteCost  // Counted only against a budget.
+	probedBytes  uint64              // Of the index entries that the current mutation has read.
 
 	transactionID []byte // Its own locks do not block the request.
 	isPreparing   bool
@@ -283,9 +284,14 @@ func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, er
 		a.current.inserter = a
 		defer func() { a.current.inserter = nil }()
 	}
-	return a.evaluator.Apply(&a.current, &mutation.Mutation{
+	a.current.probedBytes = 0
+	result, err := a.evaluator.Apply(&a.current, &mutation.Mutation{
 		Kind: encoded.Kind, Schema: schema, Key: encoded.Key, Row: encoded.Row, Filter: encoded.Filter, Assignments: encoded.Assignments,
 	})
+	if err != nil {
+		return result, err
+	}
+	return result, a.current.chargeProbes(encoded.Kind, result)
 }
 
 func (a *Applier) applyRawMutation(encoded *protocol.Mutation) error {
@@ -305,12 +311,15 @@ func (a *Applier) applyRawMutation(encoded *protocol.Mutation) error {
 }
 
 // Get implements mutation.Storage.
-func (e *evaluation) Get(_ *rowcodec.Schema, key []byte) ([]byte, error) {
+func (e *evaluation) Get(schema *rowcodec.Schema, key []byte) ([]byte, error) {
 	if err := e.checkLocks(key, writesKey); err != nil {
 		return nil, err
 	}
 	if e.isPreparing {
 		e.readKeys = append(e.readKeys, key)
+	}
+	if isIndexEntry(schema, key) {
+		e.probedBytes += uint64(len(key) + protocol.KeyOverheadBytes)
 	}
 	if e.inserter != nil && e.inserter.SkipsChecks {
 		return nil, nil

@@ -194,3 +194,19 @@ func TestExpressionsCountAgainstBudget(t *testing.T) {
 		require.Nil(t, f.write(request).Failure)
 	}
 }
+
+func TestProbedIndexEntriesCountAgainstBudget(t *testing.T) {
+	const rowCount = 100
+	f := newFixture(t, smallMemTable, &protocol.Index{Id: 30, Name: "by_amount", ColumnIds: []uint32{1, 2, 4}, Unique: true, Public: true})
+	require.Nil(t, f.write(newRequest(newInsert(f.orders, 1, 1, 0))).Failure)
+	request := &protocol.WriteRequest{Budget: ampleBudget.CloneVT()}
+	for line := range int64(rowCount) {
+		duplicate := newInsert(f.orders, 1, 1, 1+line)
+		duplicate.Kind = protocol.MutationKind_MUTATION_INSERT_IGNORE
+		request.Mutations = append(request.Mutations, duplicate)
+	}
+	request.Budget.IndexBytes = rowCount * protocol.KeyOverheadBytes
+	require.True(t, f.write(request).Detail.GetExceedsBudget())
+	request.Budget.IndexBytes *= 2
+	require.Nil(t, f.write(request).Failure)
+}

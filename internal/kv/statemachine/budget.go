@@ -3,6 +3,7 @@ package statemachine
 import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -16,12 +17,29 @@ func (e *evaluation) chargeWrite(schema *rowcodec.Schema, key, value []byte) err
 		return nil
 	}
 	counter := &e.cost.RowBytes
-	if schema != nil {
-		if id, _ := rowcodec.GetIndexID(schema.Table.Layout, key); id != schema.Table.Id {
-			counter = &e.cost.IndexBytes
-		}
+	if isIndexEntry(schema, key) {
+		counter = &e.cost.IndexBytes
 	}
 	*counter += uint64(len(key) + len(value) + protocol.KeyOverheadBytes)
+	return e.checkBudget()
+}
+
+func isIndexEntry(schema *rowcodec.Schema, key []byte) bool {
+	if schema == nil {
+		return false
+	}
+	id, _ := rowcodec.GetIndexID(schema.Table.Layout, key)
+	return id != schema.Table.Id
+}
+
+// chargeProbes counts the entries of unique indexes that a mutation has read before it found a duplicate.
+// A prepare locks them, and no write accounts for them.
+func (e *evaluation) chargeProbes(kind protocol.MutationKind, result mutation.Result) error {
+	isSearch := kind == protocol.MutationKind_MUTATION_INSERT_IGNORE || kind == protocol.MutationKind_MUTATION_UPSERT
+	if e.budget == nil || !isSearch || result.AffectedRows == 1 {
+		return nil
+	}
+	e.cost.IndexBytes += e.probedBytes
 	return e.checkBudget()
 }
 

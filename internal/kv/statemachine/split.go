@@ -117,19 +117,18 @@ func belongsTo(record *protocol.TransactionRecord, partition *protocol.Descripto
 	return !record.Committed || partition.ContainsKey(record.Transaction.PrimaryKey)
 }
 
+// clipSorted returns a copy of the elements whose keys partition owns.
+func clipSorted[T any](sorted []T, partition *protocol.Descriptor, compareKey func(T, []byte) int) []T {
+	first, _ := slices.BinarySearchFunc(sorted, partition.Start, compareKey)
+	end, _ := slices.BinarySearchFunc(sorted, partition.End, compareKey)
+	return slices.Clone(sorted[first:end])
+}
+
 // clipFragment returns the part of fragment that partition owns.
 func clipFragment(fragment *protocol.PreparedFragment, partition *protocol.Descriptor) *protocol.PreparedFragment {
 	clipped := &protocol.PreparedFragment{Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt, IsSavedInParts: fragment.IsSavedInParts}
-	for _, prepared := range fragment.Writes {
-		if partition.ContainsKey(prepared.Key) {
-			clipped.Writes = append(clipped.Writes, prepared)
-		}
-	}
-	for _, key := range fragment.ReadKeys {
-		if partition.ContainsKey(key) {
-			clipped.ReadKeys = append(clipped.ReadKeys, key)
-		}
-	}
+	clipped.Writes = clipSorted(fragment.Writes, partition, compareWriteKey)
+	clipped.ReadKeys = clipSorted(fragment.ReadKeys, partition, bytes.Compare)
 	for _, selection := range fragment.ReadRanges {
 		if part := selection.Clip(partition.Start, partition.End); part != nil {
 			clipped.ReadRanges = append(clipped.ReadRanges, part)

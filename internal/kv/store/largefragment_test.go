@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -47,25 +46,32 @@ func TestPinKeepsPreparedValuesThatAreOnlyOnDisk(t *testing.T) {
 	}
 }
 
-func TestSnapshotCopiesFragmentAboveLargestChunk(t *testing.T) {
+func TestSnapshotCopiesLargeFragmentInParts(t *testing.T) {
 	const valueBytes = 1 << 20
-	const rowCount = transport.MaxPayloadBytes/valueBytes + 2
 	c := startTestCluster(t, 2, 1, nil)
 	c.put(makeKey(0), "first")
-	getValue := func(number int) []byte { return bytes.Repeat([]byte{byte(number)}, valueBytes) }
-	// The prepares of one transaction unite in one fragment.
-	for first := 1; first <= rowCount; first += rowCount / 3 {
-		var pairs []statemachine.RawPair
-		for number := first; number < first+rowCount/3; number++ {
-			pairs = append(pairs, statemachine.RawPair{Key: makeKey(number), Value: getValue(number)})
-		}
-		c.sendStep(protocol.TransactionStep_PREPARE, statemachine.NewRawWrite(pairs))
+	var pairs []statemachine.RawPair
+	for number := range maxValuePartBytes/valueBytes + 1 {
+		pairs = append(pairs, statemachine.RawPair{Key: makeKey(1 + number), Value: bytes.Repeat([]byte{byte(number)}, valueBytes)})
 	}
+	c.sendStep(protocol.TransactionStep_PREPARE, statemachine.NewRawWrite(pairs))
+
+	opened, err := c.stores[0].replicas.get(1).openView()
+	require.NoError(t, err)
+	reader, request := viewReader{c.stores[0], opened}, newChunkRequest(0, 0)
+	request.ChunkBytes = valueBytes
+	for hasMore := true; hasMore; {
+		reply := &snapshotReply{SnapshotResponse: &protocol.SnapshotResponse{}}
+		require.NoError(t, reader.readChunk(t.Context(), request, reply))
+		require.LessOrEqual(t, len(reply.rows)+len(reply.ValuePart.GetData()), maxValuePartBytes, "a chunk grows with a value")
+		hasMore = advanceRequest(request, reply.SnapshotResponse)
+	}
+	reader.close()
+
 	c.move(makeKey(0), 1)
 	c.sendStep(protocol.TransactionStep_RESOLVE_COMMITTED, &protocol.WriteRequest{Key: makeKey(0)})
 	c.expectValue(makeKey(0), "first")
-	for number := 1; number <= rowCount; number++ {
-		c.expectValue(makeKey(number), string(getValue(number)))
+	for _, pair := range pairs {
+		c.expectValue(pair.Key, string(pair.Value))
 	}
-	require.NotNil(t, c.stores[1].replicas.find(makeKey(0)))
 }

@@ -220,9 +220,7 @@ func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica,
 
 func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica, header *protocol.SnapshotResponse, chunks chan<- *protocol.SnapshotResponse) error {
 	s := p.store
-	request := &protocol.SnapshotRequest{
-		ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, AcceptsCompression: true, AcceptsValueParts: true,
-	}
+	request := newChunkRequest(s.config.Identity.ClusterId, header.SessionId)
 	for lastProgress, chunkBytes := time.Now(), s.config.SnapshotChunkBytes; ; {
 		if err := p.checkRequired(header.Applied.Index); err != nil {
 			return err
@@ -267,6 +265,11 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 		}
 		lastProgress = time.Now()
 	}
+}
+
+// newChunkRequest asks for the first chunk of a session.
+func newChunkRequest(clusterID, sessionID uint64) *protocol.SnapshotRequest {
+	return &protocol.SnapshotRequest{ClusterId: clusterID, SessionId: sessionID, AcceptsCompression: true, AcceptsValueParts: true}
 }
 
 // advanceRequest makes request ask for what follows chunk, and reports whether anything does.
