@@ -22,3 +22,5 @@
 **Still uncharged** are the working copies of one string function, and the trees of one JSON comparison. Each is bounded by a multiple of a value that is charged.
 
 **Tests.** `TestStatementsStayWithinLimits/memory` in `sqlengine`, and `TestRowsThatWritesReadAreCharged` in `test/clients`.
+
+A packet is charged from its header on, so a client that stopped sending held up to 32 MiB without limit. It is now disconnected after 60 s (`TestStalledPacketReleasesItsMemory`).

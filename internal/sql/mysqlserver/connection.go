@@ -72,7 +72,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		}
 	}
 	c.writer.connection, c.memory = c, server.config.Memory.NewAccount()
-	c.getKeptLength = c.statements.getHeaderLength
+	c.getKeptLength, c.readTimeout = c.statements.getHeaderLength, server.config.ReadTimeout
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }

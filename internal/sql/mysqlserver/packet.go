@@ -61,6 +61,8 @@ type packetStream struct {
 
 	memory                    *memorybudget.Account
 	inputCharge, outputCharge memorybudget.Charge
+	// readTimeout, unless zero, limits each pause within a charged packet.
+	readTimeout time.Duration
 	// getKeptLength returns how much of a refused packet its command needs, given its first bytes.
 	getKeptLength func(start []byte) int
 	// err is the first failure to read or write. The stream is unusable after it.
@@ -80,9 +82,29 @@ func (s *packetStream) waitForInput() error {
 
 // fillInput blocks until byteCount unread bytes are buffered.
 func (s *packetStream) fillInput(byteCount int) error {
+	if s.inputCharge > 0 && s.readTimeout > 0 && s.isAuthenticated {
+		return s.fillChargedInput(byteCount)
+	}
 	for len(s.input)-s.inputOffset < byteCount {
 		if err := s.readSocket(byteCount); err != nil && !errors.Is(err, errInterrupted) {
 			return err
+		}
+	}
+	return nil
+}
+
+// fillChargedInput keeps a client that stops sending from holding the memory of its packet.
+func (s *packetStream) fillChargedInput(byteCount int) error {
+	defer func() { _ = s.socket.SetReadDeadline(time.Time{}) }()
+	for deadline := time.Now().Add(s.readTimeout); len(s.input)-s.inputOffset < byteCount; {
+		_ = s.socket.SetReadDeadline(deadline)
+		switch err := s.readSocket(byteCount); {
+		case err == nil:
+			deadline = time.Now().Add(s.readTimeout)
+		case !errors.Is(err, errInterrupted):
+			return err
+		case !time.Now().Before(deadline):
+			return s.fail(fmt.Errorf("the client sent no more of its packet for %v", s.readTimeout))
 		}
 	}
 	return nil

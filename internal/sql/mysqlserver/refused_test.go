@@ -3,6 +3,7 @@ package mysqlserver
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -31,4 +32,14 @@ func TestRefusedExecutionSetsTypesAndConsumesLongData(t *testing.T) {
 			t.Errorf("%d parameters: the row is %.40q", parameterCount, row)
 		}
 	}
+}
+
+func TestStalledPacketReleasesItsMemory(t *testing.T) {
+	budget := memorybudget.New(1 << 30)
+	server := startTestServer(t, Config{Memory: budget, ReadTimeout: 10 * time.Millisecond})
+	client := server.logInRaw(0)
+	_, err := client.socket.Write([]byte{0, 0, 0x80, 0}) // The header of 8 MiB.
+	requireNoError(t, err)
+	client.requireClosed()
+	requireEqual(t, budget.GetReservedBytes(), 0)
 }

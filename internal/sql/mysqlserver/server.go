@@ -60,6 +60,8 @@ type Config struct {
 	MaxPreparedStatements int
 	// HandshakeTimeout limits the time from accept to authentication.
 	HandshakeTimeout time.Duration
+	// ReadTimeout limits each pause of a client within a large packet.
+	ReadTimeout time.Duration
 }
 
 // Server serves MySQL clients from one listener.
@@ -83,6 +85,7 @@ func Start(listener net.Listener, config Config) *Server {
 	config.MaxPacketBytes = cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
 	config.MaxPreparedStatements = cmp.Or(config.MaxPreparedStatements, DefaultMaxPreparedStatements)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
+	config.ReadTimeout = cmp.Or(config.ReadTimeout, writeTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if lastID := new(atomic.Uint32); config.NewConnectionID == nil {
 		config.NewConnectionID = func() uint32 { return lastID.Add(1) }
