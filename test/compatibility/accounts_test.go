@@ -48,6 +48,7 @@ func TestRevocationHoldsThroughAnUpgrade(t *testing.T) {
 	upgrade(c.Routers[0])
 	requireAccess("orders", true)
 	c.Execute(c.OpenDatabase(0, ""), "REVOKE SELECT ON Sales.* FROM clerk")
+	require.Contains(t, queryText(t, c.OpenDatabase(1, ""), "SELECT user FROM mysql.user"), "clerk")
 	c.Execute(c.OpenDatabase(1, ""), "GRANT SELECT ON Sales.Items TO clerk") // Through the old router.
 	requireAccess("items", true)
 	requireAccess("orders", false)

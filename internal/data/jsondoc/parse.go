@@ -126,6 +126,19 @@ func (p *parser) parseString() string {
 	return content
 }
 
+// NormalizeNumbers respells the numbers of n that have no type mark. A number that
+// normalizeNumber rejects stays as it is.
+func (n *Node) NormalizeNumbers(normalizeNumber func(spelling string) (string, bool)) {
+	if n.Kind == Number && n.SQLType == TypeInferred {
+		if normalized, ok := normalizeNumber(n.Text); ok {
+			n.Text = normalized
+		}
+	}
+	for index := range n.Children {
+		n.Children[index].NormalizeNumbers(normalizeNumber)
+	}
+}
+
 // CountSeparators bounds the nodes below the root that Parse builds from text, which need not be valid.
 func CountSeparators(text string) (count int) {
 	isInString := false

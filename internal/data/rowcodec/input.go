@@ -127,16 +127,20 @@ func (s *Schema) HasTypedJSON(row []Value) bool {
 // ParseJSON parses a string as a document. As in MySQL, a number that is not a 64-bit
 // integer becomes a double, unless v.IsJSON: such a document may hold decimals.
 func (v Value) ParseJSON() (jsondoc.Node, error) {
-	if v.IsJSON() {
-		return jsondoc.Decode(v.text)
+	if !v.IsJSON() {
+		return jsondoc.Parse(v.text, normalizeJSONNumber)
 	}
-	return jsondoc.Parse(v.text, func(spelling string) (string, bool) {
-		if number, ok := ParseNumber(spelling); ok && number.kind.IsInteger() {
-			return number.String(), true
-		}
-		number, err := strconv.ParseFloat(spelling, 64)
-		return FormatJSONDouble(number), err == nil
-	})
+	document, err := jsondoc.Decode(v.text)
+	document.NormalizeNumbers(normalizeJSONNumber) // Cluster version 1 stored the client's spelling.
+	return document, err
+}
+
+func normalizeJSONNumber(spelling string) (string, bool) {
+	if number, ok := ParseNumber(spelling); ok && number.kind.IsInteger() {
+		return number.String(), true
+	}
+	number, err := strconv.ParseFloat(spelling, 64)
+	return FormatJSONDouble(number), err == nil
 }
 
 // FormatJSONDouble spells a double so that it cannot be taken for an integer.

@@ -40,3 +40,17 @@ func TestConvertMatchesFirstRelease(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(expected), actual.String())
 }
+
+// The first release stored a document's numbers as the client spelled them.
+func TestJSONOfFirstReleaseEqualsNewJSON(t *testing.T) {
+	const text = `{"a": 19.90, "b": [1e2, 0.12345678901234567890, 18446744073709551616, -0, 7]}`
+	stored, err := NewJSON(text).ParseJSON()
+	require.NoError(t, err)
+	written, err := NewString(text).ParseJSON()
+	require.NoError(t, err)
+	require.Equal(t, written, stored)
+
+	decimal, err := NewJSON("[19.90\t]").ParseJSON()
+	require.NoError(t, err)
+	require.Equal(t, "[19.90]", decimal.String())
+}

@@ -17,6 +17,8 @@ const (
 	fieldUsers, fieldRoleEdges, fieldSuperUsers = 0, 1, 3
 
 	fieldUser, fieldHost, fieldPrivilegeSet, fieldPlugin, fieldPassword, fieldLocked = 0, 1, 2, 3, 4, 6
+	// fieldPasswordTime is in Unix seconds. Old routers cannot show an account without it.
+	fieldPasswordTime = 5
 
 	fieldRoleHost, fieldRoleUser, fieldMemberHost, fieldMemberUser = 0, 1, 2, 3
 
@@ -97,7 +99,7 @@ func (a *Accounts) encodeFirstFormat() ([]byte, error) {
 		users = append(users, flatFields{
 			fieldUser: account.User, fieldHost: account.Host, fieldPrivilegeSet: encodePrivilegeSet(account),
 			fieldPlugin: nativePasswordPlugin, fieldPassword: formatPasswordHash(account.PasswordHash),
-			fieldLocked: account.Locked,
+			fieldPasswordTime: int64(1), fieldLocked: account.Locked,
 		})
 		for _, role := range account.Roles {
 			if role.AdminOption {

@@ -60,8 +60,8 @@ func (w *flatWriter) writeField(position int, field any) {
 	case []flatFields:
 		writeElements(w, position, len(field), field)
 	case flatFields:
-		vtable := w.writeVTable(field)
-		writeElements(w, position, w.reserveWords(0)-vtable, field)
+		vtable, words := w.writeVTable(field)
+		writeElements(w, position, w.reserveWords(0)-vtable, words)
 	}
 }
 
@@ -72,19 +72,25 @@ func writeElements[Element any](w *flatWriter, reference, header int, elements [
 	}
 }
 
-// writeVTable describes a table that has one word for each field.
-func (w *flatWriter) writeVTable(fields flatFields) (position int) {
-	entries := []int{vtableHeaderBytes + len(fields)*vtableEntryBytes, (1 + len(fields)) * wordBytes}
-	for index, field := range fields {
+// writeVTable describes a table that has one word for each field, or two for an int64, and returns those words.
+func (w *flatWriter) writeVTable(fields flatFields) (position int, words []any) {
+	entries := []int{vtableHeaderBytes + len(fields)*vtableEntryBytes, 0}
+	for _, field := range fields {
 		if entries = append(entries, 0); field != nil {
-			entries[len(entries)-1] = (1 + index) * wordBytes
+			entries[len(entries)-1] = (1 + len(words)) * wordBytes
+		}
+		if number, isWide := field.(int64); isWide {
+			words = append(words, uint32(number), uint32(number>>32))
+		} else {
+			words = append(words, field)
 		}
 	}
+	entries[1] = (1 + len(words)) * wordBytes
 	position = w.reserveWords(0)
 	for _, entry := range entries {
 		w.buffer = binary.LittleEndian.AppendUint16(w.buffer, uint16(entry))
 	}
-	return position
+	return position, words
 }
 
 // flatReader decodes untrusted input. Once isMalformed is set, every field reads as absent.

@@ -108,15 +108,11 @@ func newJSONResult(document *jsondoc.Node) (Value, error) {
 // getJSONNode parses a value of the JSON type, which is always valid. NULL becomes null.
 func getJSONNode(value Value) jsondoc.Node {
 	text := cmp.Or(value.Text(), "null")
-	// A sort comes here for each comparison, mostly with plain scalars.
-	switch first := text[0]; {
-	case jsondoc.HasTypeMarks(text):
-	case first == '-' || first-'0' <= 9:
-		return jsondoc.Node{Kind: jsondoc.Number, Text: text}
-	case first == '"' && !strings.Contains(text, `\`):
+	// A sort comes here for each comparison, often with plain strings.
+	if text[0] == '"' && !jsondoc.HasTypeMarks(text) && !strings.Contains(text, `\`) {
 		return jsondoc.Node{Kind: jsondoc.String, Text: strings.Trim(text, `"`)}
 	}
-	node, _ := jsondoc.Decode(text)
+	node, _ := rowcodec.NewJSON(text).ParseJSON()
 	return node
 }
 
