@@ -9,6 +9,7 @@ WITH RECURSIVE t AS (SELECT id, kind FROM categories WHERE id = 1 UNION ALL SELE
 WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT 0.5 UNION ALL SELECT n + 1.25 FROM t WHERE n < 2) SELECT n FROM t ORDER BY n;
 WITH RECURSIVE t AS (SELECT 1 AS n, 1 AS v UNION ALL SELECT n + 1, 'x' FROM t WHERE n < 2) SELECT * FROM t; -- error
 WITH RECURSIVE t AS (SELECT 1 AS n, NULL AS v UNION ALL SELECT n + 1, n FROM t WHERE n < 2) SELECT * FROM t; -- error
+WITH RECURSIVE t AS (SELECT 1 AS n, BINARY 'abc' AS b, 1e0 AS f UNION ALL SELECT 2, CONVERT('é' USING latin1), n / 3 FROM t WHERE n = 1) SELECT HEX(b), f FROM t ORDER BY n;
 -- No part of the definition reads a stored table of its name.
 CREATE TABLE linked (id INT PRIMARY KEY);
 WITH RECURSIVE linked (id) AS (SELECT 2 UNION SELECT c.id FROM categories c JOIN linked ON parent_id = linked.id UNION SELECT parent_id FROM categories JOIN linked USING (id)) SELECT id FROM linked ORDER BY id;

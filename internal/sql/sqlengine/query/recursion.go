@@ -103,8 +103,10 @@ func (r *recursion) splitSteps(root *setNode) (seed *setNode, steps []*scalar.Re
 		if block.Err() != nil {
 			return nil, nil, false
 		}
-		for index := range r.types {
-			seed.right.relation.ReplaceField(index, (*scalar.Expression).GetUnrounded)
+		for index, columnType := range r.types {
+			seed.right.relation.ReplaceField(index, func(field *scalar.Expression) *scalar.Expression {
+				return field.PrepareForColumn(&rowcodec.Column{Type: &rowcodec.Type{ValueKind: columnType.Kind}})
+			})
 		}
 		steps, seed = append(steps, seed.right.relation), seed.left
 	}

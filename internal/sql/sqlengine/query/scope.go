@@ -41,6 +41,8 @@ type scope struct {
 	insideAggregate bool
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
+	// sought is the left side of an IN in WHERE whose subquery is this block, or nil.
+	sought *scalar.Expression
 	// fieldVariables are the user variables, with their "@", that LOAD DATA sets for each record.
 	fieldVariables []scalar.Field
 	// insertTarget is set while the VALUES of an INSERT are compiled.
@@ -205,9 +207,12 @@ func (s *scope) ResolveFieldVariable(name string) *scalar.Expression {
 }
 
 // CompileSubquery compiles a query that may read the current rows of this block.
-func (s *scope) CompileSubquery(node ast.Query) *scalar.Relation {
-	previousCount := s.VolatileNodeCount
-	relation := s.newChild().compileQuery(node)
+func (s *scope) CompileSubquery(node ast.Query, sought *scalar.Expression) *scalar.Relation {
+	child, previousCount := s.newChild(), s.VolatileNodeCount
+	if s.clause == "where clause" {
+		child.sought = sought
+	}
+	relation := child.compileQuery(node)
 	relation.IsVolatile = s.VolatileNodeCount > previousCount
 	return relation
 }

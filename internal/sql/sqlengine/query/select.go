@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -34,6 +35,7 @@ func newPlaceholderRelation() *scalar.Relation {
 }
 
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
+	previousVolatileCount := s.VolatileNodeCount
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)
 	for _, lock := range node.Locks {
@@ -66,6 +68,9 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		s.Fail(sqlerror.New(sqlerror.WrongOptionPlacement, "Incorrect usage/placement of 'SQL_CALC_FOUND_ROWS'"))
 	}
 
+	if s.sought != nil && s.VolatileNodeCount > previousVolatileCount && node.Limit == nil {
+		s.restrictToSoughtValue()
+	}
 	s.from.group.plan(false)
 	s.from.group.markSorted(result)
 	runRows := s.from.group.run
@@ -90,6 +95,20 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	return &scalar.Relation{
 		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
 		IsMergeable: !usesTemporaryTable && !s.grouping.isNeeded() && node.Limit == nil && len(s.from.tables) > 0,
+	}
+}
+
+// restrictToSoughtValue keeps a volatile subquery of IN, which runs for each outer row, from evaluating all
+// its rows each time. Without NULL on either side, the rows that differ from the left side do not matter.
+func (s *scope) restrictToSoughtValue() {
+	isRequiredColumn := func(e *scalar.Expression) bool {
+		return e.Source != nil && e.Schema != nil && !e.Source.IsOptional && !e.IsNullable && !e.Schema.Columns[e.SchemaColumnIndex].Nullable
+	}
+	item := s.selectList[0].Expression
+	if isRequiredColumn(item) && isRequiredColumn(s.sought) && item.Kind == s.sought.Kind && item.Collation == s.sought.Collation &&
+		!s.grouping.isNeeded() && len(s.windows.functions) == 0 {
+		equality := s.getCompiler().NewComparison(expression.Equal, item, s.importFrom(s.parent, s.sought))
+		s.from.group.conditions = slices.Insert(s.from.group.conditions, 0, equality)
 	}
 }
 

@@ -24,13 +24,13 @@ type upsert struct {
 	ignoresDuplicates bool
 }
 
-// listUniqueIndexes returns the keys in the order in which MySQL searches them for a duplicate:
+// listUniqueIndexes returns the public keys in the order in which MySQL searches them for a duplicate:
 // the primary key, the keys without a nullable column, and then the others.
 func listUniqueIndexes(schema *rowcodec.Schema) []*rowcodec.Index {
 	indexes, nullableIndexes := []*rowcodec.Index{schema.Primary}, []*rowcodec.Index(nil)
 	for _, index := range schema.AllIndexes {
 		switch {
-		case !index.Unique:
+		case !index.Unique || !index.Public:
 		case slices.ContainsFunc(index.Columns, func(columnIndex int) bool { return schema.Columns[columnIndex].Nullable }):
 			nullableIndexes = append(nullableIndexes, index)
 		default:

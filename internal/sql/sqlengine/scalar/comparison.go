@@ -170,7 +170,7 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	left := c.compileRow(node.Left)
 	list, isList := node.Right.(ast.Tuple)
 	if subquery := unwrapSubquery(node.Right); subquery != nil {
-		return c.newInSubquery(left, c.compileCandidates(subquery))
+		return c.newInSubquery(left, c.compileCandidates(subquery, expression.Equal, left))
 	} else if !isList {
 		return c.failUnsupported(node)
 	}

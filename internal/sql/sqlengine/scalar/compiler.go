@@ -23,7 +23,8 @@ type Scope interface {
 	ResolveFieldVariable(name string) *Expression
 	CompileAggregate(node *ast.Call) *Expression
 	CompileWindowFunction(node *ast.Call) *Expression
-	CompileSubquery(node ast.Query) *Relation
+	// CompileSubquery may omit the rows that differ from sought, the left side of IN, unless that is nil.
+	CompileSubquery(node ast.Query, sought *Expression) *Relation
 }
 
 // Compiler compiles the expressions of one query block.

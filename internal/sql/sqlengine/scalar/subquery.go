@@ -32,7 +32,7 @@ func (c Compiler) compileScalarSubquery(node *ast.Subquery) *Expression {
 
 // compileRowSubquery returns the columns of a subquery that has at most one row.
 func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
-	relation := c.Scope.CompileSubquery(node.Query)
+	relation := c.Scope.CompileSubquery(node.Query, nil)
 	values := make([]Value, len(relation.Fields))
 	readRow := func() ([]Value, error) {
 		clear(values)
@@ -113,7 +113,8 @@ func (c Compiler) compileQuantifiedComparison(
 	if isAll {
 		return newNot(c.compileQuantifiedComparison(negatedComparisons[operator], leftNode, subquery, false))
 	}
-	left, relation := c.compileRow(leftNode), c.compileCandidates(subquery)
+	left := c.compileRow(leftNode)
+	relation := c.compileCandidates(subquery, operator, left)
 	switch {
 	case operator == expression.Equal:
 		return c.newInSubquery(left, relation)
@@ -125,8 +126,12 @@ func (c Compiler) compileQuantifiedComparison(
 
 // compileCandidates compiles the subquery of IN, ANY or ALL. One with a LIMIT, which MySQL refuses, is a
 // sample of rows for the whole statement, as a derived table is.
-func (c Compiler) compileCandidates(subquery *ast.Subquery) *Relation {
-	relation := c.Scope.CompileSubquery(subquery.Query)
+func (c Compiler) compileCandidates(subquery *ast.Subquery, operator expression.Operator, left []*Expression) *Relation {
+	var sought *Expression
+	if operator == expression.Equal && len(left) == 1 {
+		sought = left[0]
+	}
+	relation := c.Scope.CompileSubquery(subquery.Query, sought)
 	relation.IsVolatile = relation.IsVolatile && subquery.Query.GetClauses().Limit == nil
 	return relation
 }
@@ -196,7 +201,7 @@ func listExtremes(relation *Relation) (extremes []Value, err error) {
 }
 
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {
-	relation := c.Scope.CompileSubquery(node.Query)
+	relation := c.Scope.CompileSubquery(node.Query, nil)
 	errFound := errors.New("row found")
 	return newOperation(booleanType, c.newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })
