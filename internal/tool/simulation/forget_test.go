@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -173,5 +174,44 @@ func TestForgetKeepsOneSideOfASubstitution(t *testing.T) {
 				failf("forget %s: %v, expected a refusal", n.name, err)
 			}
 		}
+	})
+}
+
+// Stores are away in turn until they are demoted, while other faults continue. At a random time one
+// of them loses its disk, and the operator forgets it as soon as the controller accepts that.
+func TestRandomFaultsAroundAForget(t *testing.T) {
+	runWithControllers(t, 2, shortenDeadTimeout, func(s *scenario) {
+		j := &injector{cluster: s.cluster, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
+		stop := runInBackground(func() {
+			j.withNode(j.stores, func(n *node) {
+				restore := chooseOne(n.cutPower, n.pause, func() func() { return j.cut([]*node{n}, j.stores) })()
+				time.Sleep(5*time.Second + rand.N(2*time.Second))
+				restore()
+			})
+		})
+		var lost *node
+		var operator sync.WaitGroup
+		operator.Go(func() {
+			for time.Sleep(5*time.Second + rand.N(faultPeriod)); lost == nil; time.Sleep(time.Millisecond) {
+				j.withNode(j.stores, func(n *node) {
+					lost = n
+					logf("erase the disk of %s", n.name)
+					n.loseDisk()
+					holdFault(n.start)
+				})
+			}
+		})
+		hasForgotten := false
+		stopOperator := runInBackground(func() {
+			time.Sleep(200 * time.Millisecond)
+			hasForgotten = hasForgotten || lost != nil && s.tryChangeStore(lost, protocol.StoreAction_STORE_ACTION_FORGET) == nil
+		})
+		j.injectFaults(drawFaults(), 2*faultPeriod)
+		stop()
+		operator.Wait()
+		j.forgetLostDisksIfBlocked() // A controller may have lost its disk.
+		stopOperator()
+		s.workloads.requireProgress()
+		s.router = s.routers[0].current.router
 	})
 }
