@@ -14,7 +14,7 @@ catalog copies, so those of the earlier, larger group stayed valid.
    which then takes the catalog from the stores.
 3. The statement succeeds once all stores have saved the minimum, or a majority of each partition has and follows a leader that has. Raft connections
    carry the minimum, so a store that missed it learns it before it can win an election. Otherwise the statement gives 1180 after 10 s.
-4. A router that learns of a revocation late ends the statements and logins that the new accounts would not admit, and only then reports the new version.
+4. A router that learns of a revocation late ends the statements, transactions and logins that the new accounts would not admit, and only then reports the new version.
    Without that, a statement that was checked just before the news would be retried under the new version.
 
 A sole controller writes copies too.

@@ -70,6 +70,17 @@ func TestCutOffRouterEndsRevokedAccess(t *testing.T) {
 	t.Run("read", func(t *testing.T) { checkRevocation(t, "DROP USER clerk", true, "SELECT SUM(total) FROM counters") })
 	t.Run("login", func(t *testing.T) { checkRevocation(t, "ALTER USER clerk IDENTIFIED BY 'new'", false, update) })
 
+	t.Run("buffered write", func(t *testing.T) {
+		address, cut := f.startCuttableRouter(t)
+		transaction, err := testmysql.Open(t, "clerk:new@tcp("+address+")/shop?hotsplit_check_inserts=OFF").Begin()
+		requireNoError(t, err)
+		cut()
+		f.Execute(f.db, "REVOKE INSERT ON shop.* FROM clerk")
+		_, _ = transaction.Exec("INSERT INTO counters VALUES (2, 0)") // It needs no store, so it may succeed.
+		queryWithRetries(t, testmysql.Open(t, "root@tcp("+address+")/shop"), readCounter)
+		_ = transaction.Commit()
+		requireEqual(t, queryText(t, f.db, "SELECT id FROM counters"), "1")
+	})
 	t.Run("router in time", func(t *testing.T) {
 		connection, err := testmysql.Open(t, "clerk:new@tcp("+f.Routers[0].Address+")/shop").Conn(t.Context())
 		requireNoError(t, err)

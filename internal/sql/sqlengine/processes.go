@@ -31,6 +31,8 @@ type activity struct {
 	// runningNumber is statementCount during a statement, and otherwise zero.
 	runningNumber  atomic.Uint64
 	statementCount uint64
+	// hasWrites says that the latest statement left a transaction with writes open.
+	hasWrites atomic.Bool
 
 	// ctx is shared by the statements up to the next KILL QUERY, so that none has to allocate one.
 	ctx context.Context
@@ -62,7 +64,10 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 }
 
 // EndStatement follows a statement that sends no more requests.
-func (s *Session) EndStatement() { s.activity.runningNumber.Store(0) }
+func (s *Session) EndStatement() {
+	s.activity.hasWrites.Store(s.hasWrites())
+	s.activity.runningNumber.Store(0)
+}
 
 // GetStatementContext returns the result of the latest StartStatement.
 func (s *Session) GetStatementContext() context.Context { return s.activity.ctx }

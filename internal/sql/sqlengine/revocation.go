@@ -67,15 +67,11 @@ func (e *Engine) EnforceAccounts(ctx context.Context) {
 func (s *Session) findRevokedAccess(current *accountsVersion, enforcedVersion uint64) (ending func() (hasEnded bool)) {
 	identity, passwordHash, _ := current.FindLogin(s.options.User, s.options.Host)
 	if s.login.version >= enforcedVersion && (identity != s.account || !bytes.Equal(passwordHash, s.login.passwordHash)) {
-		return func() bool {
-			s.interrupt(true)
-			entry, _ := s.engine.sessions.Load(s.options.ConnectionID)
-			return entry != s
-		}
+		return s.disconnect
 	}
 	a := &s.activity
 	statementNumber := a.runningNumber.Load()
-	if statementNumber == 0 {
+	if statementNumber == 0 && !a.hasWrites.Load() {
 		return nil
 	}
 	grants := current.GetGrants(s.account)
@@ -88,14 +84,22 @@ func (s *Session) findRevokedAccess(current *accountsVersion, enforcedVersion ui
 	}
 	var interruptTime time.Time
 	return func() bool {
-		if a.runningNumber.Load() != statementNumber {
-			return true
+		if statementNumber == 0 || a.runningNumber.Load() != statementNumber {
+			// A transaction can buffer a write without asking a store.
+			return !a.hasWrites.Load() || s.disconnect()
 		} else if interruptTime.IsZero() {
 			interruptTime = time.Now()
 		}
 		s.interrupt(time.Since(interruptTime) > interruptTimeout)
 		return false
 	}
+}
+
+// disconnect closes the connection, and reports whether the session has ended. Any goroutine may call it.
+func (s *Session) disconnect() (hasEnded bool) {
+	s.interrupt(true)
+	entry, _ := s.engine.sessions.Load(s.options.ConnectionID)
+	return entry != s
 }
 
 // getGrants makes the current privileges visible to EnforceAccounts before it returns them.
