@@ -124,6 +124,54 @@ func (TypeKind) EnumDescriptor() ([]byte, []int) {
 	return file_catalog_proto_rawDescGZIP(), []int{0}
 }
 
+type ColumnCheck_Kind int32
+
+const (
+	// column >= 0, which the column's unsigned type enforces.
+	ColumnCheck_NOT_NEGATIVE ColumnCheck_Kind = 0
+	// json_valid(column).
+	ColumnCheck_VALID_JSON ColumnCheck_Kind = 1
+)
+
+// Enum value maps for ColumnCheck_Kind.
+var (
+	ColumnCheck_Kind_name = map[int32]string{
+		0: "NOT_NEGATIVE",
+		1: "VALID_JSON",
+	}
+	ColumnCheck_Kind_value = map[string]int32{
+		"NOT_NEGATIVE": 0,
+		"VALID_JSON":   1,
+	}
+)
+
+func (x ColumnCheck_Kind) Enum() *ColumnCheck_Kind {
+	p := new(ColumnCheck_Kind)
+	*p = x
+	return p
+}
+
+func (x ColumnCheck_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ColumnCheck_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[1].Descriptor()
+}
+
+func (ColumnCheck_Kind) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[1]
+}
+
+func (x ColumnCheck_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ColumnCheck_Kind.Descriptor instead.
+func (ColumnCheck_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type ColumnType struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Kind     TypeKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=hotsplit.TypeKind" json:"kind,omitempty"`
@@ -236,8 +284,13 @@ type Column struct {
 	IsRowId bool `protobuf:"varint,12,opt,name=is_row_id,json=isRowId,proto3" json:"is_row_id,omitempty"`
 	// Set while ALTER TABLE checks that the column is NULL in every row.
 	RejectsNewValues bool `protobuf:"varint,13,opt,name=rejects_new_values,json=rejectsNewValues,proto3" json:"rejects_new_values,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while ALTER TABLE builds an index on a column that it adds. SQL cannot
+	// name the column, and rows do not store it. Requires cluster version 3.
+	IsPending bool `protobuf:"varint,14,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// Requires cluster version 3.
+	Checks        []*ColumnCheck `protobuf:"bytes,15,rep,name=checks,proto3" json:"checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
@@ -361,6 +414,73 @@ func (x *Column) GetRejectsNewValues() bool {
 	return false
 }
 
+func (x *Column) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *Column) GetChecks() []*ColumnCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+// ColumnCheck is a CHECK constraint on one column.
+type ColumnCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Kind          ColumnCheck_Kind       `protobuf:"varint,2,opt,name=kind,proto3,enum=hotsplit.ColumnCheck_Kind" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColumnCheck) Reset() {
+	*x = ColumnCheck{}
+	mi := &file_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColumnCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColumnCheck) ProtoMessage() {}
+
+func (x *ColumnCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColumnCheck.ProtoReflect.Descriptor instead.
+func (*ColumnCheck) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ColumnCheck) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ColumnCheck) GetKind() ColumnCheck_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return ColumnCheck_NOT_NEGATIVE
+}
+
 // Index is a secondary index. Writes maintain it as soon as it is in their
 // version of the schema; routers read it only once it is public.
 type Index struct {
@@ -372,14 +492,17 @@ type Index struct {
 	Unique    bool     `protobuf:"varint,4,opt,name=unique,proto3" json:"unique,omitempty"`
 	Public    bool     `protobuf:"varint,5,opt,name=public,proto3" json:"public,omitempty"`
 	// Absent for a local index, whose entries are in the partition of their row.
-	Global        *GlobalIndex `protobuf:"bytes,6,opt,name=global,proto3" json:"global,omitempty"`
+	Global *GlobalIndex `protobuf:"bytes,6,opt,name=global,proto3" json:"global,omitempty"`
+	// Set instead of public on a global index that an unfinished ALTER TABLE
+	// drops. It is complete, and still part of the table's definition.
+	IsRetiring    bool `protobuf:"varint,7,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +514,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +527,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Index) GetId() uint32 {
@@ -449,6 +572,13 @@ func (x *Index) GetGlobal() *GlobalIndex {
 	return nil
 }
 
+func (x *Index) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
+	}
+	return false
+}
+
 // GlobalIndex places the entries of an index in a table group of their own.
 // It requires cluster version 2.
 type GlobalIndex struct {
@@ -462,7 +592,7 @@ type GlobalIndex struct {
 
 func (x *GlobalIndex) Reset() {
 	*x = GlobalIndex{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +604,7 @@ func (x *GlobalIndex) String() string {
 func (*GlobalIndex) ProtoMessage() {}
 
 func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +617,7 @@ func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalIndex.ProtoReflect.Descriptor instead.
 func (*GlobalIndex) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GlobalIndex) GetGroupId() uint32 {
@@ -531,7 +661,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +673,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +686,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Table) GetId() uint32 {
@@ -679,7 +809,7 @@ type TableGroup struct {
 
 func (x *TableGroup) Reset() {
 	*x = TableGroup{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +821,7 @@ func (x *TableGroup) String() string {
 func (*TableGroup) ProtoMessage() {}
 
 func (x *TableGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +834,7 @@ func (x *TableGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableGroup.ProtoReflect.Descriptor instead.
 func (*TableGroup) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableGroup) GetId() uint32 {
@@ -752,7 +882,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +894,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +907,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Database) GetName() string {
@@ -811,7 +941,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +953,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +966,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -901,7 +1031,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\xbf\x03\n" +
+	"enumValues\"\x8d\x04\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -917,7 +1047,17 @@ const file_catalog_proto_rawDesc = "" +
 	" \x01(\bR\x0frejectsNewNulls\x12*\n" +
 	"\x11keeps_null_marker\x18\v \x01(\bR\x0fkeepsNullMarker\x12\x1a\n" +
 	"\tis_row_id\x18\f \x01(\bR\aisRowId\x12,\n" +
-	"\x12rejects_new_values\x18\r \x01(\bR\x10rejectsNewValues\"\xa9\x01\n" +
+	"\x12rejects_new_values\x18\r \x01(\bR\x10rejectsNewValues\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x0e \x01(\bR\tisPending\x12-\n" +
+	"\x06checks\x18\x0f \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\"{\n" +
+	"\vColumnCheck\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1a.hotsplit.ColumnCheck.KindR\x04kind\"(\n" +
+	"\x04Kind\x12\x10\n" +
+	"\fNOT_NEGATIVE\x10\x00\x12\x0e\n" +
+	"\n" +
+	"VALID_JSON\x10\x01\"\xca\x01\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -925,7 +1065,9 @@ const file_catalog_proto_rawDesc = "" +
 	"column_ids\x18\x03 \x03(\rR\tcolumnIds\x12\x16\n" +
 	"\x06unique\x18\x04 \x01(\bR\x06unique\x12\x16\n" +
 	"\x06public\x18\x05 \x01(\bR\x06public\x12-\n" +
-	"\x06global\x18\x06 \x01(\v2\x15.hotsplit.GlobalIndexR\x06global\"X\n" +
+	"\x06global\x18\x06 \x01(\v2\x15.hotsplit.GlobalIndexR\x06global\x12\x1f\n" +
+	"\vis_retiring\x18\a \x01(\bR\n" +
+	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
 	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa7\x04\n" +
@@ -1003,37 +1145,41 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_catalog_proto_goTypes = []any{
-	(TypeKind)(0),       // 0: hotsplit.TypeKind
-	(*ColumnType)(nil),  // 1: hotsplit.ColumnType
-	(*Column)(nil),      // 2: hotsplit.Column
-	(*Index)(nil),       // 3: hotsplit.Index
-	(*GlobalIndex)(nil), // 4: hotsplit.GlobalIndex
-	(*Table)(nil),       // 5: hotsplit.Table
-	(*TableGroup)(nil),  // 6: hotsplit.TableGroup
-	(*Database)(nil),    // 7: hotsplit.Database
-	(*Catalog)(nil),     // 8: hotsplit.Catalog
-	(*KeyLayout)(nil),   // 9: hotsplit.KeyLayout
+	(TypeKind)(0),         // 0: hotsplit.TypeKind
+	(ColumnCheck_Kind)(0), // 1: hotsplit.ColumnCheck.Kind
+	(*ColumnType)(nil),    // 2: hotsplit.ColumnType
+	(*Column)(nil),        // 3: hotsplit.Column
+	(*ColumnCheck)(nil),   // 4: hotsplit.ColumnCheck
+	(*Index)(nil),         // 5: hotsplit.Index
+	(*GlobalIndex)(nil),   // 6: hotsplit.GlobalIndex
+	(*Table)(nil),         // 7: hotsplit.Table
+	(*TableGroup)(nil),    // 8: hotsplit.TableGroup
+	(*Database)(nil),      // 9: hotsplit.Database
+	(*Catalog)(nil),       // 10: hotsplit.Catalog
+	(*KeyLayout)(nil),     // 11: hotsplit.KeyLayout
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.ColumnType.kind:type_name -> hotsplit.TypeKind
-	1,  // 1: hotsplit.Column.type:type_name -> hotsplit.ColumnType
-	4,  // 2: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
-	9,  // 3: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
-	2,  // 4: hotsplit.Table.columns:type_name -> hotsplit.Column
-	3,  // 5: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	9,  // 6: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
-	1,  // 7: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
-	7,  // 8: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	6,  // 9: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	5,  // 10: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 1: hotsplit.Column.type:type_name -> hotsplit.ColumnType
+	4,  // 2: hotsplit.Column.checks:type_name -> hotsplit.ColumnCheck
+	1,  // 3: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
+	6,  // 4: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
+	11, // 5: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	3,  // 6: hotsplit.Table.columns:type_name -> hotsplit.Column
+	5,  // 7: hotsplit.Table.indexes:type_name -> hotsplit.Index
+	11, // 8: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	2,  // 9: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
+	9,  // 10: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	8,  // 11: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	7,  // 12: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1047,8 +1193,8 @@ func file_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

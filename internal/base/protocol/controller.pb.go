@@ -1122,6 +1122,7 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_DropIndex
 	//	*ChangeSchemaRequest_UpdateTable
 	//	*ChangeSchemaRequest_RevokeBlocks
+	//	*ChangeSchemaRequest_AlterTable
 	Operation isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
 	// If set, the change is refused with error 1146 unless this table still has this name.
 	ExpectedName  *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
@@ -1290,6 +1291,15 @@ func (x *ChangeSchemaRequest) GetRevokeBlocks() *RevokeBlocks {
 	return nil
 }
 
+func (x *ChangeSchemaRequest) GetAlterTable() *AlterTable {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeSchemaRequest_AlterTable); ok {
+			return x.AlterTable
+		}
+	}
+	return nil
+}
+
 func (x *ChangeSchemaRequest) GetExpectedName() *RenameTable {
 	if x != nil {
 		return x.ExpectedName
@@ -1358,6 +1368,11 @@ type ChangeSchemaRequest_RevokeBlocks struct {
 	RevokeBlocks *RevokeBlocks `protobuf:"bytes,14,opt,name=revoke_blocks,json=revokeBlocks,proto3,oneof"`
 }
 
+type ChangeSchemaRequest_AlterTable struct {
+	// Requires cluster version 3.
+	AlterTable *AlterTable `protobuf:"bytes,15,opt,name=alter_table,json=alterTable,proto3,oneof"`
+}
+
 func (*ChangeSchemaRequest_CreateDatabase) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropDatabase) isChangeSchemaRequest_Operation() {}
@@ -1383,6 +1398,8 @@ func (*ChangeSchemaRequest_DropIndex) isChangeSchemaRequest_Operation() {}
 func (*ChangeSchemaRequest_UpdateTable) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_RevokeBlocks) isChangeSchemaRequest_Operation() {}
+
+func (*ChangeSchemaRequest_AlterTable) isChangeSchemaRequest_Operation() {}
 
 // RevokeBlocks ends once no router can generate an AUTO_INCREMENT value up to
 // value, which must be below the table's next value.
@@ -1511,6 +1528,62 @@ func (x *CreateTable) GetAutoIncrementStart() uint64 {
 	return 0
 }
 
+// AlterTable gives a table a new definition, or fails and changes nothing.
+type AlterTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has the version from which it was derived; any other is error 1412. New
+	// columns have ids from that version's next_column_id, and new indexes none.
+	Table *Table `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The next AUTO_INCREMENT value is raised to this one.
+	MinAutoIncrement uint64 `protobuf:"varint,2,opt,name=min_auto_increment,json=minAutoIncrement,proto3" json:"min_auto_increment,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AlterTable) Reset() {
+	*x = AlterTable{}
+	mi := &file_controller_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterTable) ProtoMessage() {}
+
+func (x *AlterTable) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
+func (*AlterTable) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AlterTable) GetTable() *Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *AlterTable) GetMinAutoIncrement() uint64 {
+	if x != nil {
+		return x.MinAutoIncrement
+	}
+	return 0
+}
+
 type RenameTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
@@ -1522,7 +1595,7 @@ type RenameTable struct {
 
 func (x *RenameTable) Reset() {
 	*x = RenameTable{}
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1607,7 @@ func (x *RenameTable) String() string {
 func (*RenameTable) ProtoMessage() {}
 
 func (x *RenameTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1620,7 @@ func (x *RenameTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameTable.ProtoReflect.Descriptor instead.
 func (*RenameTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{17}
+	return file_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenameTable) GetTableId() uint32 {
@@ -1585,7 +1658,7 @@ type AddColumn struct {
 
 func (x *AddColumn) Reset() {
 	*x = AddColumn{}
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1670,7 @@ func (x *AddColumn) String() string {
 func (*AddColumn) ProtoMessage() {}
 
 func (x *AddColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1683,7 @@ func (x *AddColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddColumn.ProtoReflect.Descriptor instead.
 func (*AddColumn) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{18}
+	return file_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddColumn) GetTableId() uint32 {
@@ -1652,7 +1725,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1737,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1750,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{19}
+	return file_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateIndex) GetTableId() uint32 {
@@ -1704,7 +1777,7 @@ type DropIndex struct {
 
 func (x *DropIndex) Reset() {
 	*x = DropIndex{}
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1789,7 @@ func (x *DropIndex) String() string {
 func (*DropIndex) ProtoMessage() {}
 
 func (x *DropIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1802,7 @@ func (x *DropIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndex.ProtoReflect.Descriptor instead.
 func (*DropIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{20}
+	return file_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropIndex) GetTableId() uint32 {
@@ -1757,7 +1830,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1842,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1855,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{21}
+	return file_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JobResponse) GetDone() bool {
@@ -1810,7 +1883,7 @@ type ChangePartitionsRequest struct {
 
 func (x *ChangePartitionsRequest) Reset() {
 	*x = ChangePartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1895,7 @@ func (x *ChangePartitionsRequest) String() string {
 func (*ChangePartitionsRequest) ProtoMessage() {}
 
 func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1908,7 @@ func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{22}
+	return file_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangePartitionsRequest) GetRequestId() uint64 {
@@ -1939,7 +2012,7 @@ type SplitHotValue struct {
 
 func (x *SplitHotValue) Reset() {
 	*x = SplitHotValue{}
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2024,7 @@ func (x *SplitHotValue) String() string {
 func (*SplitHotValue) ProtoMessage() {}
 
 func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2037,7 @@ func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHotValue.ProtoReflect.Descriptor instead.
 func (*SplitHotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{23}
+	return file_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitHotValue) GetPrefix() []byte {
@@ -1998,7 +2071,7 @@ type MergePartitions struct {
 
 func (x *MergePartitions) Reset() {
 	*x = MergePartitions{}
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2083,7 @@ func (x *MergePartitions) String() string {
 func (*MergePartitions) ProtoMessage() {}
 
 func (x *MergePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2096,7 @@ func (x *MergePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergePartitions.ProtoReflect.Descriptor instead.
 func (*MergePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{24}
+	return file_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MergePartitions) GetPartitionIds() []uint64 {
@@ -2045,7 +2118,7 @@ type MovePartitions struct {
 
 func (x *MovePartitions) Reset() {
 	*x = MovePartitions{}
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2130,7 @@ func (x *MovePartitions) String() string {
 func (*MovePartitions) ProtoMessage() {}
 
 func (x *MovePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2143,7 @@ func (x *MovePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePartitions.ProtoReflect.Descriptor instead.
 func (*MovePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{25}
+	return file_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MovePartitions) GetPartitionIds() []uint64 {
@@ -2098,7 +2171,7 @@ type ChangeStoreRequest struct {
 
 func (x *ChangeStoreRequest) Reset() {
 	*x = ChangeStoreRequest{}
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2183,7 @@ func (x *ChangeStoreRequest) String() string {
 func (*ChangeStoreRequest) ProtoMessage() {}
 
 func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2196,7 @@ func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStoreRequest.ProtoReflect.Descriptor instead.
 func (*ChangeStoreRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{26}
+	return file_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeStoreRequest) GetStore() string {
@@ -2167,7 +2240,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2252,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2265,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{27}
+	return file_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreStatus) GetStoreId() uint64 {
@@ -2305,7 +2378,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2390,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2403,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{28}
+	return file_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControllerStatus) GetControllerId() uint64 {
@@ -2382,7 +2455,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2467,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2480,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{29}
+	return file_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OperatorStatus) GetOperatorId() uint64 {
@@ -2490,7 +2563,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2575,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2588,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{30}
+	return file_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusRequest) GetIsFresh() bool {
@@ -2558,7 +2631,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2643,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2656,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{31}
+	return file_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -2713,7 +2786,7 @@ type NodeLiveness struct {
 
 func (x *NodeLiveness) Reset() {
 	*x = NodeLiveness{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2798,7 @@ func (x *NodeLiveness) String() string {
 func (*NodeLiveness) ProtoMessage() {}
 
 func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2811,7 @@ func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLiveness.ProtoReflect.Descriptor instead.
 func (*NodeLiveness) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeLiveness) GetKind() string {
@@ -2782,7 +2855,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2867,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2880,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UnavailablePartition) GetPartitionId() uint64 {
@@ -2850,7 +2923,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2935,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2948,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -2913,7 +2986,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +2998,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3011,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2978,7 +3051,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3063,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3076,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -3025,7 +3098,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3110,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3123,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -3092,7 +3165,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3177,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3190,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -3200,7 +3273,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3285,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3298,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -3259,7 +3332,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3344,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3357,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -3373,7 +3446,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3458,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3471,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3438,7 +3511,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3523,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3536,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3489,7 +3562,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3574,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3587,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3558,7 +3631,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3643,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3656,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{44}
+	return file_controller_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3619,7 +3692,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3704,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3717,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{45}
+	return file_controller_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3663,7 +3736,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3748,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3761,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{46}
+	return file_controller_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3778,7 +3851,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xbe\x06\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xf7\x06\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -3797,7 +3870,9 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"drop_index\x18\f \x01(\v2\x13.hotsplit.DropIndexH\x00R\tdropIndex\x124\n" +
 	"\fupdate_table\x18\r \x01(\v2\x0f.hotsplit.TableH\x00R\vupdateTable\x12=\n" +
-	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocks\x12:\n" +
+	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocks\x127\n" +
+	"\valter_table\x18\x0f \x01(\v2\x14.hotsplit.AlterTableH\x00R\n" +
+	"alterTable\x12:\n" +
 	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedNameB\v\n" +
 	"\toperation\"?\n" +
 	"\fRevokeBlocks\x12\x19\n" +
@@ -3808,7 +3883,11 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"group_name\x18\x02 \x01(\tR\tgroupName\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x120\n" +
-	"\x14auto_increment_start\x18\x04 \x01(\x04R\x12autoIncrementStart\"X\n" +
+	"\x14auto_increment_start\x18\x04 \x01(\x04R\x12autoIncrementStart\"a\n" +
+	"\n" +
+	"AlterTable\x12%\n" +
+	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12,\n" +
+	"\x12min_auto_increment\x18\x02 \x01(\x04R\x10minAutoIncrement\"X\n" +
 	"\vRenameTable\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -4014,7 +4093,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -4035,95 +4114,98 @@ var file_controller_proto_goTypes = []any{
 	(*ChangeSchemaRequest)(nil),           // 16: hotsplit.ChangeSchemaRequest
 	(*RevokeBlocks)(nil),                  // 17: hotsplit.RevokeBlocks
 	(*CreateTable)(nil),                   // 18: hotsplit.CreateTable
-	(*RenameTable)(nil),                   // 19: hotsplit.RenameTable
-	(*AddColumn)(nil),                     // 20: hotsplit.AddColumn
-	(*CreateIndex)(nil),                   // 21: hotsplit.CreateIndex
-	(*DropIndex)(nil),                     // 22: hotsplit.DropIndex
-	(*JobResponse)(nil),                   // 23: hotsplit.JobResponse
-	(*ChangePartitionsRequest)(nil),       // 24: hotsplit.ChangePartitionsRequest
-	(*SplitHotValue)(nil),                 // 25: hotsplit.SplitHotValue
-	(*MergePartitions)(nil),               // 26: hotsplit.MergePartitions
-	(*MovePartitions)(nil),                // 27: hotsplit.MovePartitions
-	(*ChangeStoreRequest)(nil),            // 28: hotsplit.ChangeStoreRequest
-	(*StoreStatus)(nil),                   // 29: hotsplit.StoreStatus
-	(*ControllerStatus)(nil),              // 30: hotsplit.ControllerStatus
-	(*OperatorStatus)(nil),                // 31: hotsplit.OperatorStatus
-	(*GetStatusRequest)(nil),              // 32: hotsplit.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 33: hotsplit.ClusterStatus
-	(*NodeLiveness)(nil),                  // 34: hotsplit.NodeLiveness
-	(*UnavailablePartition)(nil),          // 35: hotsplit.UnavailablePartition
-	(*ListPartitionsRequest)(nil),         // 36: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 37: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 38: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 39: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 40: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 41: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 42: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 43: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 44: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 45: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 46: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 47: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 48: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 49: hotsplit.Route
-	(*Replica)(nil),                       // 50: hotsplit.Replica
-	(*Catalog)(nil),                       // 51: hotsplit.Catalog
-	(*Database)(nil),                      // 52: hotsplit.Database
-	(*TableGroup)(nil),                    // 53: hotsplit.TableGroup
-	(*Table)(nil),                         // 54: hotsplit.Table
-	(*Column)(nil),                        // 55: hotsplit.Column
-	(*Index)(nil),                         // 56: hotsplit.Index
-	(*StoreStatistics)(nil),               // 57: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 58: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 59: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 60: hotsplit.StoreIdentity
+	(*AlterTable)(nil),                    // 19: hotsplit.AlterTable
+	(*RenameTable)(nil),                   // 20: hotsplit.RenameTable
+	(*AddColumn)(nil),                     // 21: hotsplit.AddColumn
+	(*CreateIndex)(nil),                   // 22: hotsplit.CreateIndex
+	(*DropIndex)(nil),                     // 23: hotsplit.DropIndex
+	(*JobResponse)(nil),                   // 24: hotsplit.JobResponse
+	(*ChangePartitionsRequest)(nil),       // 25: hotsplit.ChangePartitionsRequest
+	(*SplitHotValue)(nil),                 // 26: hotsplit.SplitHotValue
+	(*MergePartitions)(nil),               // 27: hotsplit.MergePartitions
+	(*MovePartitions)(nil),                // 28: hotsplit.MovePartitions
+	(*ChangeStoreRequest)(nil),            // 29: hotsplit.ChangeStoreRequest
+	(*StoreStatus)(nil),                   // 30: hotsplit.StoreStatus
+	(*ControllerStatus)(nil),              // 31: hotsplit.ControllerStatus
+	(*OperatorStatus)(nil),                // 32: hotsplit.OperatorStatus
+	(*GetStatusRequest)(nil),              // 33: hotsplit.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 34: hotsplit.ClusterStatus
+	(*NodeLiveness)(nil),                  // 35: hotsplit.NodeLiveness
+	(*UnavailablePartition)(nil),          // 36: hotsplit.UnavailablePartition
+	(*ListPartitionsRequest)(nil),         // 37: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 38: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 39: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 40: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 41: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 42: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 43: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 44: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 45: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 46: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 47: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 48: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 49: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 50: hotsplit.Route
+	(*Replica)(nil),                       // 51: hotsplit.Replica
+	(*Catalog)(nil),                       // 52: hotsplit.Catalog
+	(*Database)(nil),                      // 53: hotsplit.Database
+	(*TableGroup)(nil),                    // 54: hotsplit.TableGroup
+	(*Table)(nil),                         // 55: hotsplit.Table
+	(*Column)(nil),                        // 56: hotsplit.Column
+	(*Index)(nil),                         // 57: hotsplit.Index
+	(*StoreStatistics)(nil),               // 58: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 59: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 60: hotsplit.PartitionLoad
+	(*StoreIdentity)(nil),                 // 61: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	49, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	50, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
 	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	50, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	51, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	51, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	49, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	52, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	53, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	51, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	52, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	52, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	50, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	53, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	54, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
 	18, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
-	19, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
-	20, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
-	21, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
-	22, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	54, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	20, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
+	21, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
+	22, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
+	23, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
+	55, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
 	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	19, // 15: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
-	54, // 16: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	55, // 17: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	56, // 18: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	25, // 19: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	26, // 20: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	27, // 21: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 22: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 23: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	57, // 24: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	58, // 25: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 26: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	30, // 27: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	29, // 28: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	31, // 29: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	35, // 30: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	34, // 31: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	49, // 32: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	59, // 33: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	37, // 34: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	40, // 35: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	42, // 36: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	60, // 37: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	49, // 38: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	60, // 39: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	19, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
+	20, // 16: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	55, // 17: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	55, // 18: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	56, // 19: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	57, // 20: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	26, // 21: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	27, // 22: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	28, // 23: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 24: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	0,  // 25: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	58, // 26: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	59, // 27: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 28: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	31, // 29: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	30, // 30: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	32, // 31: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	36, // 32: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	35, // 33: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	50, // 34: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	60, // 35: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	38, // 36: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	41, // 37: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	43, // 38: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	61, // 39: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	50, // 40: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	61, // 41: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4150,9 +4232,10 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_DropIndex)(nil),
 		(*ChangeSchemaRequest_UpdateTable)(nil),
 		(*ChangeSchemaRequest_RevokeBlocks)(nil),
+		(*ChangeSchemaRequest_AlterTable)(nil),
 	}
-	file_controller_proto_msgTypes[18].OneofWrappers = []any{}
-	file_controller_proto_msgTypes[22].OneofWrappers = []any{
+	file_controller_proto_msgTypes[19].OneofWrappers = []any{}
+	file_controller_proto_msgTypes[23].OneofWrappers = []any{
 		(*ChangePartitionsRequest_SplitHotValue)(nil),
 		(*ChangePartitionsRequest_SplitPartitionId)(nil),
 		(*ChangePartitionsRequest_MergePartitions)(nil),
@@ -4164,7 +4247,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -575,9 +575,14 @@ type JobRecord struct {
 	// The new definitions of a renamed table and of its entry tables, until they are fenced.
 	RenamedTables []*Table `protobuf:"bytes,32,rep,name=renamed_tables,json=renamedTables,proto3" json:"renamed_tables,omitempty"`
 	// That table's previous name.
-	PreviousName  *RenameTable `protobuf:"bytes,33,opt,name=previous_name,json=previousName,proto3" json:"previous_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PreviousName *RenameTable `protobuf:"bytes,33,opt,name=previous_name,json=previousName,proto3" json:"previous_name,omitempty"`
+	// The definition that table_id gets if its rows permit. Requires cluster version 3.
+	PendingAlter *AlterTable `protobuf:"bytes,34,opt,name=pending_alter,json=pendingAlter,proto3" json:"pending_alter,omitempty"`
+	// The work that precedes pending_alter, in this order.
+	ChecksRows      bool     `protobuf:"varint,35,opt,name=checks_rows,json=checksRows,proto3" json:"checks_rows,omitempty"`
+	UnbuiltIndexIds []uint32 `protobuf:"varint,36,rep,packed,name=unbuilt_index_ids,json=unbuiltIndexIds,proto3" json:"unbuilt_index_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -764,6 +769,27 @@ func (x *JobRecord) GetPreviousName() *RenameTable {
 	return nil
 }
 
+func (x *JobRecord) GetPendingAlter() *AlterTable {
+	if x != nil {
+		return x.PendingAlter
+	}
+	return nil
+}
+
+func (x *JobRecord) GetChecksRows() bool {
+	if x != nil {
+		return x.ChecksRows
+	}
+	return false
+}
+
+func (x *JobRecord) GetUnbuiltIndexIds() []uint32 {
+	if x != nil {
+		return x.UnbuiltIndexIds
+	}
+	return nil
+}
+
 // PurgeRecord names rows or index entries to delete from a surviving group.
 type PurgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -875,7 +901,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x05right\x18\r \x01(\v2\x14.hotsplit.DescriptorR\x05right\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x0e \x01(\x03R\x14startUnixNanoseconds\x12$\n" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x125\n" +
-	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xa3\a\n" +
+	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xab\b\n" +
 	"\tJobRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +
@@ -904,7 +930,11 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x10retired_index_id\x18\x1e \x01(\rR\x0eretiredIndexId\x12D\n" +
 	"\x0epending_change\x18\x1f \x01(\v2\x1d.hotsplit.ChangeSchemaRequestR\rpendingChange\x126\n" +
 	"\x0erenamed_tables\x18  \x03(\v2\x0f.hotsplit.TableR\rrenamedTables\x12:\n" +
-	"\rprevious_name\x18! \x01(\v2\x15.hotsplit.RenameTableR\fpreviousName\"O\n" +
+	"\rprevious_name\x18! \x01(\v2\x15.hotsplit.RenameTableR\fpreviousName\x129\n" +
+	"\rpending_alter\x18\" \x01(\v2\x14.hotsplit.AlterTableR\fpendingAlter\x12\x1f\n" +
+	"\vchecks_rows\x18# \x01(\bR\n" +
+	"checksRows\x12*\n" +
+	"\x11unbuilt_index_ids\x18$ \x03(\rR\x0funbuiltIndexIds\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
 	"\bindex_id\x18\x02 \x01(\rR\aindexIdB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
@@ -936,6 +966,7 @@ var file_controllerstate_proto_goTypes = []any{
 	(*KeySpan)(nil),             // 10: hotsplit.KeySpan
 	(*ChangeSchemaRequest)(nil), // 11: hotsplit.ChangeSchemaRequest
 	(*RenameTable)(nil),         // 12: hotsplit.RenameTable
+	(*AlterTable)(nil),          // 13: hotsplit.AlterTable
 }
 var file_controllerstate_proto_depIdxs = []int32{
 	7,  // 0: hotsplit.ClusterRecord.settings:type_name -> hotsplit.ClusterSettings
@@ -948,12 +979,13 @@ var file_controllerstate_proto_depIdxs = []int32{
 	11, // 7: hotsplit.JobRecord.pending_change:type_name -> hotsplit.ChangeSchemaRequest
 	9,  // 8: hotsplit.JobRecord.renamed_tables:type_name -> hotsplit.Table
 	12, // 9: hotsplit.JobRecord.previous_name:type_name -> hotsplit.RenameTable
-	9,  // 10: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 10: hotsplit.JobRecord.pending_alter:type_name -> hotsplit.AlterTable
+	9,  // 11: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_controllerstate_proto_init() }
