@@ -25,6 +25,8 @@ const (
 // term, and after a merge, the leader takes them from the other replicas' stores.
 type lockTransfer struct {
 	fetched atomic.Pointer[lockScope]
+	// mergeCount rises before a merge widens the descriptor. A merge can restore the end that a split has cut.
+	mergeCount atomic.Uint64
 	// continuations wait for the fetch in progress. Guarded by rowLocks.mu.
 	continuations []func()
 }
@@ -36,16 +38,17 @@ type removedReplica struct {
 	expiry    time.Duration
 }
 
-// lockScope is a term of a replica and the end of its span.
+// lockScope is a term of a replica, the count of its merges and the end of its span.
 type lockScope struct {
-	term uint64
-	end  []byte
+	term, mergeCount uint64
+	end              []byte
 }
 
 // hasRowLocks reports whether the store's table has the locks of the partition.
 func (r *replica) hasRowLocks() bool {
 	fetched := r.locks.fetched.Load()
-	return fetched != nil && fetched.term == r.group.GetStatus().Term && bytes.Equal(fetched.end, r.getPartition().End)
+	return fetched != nil && fetched.term == r.group.GetStatus().Term && bytes.Equal(fetched.end, r.getPartition().End) &&
+		fetched.mergeCount == r.locks.mergeCount.Load()
 }
 
 // recordFormerMembers keeps a leader that a move has removed reachable for fetchRowLocks.
@@ -63,6 +66,7 @@ func (r *replica) recordFormerMembers(next *protocol.Descriptor) {
 // fetchRowLocks calls continuation once the other stores have answered or timed out.
 func (r *replica) fetchRowLocks(continuation func()) {
 	s, l := r.store, &r.store.rowLocks
+	mergeCount := r.locks.mergeCount.Load()
 	partition, term := r.getPartition(), r.group.GetStatus().Term
 	members := partition.Replicas
 	l.mu.Lock()
@@ -79,7 +83,7 @@ func (r *replica) fetchRowLocks(continuation func()) {
 	go func() {
 		s.importLocks(partition, members)
 		l.mu.Lock()
-		r.locks.fetched.Store(&lockScope{term, partition.End})
+		r.locks.fetched.Store(&lockScope{term, mergeCount, partition.End})
 		continuations := r.locks.continuations
 		r.locks.continuations = nil
 		l.mu.Unlock()

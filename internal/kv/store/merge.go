@@ -300,6 +300,7 @@ func (r *replica) applyMerge(entry *multiraft.Entry) error {
 	defer right.applyMu.Unlock()
 	right.stop()
 	right.isDestroyed = true
+	r.locks.mergeCount.Add(1)
 	err := r.commitState(entry, &protocol.ReplicaState{Partition: merged}, func() (err error) {
 		if _, err = s.applier.Merge(r.machine, right.machine, merged); err != nil {
 			return err
