@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -83,8 +84,12 @@ func (a *Applier) visitPage(start []byte, id uint32, layout *protocol.KeyLayout,
 	if closeErr := errors.Join(c.close(), iterator.Close()); closeErr != nil {
 		return nil, closeErr
 	}
-	if err != nil {
+	if err != nil && toRefusal(err) == nil {
 		return nil, err
 	}
-	return selection.End, a.current.checkSelectionLocks(selection)
+	// A prepared write, which may be committed already, can remove the row that visit has refused.
+	if err = cmp.Or(a.current.checkSelectionLocks(selection), err); err != nil {
+		return nil, err
+	}
+	return selection.End, nil
 }

@@ -136,7 +136,8 @@ func (s *State) planScan(plan *ReadPlan) (_ *protocol.ReadResponse, err error) {
 // wrote. If not, its iterator may be opened while that run is being committed.
 func (s *State) MayReadLastRun(request *protocol.ReadRequest) bool {
 	word, bit := s.getRunKeyBit(request.Key)
-	return *word&bit != 0 || request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0
+	return *word&bit != 0 || request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 ||
+		request.ProbedPrefix != nil
 }
 
 func (s *State) getRunKeyBit(key []byte) (word *uint64, bit uint64) {

@@ -208,5 +208,8 @@ func TestOnlyUnwrittenKeysAreReadDuringCommit(t *testing.T) {
 	require.True(t, f.state.MayReadLastRun(newPointRead(second.Key)))
 	require.True(t, f.state.MayReadLastRun(f.newSellerScan(1, protocol.ScanOrder_ORDER_DESCENDING, 10)))
 	require.False(t, f.state.MayReadLastRun(newPointRead(other.Key)))
+	probe := newPointRead(other.Key)
+	probe.ProbedPrefix = first.Key
+	require.True(t, f.state.MayReadLastRun(probe))
 	require.NoError(t, f.applier.Commit())
 }
