@@ -121,9 +121,8 @@ type Client struct {
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 
-	lists         *listScheduler
-	childTables   childTables
-	readBackHints readBackHints
+	lists       *listScheduler
+	childTables childTables
 
 	resolvedTransactions batchCollector[*protocol.TransactionRef]
 	dueRenewals          batchCollector[*lockSet]

@@ -23,10 +23,11 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 	extraTimeout := buffers.getExtraTimeout()
 	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
 	var blockedKey []byte
+	confirmsError := false
 	for {
 		attempt := commitAttempt{
 			client: c, buffers: buffers, locks: buffers.locks, schemas: buffers.schemas, work: buffers.work,
-			blockedKey: blockedKey,
+			blockedKey: blockedKey, confirmsError: confirmsError,
 		}
 		err := attempt.run(&op)
 		attempt.finish(err)
@@ -43,9 +44,15 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 			}
 			err = c.waitForLocks(&op, refused.response.Detail.GetHolders())
 		case refused.response.Failure.Code == protocol.FailureCode_ROW_LOCKED:
+			if increment, isFound := buffers.findBlockedIncrement(); isFound { // Only a transaction can share its lock.
+				return c.mutateInTransaction(op.ctx, []Mutation{increment})
+			}
 			err = c.waitForRow(&op, buffers, buffers.work.mutations[refused.mutationIndex].Key)
 		case refused.response.Failure.Code == protocol.FailureCode_ABORTED:
 			err = op.waitToRetry(refused.Error())
+		case attempt.hasUncomparedRanges && isMutationError(err):
+			confirmsError, err = true, nil
+			op.extendDeadline(c.config.Timeout)
 		default:
 			err = convertFailure(refused.response.Failure, refused.response.Detail)
 		}
@@ -75,6 +82,9 @@ type commitAttempt struct {
 	work            workload
 	result          Result
 	onlyLocksRanges bool // See protocol.TransactionStep.
+	// A part whose mutation fails returns no digests. hasUncomparedRanges then says that the error may come
+	// from a stale scan, and the next attempt has confirmsError.
+	hasUncomparedRanges, confirmsError bool
 
 	blockedKey        []byte                   // The first key of the part that a lock blocked in the previous attempt, or nil.
 	transaction       *protocol.TransactionRef // Nil until a part is prepared.
@@ -175,6 +185,9 @@ func (a *commitAttempt) newRefusedPart(part *workload, response *protocol.WriteR
 
 // prepareSecondaries prepares all of work but the primary's part, which it returns.
 func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*workload, error) {
+	if a.confirmsError {
+		return nil, a.confirmMutationError(op, work)
+	}
 	parts, err := a.client.divideWorkload(op, work)
 	if err != nil {
 		return nil, err
@@ -194,19 +207,39 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 		err = selectError(err, a.prepareParts(op, secondStage))
 	}
 	if err != nil {
+		a.hasUncomparedRanges = len(work.rangeChecks) > 0
 		return nil, err
 	}
-	// The primary compares what remains of each digest with its own rows.
+	return primary, compareDigests(work, primary)
+}
+
+// compareDigests follows the prepares of all of work but primary, which compares what remains of its digests itself.
+func compareDigests(work, primary *workload) error {
 	inPrimary := map[*protocol.Digest]bool{}
 	for _, check := range primary.rangeChecks {
 		inPrimary[check.Digest] = true
 	}
 	for _, check := range work.rangeChecks {
 		if !inPrimary[check.Digest] && !check.Digest.Equals(nil) {
-			return nil, errConflict
+			return errConflict
 		}
 	}
-	return primary, nil
+	return nil
+}
+
+// confirmMutationError locks and validates all reads of work, and then evaluates its mutations.
+// It returns their error, or errConflict if the reads are stale or the error is gone.
+func (a *commitAttempt) confirmMutationError(op *operation, work *workload) error {
+	for _, stage := range []*workload{{rowChecks: work.rowChecks, rangeChecks: work.rangeChecks}, {mutations: work.mutations}} {
+		parts, err := a.client.divideWorkload(op, stage)
+		if err == nil {
+			err = a.prepareParts(op, parts)
+		}
+		if err = cmp.Or(err, compareDigests(stage, &workload{})); err != nil {
+			return err
+		}
+	}
+	return errConflict
 }
 
 // prepareParts prepares parts in parallel, dividing those that span partitions.
@@ -288,11 +321,22 @@ func isMutationError(err error) bool {
 	return ok && refused.response.Failure.Code == protocol.FailureCode_SQL_ERROR
 }
 
+// findLockDetail returns nil unless err says that prepared transactions have blocked a part.
+func findLockDetail(err error) *protocol.FailureDetail {
+	if refused, ok := errors.AsType[*refusedPart](err); ok && refused.response.Failure.Code == protocol.FailureCode_LOCKED {
+		return refused.response.Detail
+	}
+	return nil
+}
+
 // selectError returns the error of two parts that the whole commit reports.
 // A mutation's error counts only if nothing else failed, and the earliest wins.
 func selectError(left, right error) error {
 	if left == nil || right == nil {
 		return cmp.Or(left, right)
+	}
+	if leftLocks, rightLocks := findLockDetail(left), findLockDetail(right); leftLocks != nil && rightLocks != nil {
+		leftLocks.Holders = append(leftLocks.Holders, rightLocks.Holders...) // One wait resolves those of all parts.
 	}
 	if !isMutationError(left) {
 		return left

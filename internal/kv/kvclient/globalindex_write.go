@@ -84,7 +84,7 @@ func (c *Client) mutateInTransaction(ctx context.Context, mutations []Mutation) 
 }
 
 // visitUniqueEntryKeys calls visit for each unique global index with the keys of the rows of mutations.
-func visitUniqueEntryKeys(mutations []Mutation, visit func(entries *rowcodec.Schema, keys [][]byte) error) error {
+func visitUniqueEntryKeys(mutations []Mutation, visit func(table, entries *rowcodec.Schema, keys [][]byte) error) error {
 	for hasGlobalIndex(mutations) {
 		schema, count := mutations[0].Schema, 1
 		for count < len(mutations) && mutations[count].Schema == schema {
@@ -98,7 +98,7 @@ func visitUniqueEntryKeys(mutations []Mutation, visit func(entries *rowcodec.Sch
 					keys = append(keys, key)
 				}
 			}
-			if err := visit(index.Global.Entries, keys); err != nil {
+			if err := visit(schema, index.Global.Entries, keys); err != nil {
 				return err
 			}
 		}
@@ -113,7 +113,7 @@ func (t *Transaction) lockInsertedEntries(ctx context.Context, mutations []Mutat
 		slices.ContainsFunc(mutations, func(m Mutation) bool { return m.Kind != Insert }) {
 		return nil
 	}
-	return visitUniqueEntryKeys(mutations, func(entries *rowcodec.Schema, keys [][]byte) error {
-		return t.lockInsertedKeys(ctx, entries, keys)
+	return visitUniqueEntryKeys(mutations, func(table, entries *rowcodec.Schema, keys [][]byte) error {
+		return t.lockInsertedKeys(ctx, table, entries, keys)
 	})
 }

@@ -29,8 +29,21 @@ const (
 
 type transactionSize struct {
 	byteCount          int
-	scannedKeyCount    uint64
 	hasUnrecordedReads bool // Rolling back writes cannot make up for these.
+	scanSize
+}
+
+// scanSize is the part of a transactionSize that forgetScans restores.
+type scanSize struct {
+	rangeByteCount      int // Included in transactionSize.byteCount.
+	scannedKeyCount     uint64
+	hasUnrecordedRanges bool
+}
+
+func (s *transactionSize) addRange(byteCount int) {
+	s.addKey(byteCount)
+	s.rangeByteCount += byteCount + keyOverheadBytes
+	s.hasUnrecordedRanges = s.hasUnrecordedRanges || s.byteCount > MaxTransactionBytes
 }
 
 func (s *transactionSize) addKey(byteCount int) {
@@ -38,7 +51,7 @@ func (s *transactionSize) addKey(byteCount int) {
 }
 
 func (s transactionSize) check() error {
-	if s.byteCount > MaxTransactionBytes || s.hasUnrecordedReads {
+	if s.byteCount > MaxTransactionBytes || s.hasUnrecordedReads || s.hasUnrecordedRanges {
 		return sqlerror.New(sqlerror.TransactionTooLarge,
 			"transaction has more than %d bytes of written rows and read keys; not applied, use smaller transactions", MaxTransactionBytes)
 	}

@@ -19,8 +19,6 @@ const (
 	// deadlockCheckDelay is how long an owner of other locks waits before it publishes its
 	// wait. Most waits end sooner, and then cost no further message.
 	deadlockCheckDelay = 5 * time.Millisecond
-	// preparedHolderTimeout is how long NoWait and SkipLocked wait for a holder that may have been told of its commit.
-	preparedHolderTimeout = 100 * time.Millisecond
 )
 
 // WaitPolicy says what a locking read does with a row that another transaction has locked.
@@ -86,7 +84,8 @@ func (s *lockSet) acquireKey(
 	ctx context.Context, request *protocol.LockRequest, timeout time.Duration,
 ) (outcome *protocol.LockOutcome, err error) {
 	key, deadline := request.Keys[0], time.Now().Add(timeout)
-	if s.findLock(key).mode == rowlock.Increment {
+	previous := s.findLock(key)
+	if previous.mode == rowlock.Increment {
 		s.setLock(key, heldLock{}) // An upgrade gives it up, so a renewal must not restore it.
 	}
 	s.initializePoll(request, timeout)
@@ -110,7 +109,11 @@ func (s *lockSet) acquireKey(
 	}
 	s.publishWait(nil)
 	if s.recordOutcome(request, key, outcome); err != nil && !sqlerror.HasCode(err, sqlerror.Retryable) {
-		s.withdrawRequest(request) // The transaction continues.
+		s.sendCancellation(protocol.LockRequest_WITHDRAW, key) // The transaction continues.
+		if previous.mode == rowlock.Increment {
+			s.setLock(key, previous)
+			s.restoreLocks()
+		}
 	}
 	return outcome, err
 }
@@ -139,19 +142,24 @@ func (s *lockSet) pollKey(ctx context.Context, request *protocol.LockRequest) (*
 	if response.HasWaited {
 		s.waitCount++
 	}
-	if response.IsPrefixEmpty {
+	outcome := response.Outcomes[0]
+	switch {
+	case request.Prefix == nil || !outcome.IsGranted:
+	case response.IsPrefixEmpty && len(outcome.Row) == 0:
 		s.setLock(request.Prefix, heldLock{isHeld: true})
 		s.emptyPrefix = request.Prefix
+	case !s.findLock(request.Prefix).isHeld: // The leader has locked the prefix before it read the rows.
+		s.sendCancellation(protocol.LockRequest_UNLOCK, request.Prefix)
 	}
-	return response.Outcomes[0], nil
+	return outcome, nil
 }
 
-// withdrawRequest leaves the queue. If that fails, the position expires.
-func (s *lockSet) withdrawRequest(request *protocol.LockRequest) {
-	ctx, cancel := context.WithTimeout(s.client.background, releaseTimeout)
+// sendCancellation leaves the queue of key, or unlocks it. If that fails, the claim expires.
+func (s *lockSet) sendCancellation(action protocol.LockRequest_Action, key []byte) {
+	ctx, cancel := context.WithTimeout(s.client.background, renewalInterval)
 	defer cancel()
-	withdrawal := &protocol.LockRequest{Action: protocol.LockRequest_WITHDRAW, Owner: s.owner, Keys: request.Keys}
-	_, _ = s.client.exchangeLockRequest(s.client.newOperation(ctx), withdrawal)
+	request := &protocol.LockRequest{Action: action, Owner: s.owner, Keys: [][]byte{key}}
+	_, _ = s.client.exchangeLockRequest(s.client.newOperation(ctx), request)
 }
 
 // acquireKeys locks the distinct keys of request, which it sorts, and returns their outcomes.
@@ -174,10 +182,12 @@ func (s *lockSet) acquireKeys(
 		s.recordOutcome(request, keys[index], outcome)
 	}
 	defer func() { request.Keys = keys }()
+	// NoWait and SkipLocked wait only for prepared holders, which may have been told of their commit.
+	preparedDeadline := time.Now().Add(min(getLockWaitTimeout(ctx), s.client.config.Timeout+maxExtension))
 	for ; len(remaining) > 0 && err == nil; remaining = remaining[1:] {
 		index, timeout := remaining[0], getLockWaitTimeout(ctx)
 		if policy != Wait {
-			timeout = preparedHolderTimeout
+			timeout = time.Until(preparedDeadline)
 		}
 		request.Keys, request.ConfirmsLeadership, request.KnownAwaitedOwners = keys[index:index+1], false, nil
 		if outcomes[index], err = s.acquireKey(ctx, request, timeout); policy != Wait &&

@@ -110,6 +110,9 @@ func (p *PendingCall) FinishMutate(ctx context.Context) (Result, error) {
 
 // StartCommit starts the commit of transaction, whose Commit method finishes it.
 func (p *PendingCall) StartCommit(transaction *Transaction) bool {
+	if len(transaction.undoneIncrements) > 0 { // They wait for locks.
+		return false
+	}
 	if isNeeded, err := transaction.planCommit(); !isNeeded || err != nil || !p.startCommit(transaction.commitBuffers) {
 		return false
 	}

@@ -12,9 +12,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
-	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
 // The orders of a Scan. Unordered is storage order, which is the same however
@@ -109,12 +109,7 @@ func (t *Transaction) Scan(ctx context.Context, scan Scan) *Scanner {
 
 // newScanContext returns false if scan selects nothing.
 func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, scan Scan) (scanContext, bool) {
-	table := scan.Schema.Table
-	selection := &protocol.Selection{
-		TableId: table.Id, TableVersion: table.Version, VectorLength: uint32(hashvector.GetVectorLength(table.Layout)),
-		Start: scan.Range.Prefix, End: hashvector.GetPrefixEnd(scan.Range.Prefix),
-		Lower: scan.Range.Lower, Upper: scan.Range.Upper, Filter: scan.Filter,
-	}
+	selection := newSelection(scan)
 	if transaction != nil {
 		selection = selection.CloneVT() // The commit needs it after the caller has reused its buffers.
 	}
@@ -142,7 +137,8 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		}
 	}
 	reads := findReadSet(ctx)
-	if reads.addScannedPrefix(scan.Range.Prefix); reads != nil && !reads.isRetained && scan.Order == Descending {
+	// A list validates its rows by key, which a transaction's own writes would fail.
+	if reads.addScannedPrefix(scan.Range.Prefix); reads != nil && !reads.isRetained && scan.Order == Descending && len(s.writtenKeys) == 0 {
 		s.list = &descendingList{reads: reads, schema: scan.Schema}
 		if base.list = s.list; transaction != nil {
 			transaction.firstRead.disprove() // The rounds of a list are shared with other sessions.
@@ -176,10 +172,9 @@ func (s *scanContext) affectsScan(write *mutation.Write[writeAnnotation]) bool {
 func (s *Scanner) copyWrites(base *scanContext) error {
 	var evaluator expression.Evaluator
 	schema, selection := base.schema, base.selection
-	index := schema.FindIndex(binary.BigEndian.Uint32(selection.Lower))
 	for position := range base.transaction.writes.Writes {
 		write := &base.transaction.writes.Writes[position]
-		if !base.affectsScan(write) {
+		if !base.affectsScan(write) || base.transaction.locks.findLock(write.Key).mode == rowlock.Increment { // See prepareScan.
 			continue
 		}
 		if s.writtenKeys == nil {
@@ -189,13 +184,9 @@ func (s *Scanner) copyWrites(base *scanContext) error {
 		if base.transaction.observeWrite(write) == nil {
 			continue
 		}
-		scannedKey := write.Key
-		if index != nil && index != schema.Primary {
-			values, err := schema.DecodeRow(nil, write.Value)
-			if err != nil {
-				return err
-			}
-			scannedKey, _ = schema.AppendIndexKey(nil, index, values)
+		scannedKey, err := getScannedKey(schema, selection, Row{write.Key, write.Value})
+		if err != nil {
+			return err
 		}
 		if !selection.ContainsKey(scannedKey) {
 			continue

@@ -258,7 +258,7 @@ func (s *scanContext) recordOrderedRows(rows []scannedRow, frontier []byte, keyC
 			Digest:    &protocol.Digest{},
 		}
 		s.scanned = &orderedRange{schema: s.schema, check: check, isExact: true}
-		if t.recordRange(s.schema, check); !t.size.hasUnrecordedReads {
+		if t.recordRange(s.schema, check); !t.size.hasUnrecordedRanges {
 			t.orderedRanges = append(t.orderedRanges, s.scanned)
 		}
 	}

@@ -35,6 +35,10 @@ type Transaction struct {
 	outdated    outdatedChecks
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
+	// hasMixedVersions is set once a row has been read under two versions of its table.
+	hasMixedVersions bool
+	// undoneIncrements holds, by key, the writes that RollbackTo has undone while their lock was shared.
+	undoneIncrements map[string]writeAnnotation
 
 	orderedRanges   []*orderedRange
 	readOnlyReads   *ReadSet          // Nil unless SetReadOnly was called.
@@ -85,10 +89,29 @@ func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) 
 	transaction := c.Begin()
 	defer transaction.Rollback()
 	transaction.SetOptions(TransactionOptions{LocksRows: true})
-	if err := body(transaction); err != nil {
+	err := body(transaction)
+	if err != nil && !mayDependOnRows(err) {
 		return err
+	} else if err != nil {
+		transaction.RollbackTo(0) // The error stands only if the reads show one state.
 	}
-	return transaction.Commit(ctx)
+	return cmp.Or(transaction.Commit(ctx), err)
+}
+
+// mayDependOnRows reports whether err could be caused by the rows that a statement has read.
+// The other errors say that it could not run to its end.
+func mayDependOnRows(err error) bool {
+	refusal, hasCode := errors.AsType[*sqlerror.Error](err)
+	if !hasCode {
+		return false
+	}
+	switch refusal.Code {
+	case sqlerror.Retryable, sqlerror.OutcomeUnknown, sqlerror.Unknown, sqlerror.Interrupted, sqlerror.QueryTimeout,
+		sqlerror.LockWaitTimeout, sqlerror.LockUnavailable, sqlerror.TransactionTooLarge, sqlerror.CapacityExceeded,
+		sqlerror.DiskFull:
+		return false
+	}
+	return true
 }
 
 // GetSavepoint returns the current position.
@@ -101,6 +124,7 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	count := min(int(savepoint), len(t.writes.Writes))
 	for index := count; index < len(t.writes.Writes); index++ {
 		undone := &t.writes.Writes[index]
+		t.recordUndoneIncrement(undone)
 		t.observeWrite(undone)
 		t.size.byteCount -= len(undone.Key) + len(undone.Value) + keyOverheadBytes
 	}
@@ -117,6 +141,9 @@ func (t *Transaction) findLocal(
 		return t.observeColumns(&t.writes.Writes[index], columns), true
 	}
 	read := t.reads[string(key)]
+	if read.isCached && read.check.TableVersion != schema.Table.Version {
+		return nil, false
+	}
 	if read.isCached && columns&^getCheckedColumns(read.check) != 0 {
 		setCheckedColumns(read.check, schema, read.value, columns|getCheckedColumns(read.check))
 	}
@@ -132,7 +159,7 @@ func (t *Transaction) Get(ctx context.Context, schema *rowcodec.Schema, key []by
 func (t *Transaction) getColumns(
 	ctx context.Context, schema *rowcodec.Schema, key []byte, columns rowcodec.ColumnSet,
 ) ([]byte, error) {
-	if err := t.upgradeIncrement(ctx, key, columns); err != nil {
+	if isUpgraded, err := t.upgradeIncrement(ctx, key, columns, getScanPolicy(ctx)); !isUpgraded {
 		return nil, err
 	}
 	if value, found := t.findLocal(schema, key, columns); found {
@@ -164,7 +191,7 @@ func (t *Transaction) getManyColumns(
 	var remoteKeys [][]byte
 	var remoteIndexes []int
 	for index, key := range keys {
-		if err := t.upgradeIncrement(ctx, key, columns); err != nil {
+		if _, err := t.upgradeIncrement(ctx, key, columns, Wait); err != nil {
 			return nil, err
 		}
 		var found bool
@@ -206,6 +233,7 @@ func setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []
 // nothing, so that reading stays possible in bounded memory, and Commit fails.
 func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowcodec.ColumnSet, isLocked bool) error {
 	if earlier, ok := t.reads[string(row.Key)]; ok {
+		t.hasMixedVersions = t.hasMixedVersions || earlier.check.TableVersion != schema.Table.Version
 		var digest protocol.Digest
 		checked := getCheckedColumns(earlier.check)
 		if digest.AddRow(row.Key, schema.ProjectRow(row.Value, checked)); !earlier.check.Digest.Equals(&digest) {
@@ -218,7 +246,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 		t.reads[string(row.Key)] = earlier
 		return nil
 	}
-	if t.size.addKey(len(row.Key)); t.size.byteCount > MaxTransactionBytes {
+	if t.size.addKey(len(row.Key)); t.size.byteCount-t.size.rangeByteCount > MaxTransactionBytes {
 		t.size.hasUnrecordedReads = true
 		return nil
 	}
@@ -236,8 +264,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 
 // recordRange adds a check for the commit, which the caller may still extend.
 func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.RangeCheck) {
-	if t.size.addKey(check.SizeVT()); t.size.byteCount > MaxTransactionBytes {
-		t.size.hasUnrecordedReads = true
+	if t.size.addRange(check.SizeVT()); t.size.hasUnrecordedRanges {
 		return
 	}
 	t.rangeChecks, t.schemas = append(t.rangeChecks, check), t.schemas.add(schema)
@@ -248,6 +275,11 @@ func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.Range
 func (t *Transaction) Commit(ctx context.Context) error {
 	if t.commitBuffers == nil {
 		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
+	}
+	if err := t.upgradeUndoneIncrements(ctx); err != nil {
+		t.Rollback()
+		t.commitBuffers = nil
+		return err
 	}
 	isNeeded, err := t.planCommit()
 	isNeeded = isNeeded && !t.isSerializedAtList(ctx)
@@ -270,7 +302,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 // planCommit builds t.work, once, and reports whether it must be sent to the stores.
 func (t *Transaction) planCommit() (isNeeded bool, err error) {
 	if !t.isPlanned {
-		if err := cmp.Or(t.size.check(), t.checkWriteVersions()); err != nil {
+		if err := cmp.Or(t.size.check(), t.checkTableVersions()); err != nil {
 			return false, err
 		}
 		t.planReplays()

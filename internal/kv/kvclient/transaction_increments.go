@@ -3,8 +3,9 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
@@ -22,22 +23,6 @@ type replay struct {
 	// increments is nil unless the update commutes; see protocol.Mutation.
 	increments  []*protocol.ColumnIncrement
 	readColumns rowcodec.ColumnSet // Those that the transaction has read, none of them assigned.
-}
-
-// readBackHints predicts, by a hash of the table and the assigned columns, whether a transaction
-// will read the result of its increment, as the last such one did. It then takes an exclusive
-// lock at once, and keeps the lock order that the application has chosen.
-type readBackHints [1024]atomic.Bool
-
-func (h *readBackHints) findHint(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) *atomic.Bool {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	return &h[(uint64(assigned)*goldenRatio+uint64(schema.Table.Id))*goldenRatio>>54]
-}
-
-func (h *readBackHints) recordOutcome(write *mutation.Write[writeAnnotation], isRead bool) {
-	if hint := h.findHint(write.Annotation.schema, write.Annotation.replay.assigned); hint.Load() != isRead {
-		hint.Store(isRead)
-	}
 }
 
 // changesIndexEntries reports whether later statements or a global index could depend on the values of assigned.
@@ -95,8 +80,6 @@ func (t *Transaction) observeColumns(write *mutation.Write[writeAnnotation], col
 		t.size.addKey(len(write.Key))
 		t.rowChecks, replayed.readColumns = append(t.rowChecks, check), replayed.readColumns|columns
 		return write.Value
-	} else if replayed != nil {
-		t.client.readBackHints.recordOutcome(write, true)
 	}
 	return t.observeWrite(write)
 }
@@ -116,9 +99,7 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked 
 		return false, nil
 	}
 	analysis, readColumns := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments), t.getReadColumns(m.Key)
-	if analysis.Increments == nil || readColumns&analysis.Assigned != 0 ||
-		changesIndexEntries(m.Schema, analysis.Assigned) ||
-		t.client.readBackHints.findHint(m.Schema, analysis.Assigned).Load() {
+	if analysis.Increments == nil || readColumns&analysis.Assigned != 0 || changesIndexEntries(m.Schema, analysis.Assigned) {
 		return false, nil
 	}
 	request := newLockRequest(m.Schema, rowlock.Increment, forRead)
@@ -147,34 +128,109 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked 
 
 // upgradeIncrement precedes a read of columns at key. If the transaction has incremented one of
 // them under a shared lock, it takes an exclusive one and repeats the increment on the current row.
-func (t *Transaction) upgradeIncrement(ctx context.Context, key []byte, columns rowcodec.ColumnSet) error {
+// mayRead is false after an error, or if policy skips the row.
+func (t *Transaction) upgradeIncrement(
+	ctx context.Context, key []byte, columns rowcodec.ColumnSet, policy WaitPolicy,
+) (mayRead bool, err error) {
 	if t.locks.findLock(key).mode != rowlock.Increment {
-		return nil
+		return true, nil
 	}
+	increment, isUndone := t.undoneIncrements[string(key)]
 	index := t.writes.Find(key)
-	if index < 0 {
-		return nil
+	if index >= 0 {
+		increment = t.writes.Writes[index].Annotation
 	}
-	write := &t.writes.Writes[index]
-	schema, replayed := write.Annotation.schema, write.Annotation.replay
-	if replayed == nil || replayed.assigned&columns == 0 {
-		return nil
+	schema, replayed := increment.schema, increment.replay
+	if replayed == nil || !isUndone && replayed.assigned&columns == 0 {
+		return true, nil
 	}
 	request := newLockRequest(schema, rowlock.Exclusive, forRead)
 	request.PreemptsIncrements = true
-	rows, err := t.acquireRows(ctx, schema, request, Wait, key)
-	if err != nil {
-		return err
+	rows, err := t.acquireRows(ctx, schema, request, policy, key)
+	if err != nil || len(rows) == 0 {
+		return false, err
 	}
 	current := rows[0].Value
 	updated := t.expressions.UpdateRow(schema, replayed.filter, replayed.assignments, current)
 	if updated == nil {
-		return errConflict
+		return false, errConflict
 	}
-	write.Value = updated
+	if delete(t.undoneIncrements, string(key)); index >= 0 {
+		t.writes.Writes[index].Value = updated
+	}
 	setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
 	t.reads[string(key)] = rowRead{check: replayed.check, value: current, isCached: true, isLocked: true}
+	return true, nil
+}
+
+// recordUndoneIncrement precedes the rollback of write. The client has learned that it changed the row,
+// which the commit can check only on a row that no other increment changes meanwhile.
+func (t *Transaction) recordUndoneIncrement(write *mutation.Write[writeAnnotation]) {
+	if write.Annotation.replay == nil || t.locks.findLock(write.Key).mode != rowlock.Increment {
+		return
+	}
+	if t.undoneIncrements == nil {
+		t.undoneIncrements = map[string]writeAnnotation{}
+	}
+	t.undoneIncrements[string(write.Key)] = write.Annotation
+}
+
+// upgradeUndoneIncrements precedes the commit, so that the exclusive locks are brief.
+func (t *Transaction) upgradeUndoneIncrements(ctx context.Context) error {
+	if len(t.undoneIncrements) == 0 {
+		return nil
+	}
+	for _, key := range slices.Sorted(maps.Keys(t.undoneIncrements)) {
+		if _, err := t.upgradeIncrement(ctx, []byte(key), rowcodec.AllColumns, Wait); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// excludeIncrement reports whether the row at key is outside scan whatever is added to it. The
+// commit then checks the columns that decide so, and the lock can stay shared.
+func (t *Transaction) excludeIncrement(key []byte, scan Scan) bool {
+	position := t.writes.Find(key)
+	if position < 0 || t.writes.Writes[position].Annotation.replay == nil {
+		return false
+	}
+	write, schema := &t.writes.Writes[position], scan.Schema
+	selection, assigned := newSelection(scan), write.Annotation.replay.assigned
+	var columns rowcodec.ColumnSet
+	if index := schema.FindIndex(binary.BigEndian.Uint32(scan.Range.Lower)); index != schema.Primary {
+		for _, column := range index.Columns {
+			columns = columns.With(column)
+		}
+	}
+	scannedKey, err := getScannedKey(schema, selection, Row{key, write.Value})
+	if err != nil {
+		return false
+	}
+	if columns&assigned != 0 || selection.ContainsKey(scannedKey) {
+		columns = t.expressions.ListReadColumns(scan.Filter)
+		if isMatch, err := t.expressions.Match(schema, scan.Filter, write.Value); isMatch || err != nil || columns&assigned != 0 {
+			return false
+		}
+	}
+	if columns != 0 {
+		t.observeColumns(write, columns)
+	}
+	return true
+}
+
+// findBlockedIncrement returns the only mutation of an autocommit write, if that could share the lock of other increments.
+func (b *commitBuffers) findBlockedIncrement() (m Mutation, isFound bool) {
+	if len(b.writes.Writes) > 0 || len(b.work.mutations) != 1 || b.locks != nil {
+		return m, false
+	}
+	only := b.work.mutations[0]
+	m = Mutation{Kind: only.Kind, Schema: b.schemas[0], Key: only.Key, Filter: only.Filter, Assignments: only.Assignments}
+	if m.Kind != Update {
+		return m, false
+	}
+	analysis := b.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
+	return m, analysis.Increments != nil && !changesIndexEntries(m.Schema, analysis.Assigned)
 }
 
 // planReplays sends the result of an update under a contended exclusive lock instead of the
@@ -182,7 +238,6 @@ func (t *Transaction) upgradeIncrement(ctx context.Context, key []byte, columns 
 func (t *Transaction) planReplays() {
 	for index := range t.writes.Writes {
 		if write := &t.writes.Writes[index]; write.Annotation.replay != nil {
-			t.client.readBackHints.recordOutcome(write, false)
 			lock := t.locks.findLock(write.Key)
 			if (t.options.PipelinesLocks && lock.contention > 0 || lock.isProposed) && lock.mode == rowlock.Exclusive {
 				t.observeWrite(write)

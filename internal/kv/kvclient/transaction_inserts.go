@@ -88,9 +88,9 @@ func (p *PendingCall) StartInsert(transaction *Transaction, m *Mutation) bool {
 	return true
 }
 
-// lockInsertedKeys locks the row keys and unique index entries of inserts. It records the
-// rows that it finds, which makes the evaluation of those inserts fail.
-func (t *Transaction) lockInsertedKeys(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) error {
+// lockInsertedKeys locks the row keys and unique index entries of inserts into table. They belong to schema, which is
+// table or the entries of a global index. It records the rows that it finds, which makes those inserts fail.
+func (t *Transaction) lockInsertedKeys(ctx context.Context, table, schema *rowcodec.Schema, keys [][]byte) error {
 	keys = slices.DeleteFunc(keys, func(key []byte) bool {
 		return t.locks.hasEmptyPrefix(key) || t.locks.findLock(key).mode == rowlock.Increment
 	})
@@ -103,7 +103,7 @@ func (t *Transaction) lockInsertedKeys(ctx context.Context, schema *rowcodec.Sch
 	}
 	rows, err := t.acquireRows(ctx, schema, request, Wait, keys...)
 	if err == nil && slices.ContainsFunc(rows, func(row Row) bool { return row.Value != nil }) {
-		err = t.confirmDuplicates(ctx, schema, rows)
+		err = t.confirmDuplicates(ctx, table, schema, rows)
 	}
 	for index := 0; index < len(rows) && err == nil; index++ {
 		row := rows[index]
@@ -117,16 +117,48 @@ func (t *Transaction) lockInsertedKeys(ctx context.Context, schema *rowcodec.Sch
 }
 
 // confirmDuplicates reads rows again linearizably, because no commit may follow error 1062 to validate it.
-func (t *Transaction) confirmDuplicates(ctx context.Context, schema *rowcodec.Schema, rows []Row) error {
+func (t *Transaction) confirmDuplicates(ctx context.Context, table, schema *rowcodec.Schema, rows []Row) error {
 	keys := make([][]byte, len(rows))
 	for index, row := range rows {
 		keys[index] = row.Key
 	}
 	values, err := t.client.GetMany(ctx, schema, keys)
 	for index, value := range values {
-		if rows[index].Value = value; value != nil {
-			t.markEmptyScansOutdated(schema, keys[index])
-		}
+		rows[index].Value = value
+	}
+	if err != nil || !slices.ContainsFunc(t.rangeChecks, func(check *protocol.RangeCheck) bool { return check.Digest.Equals(nil) }) {
+		return err
+	}
+	duplicates, err := t.client.readReferencedRows(ctx, table, schema, rows)
+	for _, duplicate := range duplicates {
+		t.markEmptyScansOutdated(table, duplicate)
 	}
 	return err
+}
+
+// readReferencedRows returns the rows of table that found, which are rows or index entries of schema, refer to.
+func (c *Client) readReferencedRows(ctx context.Context, table, schema *rowcodec.Schema, found []Row) (rows []Row, err error) {
+	var keys [][]byte
+	for _, row := range found {
+		switch id, _ := rowcodec.GetIndexID(schema.Table.Layout, row.Key); {
+		case row.Value == nil:
+		case id == table.Table.Id:
+			rows = append(rows, row)
+		case schema == table:
+			keys = append(keys, table.AppendRowKey(nil, row.Key, row.Value))
+		default:
+			key, err := table.DeriveRowKey(row.Value)
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, key)
+		}
+	}
+	values, err := c.GetMany(ctx, table, keys)
+	for index, value := range values {
+		if value != nil {
+			rows = append(rows, Row{keys[index], value})
+		}
+	}
+	return rows, err
 }

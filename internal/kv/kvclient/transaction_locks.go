@@ -21,7 +21,7 @@ type TransactionOptions struct {
 	LocksRows bool
 	// ChecksInserts makes Mutate report a duplicate key.
 	ChecksInserts bool
-	// IsReadCommitted lets a locked row replace an earlier read of it without a lock.
+	// IsReadCommitted lets a transaction that writes commit although error 1062 has outdated a read.
 	IsReadCommitted bool
 	// PipelinesLocks passes a lock on when its holder's commit starts, to transactions that also set it.
 	// That takes the log write out of a hot row's critical path. It is off by default because a locking
@@ -161,9 +161,11 @@ func hasRoom(window *admission.Window) bool {
 func (t *Transaction) lockRows(
 	ctx context.Context, schema *rowcodec.Schema, request *protocol.LockRequest, policy WaitPolicy, keys ...[]byte,
 ) error {
-	for _, key := range keys {
-		if err := t.upgradeIncrement(ctx, key, rowcodec.AllColumns); err != nil {
+	for index := 0; index < len(keys); index++ {
+		if mayRead, err := t.upgradeIncrement(ctx, keys[index], rowcodec.AllColumns, policy); err != nil {
 			return err
+		} else if !mayRead {
+			keys, index = slices.Concat(keys[:index], keys[index+1:]), index-1
 		}
 	}
 	rows, err := t.acquireRows(ctx, schema, request, policy, keys...)
@@ -174,14 +176,13 @@ func (t *Transaction) lockRows(
 }
 
 // recordLockedRead records row, which may differ from an earlier read of it. That is a conflict,
-// with two exceptions for a read without a lock: READ COMMITTED forgets it, and if the row is
-// the duplicate of an insert, the client gets error 1062 first.
+// unless a read without a lock found no row and this is the duplicate of an insert: the client gets error 1062 first.
 func (t *Transaction) recordLockedRead(schema *rowcodec.Schema, row Row, isDuplicate bool) error {
 	if t.writes.Find(row.Key) >= 0 {
 		return nil
 	}
 	earlier, wasRead := t.reads[string(row.Key)]
-	if wasRead && !earlier.isLocked && (t.options.IsReadCommitted || isDuplicate && earlier.check.Digest.Equals(nil)) {
+	if wasRead && !earlier.isLocked && isDuplicate && earlier.check.Digest.Equals(nil) {
 		delete(t.reads, string(row.Key))
 		t.outdated.rowChecks = append(t.outdated.rowChecks, earlier.check)
 	}
@@ -195,12 +196,20 @@ type outdatedChecks struct {
 	rangeChecks []*protocol.RangeCheck
 }
 
-// markEmptyScansOutdated follows a duplicate key in the table of schema.
-func (t *Transaction) markEmptyScansOutdated(schema *rowcodec.Schema, key []byte) {
+// markEmptyScansOutdated follows error 1062 for a duplicate of row. It applies to the scans that select that row.
+func (t *Transaction) markEmptyScansOutdated(schema *rowcodec.Schema, row Row) {
 	for _, check := range t.rangeChecks {
-		if selection := check.Selection; selection.TableId == schema.Table.Id && check.Digest.Equals(nil) &&
-			bytes.Compare(selection.Start, key) <= 0 && bytes.Compare(key, selection.End) < 0 {
-			t.outdated.rangeChecks = append(t.outdated.rangeChecks, check)
+		if selection := check.Selection; selection.TableId == schema.Table.Id && check.Digest.Equals(nil) {
+			key, keyErr := getScannedKey(schema, selection, row)
+			isMatch, filterErr := t.expressions.Match(schema, selection.Filter, row.Value)
+			if keyErr == nil && filterErr == nil && isMatch && selection.ContainsKey(key) {
+				t.outdated.rangeChecks = append(t.outdated.rangeChecks, check)
+			}
+		}
+	}
+	for _, index := range schema.GlobalIndexes {
+		if key, entry, err := schema.DeriveEntry(index, row.Value); err == nil && key != nil {
+			t.markEmptyScansOutdated(index.Global.Entries, Row{key, entry})
 		}
 	}
 }
@@ -240,7 +249,7 @@ func (t *Transaction) lockMutations(ctx context.Context, mutations []Mutation) e
 		if !isInsert {
 			err = t.lockRows(ctx, schema, newLockRequest(schema, rowlock.Exclusive, forRead), Wait, keys...)
 		} else if t.options.ChecksInserts {
-			err = t.lockInsertedKeys(ctx, schema, keys)
+			err = t.lockInsertedKeys(ctx, schema, schema, keys)
 		}
 		if err != nil {
 			return err

@@ -3,21 +3,16 @@ package kvclient
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
 // maxLockingScanAttempts limits the repetitions of a scan whose rows change before they are locked.
 const maxLockingScanAttempts = 1000
-
-// minCandidateCount rows are read first by a scan with SkipLocked; each later read takes twice as many.
-const minCandidateCount = 32
 
 var errNoRowLocks error = sqlerror.New(sqlerror.NotSupported,
 	"SKIP LOCKED requires cluster version 2; finish the upgrade of all nodes")
@@ -38,6 +33,9 @@ type ReadOptions struct {
 	Policy WaitPolicy
 	// UnusedColumns are not validated in the rows that are read by key. The caller must ignore their values.
 	UnusedColumns rowcodec.ColumnSet
+	// IsUnvalidated, without a Lock, reads the latest rows and the transaction's own writes. The commit does not
+	// check those rows, so the caller must: see Client.RunQuery.
+	IsUnvalidated bool
 }
 
 // reader is a Transaction whose reads follow options.
@@ -48,7 +46,9 @@ type reader struct {
 
 // NewReader returns the transaction as an Executor whose reads follow options.
 func (t *Transaction) NewReader(options ReadOptions) Executor {
-	if options == (ReadOptions{}) || !t.options.LocksRows && options.Policy != SkipLocked {
+	if options.IsUnvalidated {
+		return &unvalidatedReader{t, ^options.UnusedColumns}
+	} else if options == (ReadOptions{}) || !t.options.LocksRows && options.Policy != SkipLocked {
 		return t
 	}
 	return &reader{t, options}
@@ -107,12 +107,13 @@ func (r *reader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 }
 
 // Scan implements Executor. It locks the rows that it selects, but not the gaps between them.
+// With SkipLocked it returns only candidates, which the caller must lock and read again with GetMany.
 func (r *reader) Scan(ctx context.Context, scan Scan) *Scanner {
-	switch {
-	case r.Lock == NoLock:
+	if r.Lock == NoLock {
 		return r.Transaction.Scan(ctx, scan)
-	case r.Policy == SkipLocked:
-		return &Scanner{order: scan.Order, limit: scan.Limit, source: r.newUnlockedRowSource(ctx, scan)}
+	}
+	if ctx = withScanPolicy(ctx, r.Policy); r.Policy == SkipLocked {
+		return r.scanCandidates(ctx, scan)
 	}
 	mark := r.markScans()
 	for range maxLockingScanAttempts {
@@ -137,17 +138,18 @@ func (r *reader) Scan(ctx context.Context, scan Scan) *Scanner {
 // scanMark is a position in the scans that a transaction has recorded.
 type scanMark struct {
 	checkCount, orderedCount int
-	keyCount                 uint64
+	size                     scanSize
 }
 
 func (t *Transaction) markScans() scanMark {
-	return scanMark{len(t.rangeChecks), len(t.orderedRanges), t.size.scannedKeyCount}
+	return scanMark{len(t.rangeChecks), len(t.orderedRanges), t.size.scanSize}
 }
 
 // forgetScans removes the scans after mark from validation.
 func (t *Transaction) forgetScans(mark scanMark) {
 	t.rangeChecks, t.orderedRanges = t.rangeChecks[:mark.checkCount], t.orderedRanges[:mark.orderedCount]
-	t.size.scannedKeyCount = mark.keyCount
+	t.size.byteCount -= t.size.rangeByteCount - mark.size.rangeByteCount
+	t.size.scanSize = mark.size
 }
 
 // collectRows returns the first rows of scan that a transaction can lock and hold in memory.
@@ -198,6 +200,7 @@ func (r *reader) Count(ctx context.Context, scan Scan) (rowCount uint64, err err
 
 // prepareScan makes the stores' rows agree with what the transaction knows of the locked rows in
 // the scanned hash vectors. Otherwise the scan would record rows that are about to change.
+// Afterwards, a row that still has an increment lock is outside the scan, or is skipped by it.
 func (t *Transaction) prepareScan(ctx context.Context, scan Scan) error {
 	table := scan.Schema.Table
 	for index := range t.locks.countLocks() {
@@ -206,10 +209,13 @@ func (t *Transaction) prepareScan(ctx context.Context, scan Scan) error {
 			continue
 		}
 		if id, _ := rowcodec.GetIndexID(table.Layout, key); id == table.Id {
-			if lock.mode == rowlock.Increment {
-				lock.mode = rowlock.Exclusive
+			policy := Wait
+			if lock.mode == rowlock.Increment && t.excludeIncrement(key, scan) {
+				continue
+			} else if lock.mode == rowlock.Increment {
+				lock.mode, policy = rowlock.Exclusive, getScanPolicy(ctx)
 			}
-			if err := t.lockRows(ctx, scan.Schema, newLockRequest(scan.Schema, lock.mode, forScan), Wait, key); err != nil {
+			if err := t.lockRows(ctx, scan.Schema, newLockRequest(scan.Schema, lock.mode, forScan), policy, key); err != nil {
 				return err
 			}
 		}
@@ -217,63 +223,17 @@ func (t *Transaction) prepareScan(ctx context.Context, scan Scan) error {
 	return nil
 }
 
-// unlockedRowSource delivers the rows of a scan that it can lock without a wait. As in MySQL, that
-// is no consistent view of the range: the commit validates only the delivered rows.
-type unlockedRowSource struct {
-	*reader
-	ctx        context.Context
-	scan       Scan
-	candidates *Scanner
+type scanPolicyKey struct{}
+
+// withScanPolicy returns a context under which a scan applies policy to the rows that its transaction has incremented.
+func withScanPolicy(ctx context.Context, policy WaitPolicy) context.Context {
+	if policy == Wait {
+		return ctx
+	}
+	return context.WithValue(ctx, scanPolicyKey{}, policy)
 }
 
-func (r *reader) newUnlockedRowSource(ctx context.Context, scan Scan) *unlockedRowSource {
-	scan.Limit = 0
-	return &unlockedRowSource{reader: r, ctx: ctx, scan: scan, candidates: r.Transaction.Scan(ctx, scan)}
+func getScanPolicy(ctx context.Context) WaitPolicy {
+	policy, _ := ctx.Value(scanPolicyKey{}).(WaitPolicy)
+	return policy
 }
-
-// fetchRows locks no more rows than the caller takes: one at a time if it has no limit.
-func (s *unlockedRowSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
-	var keys [][]byte
-	mark := s.markScans()
-	for len(keys) < min(max(neededCount, 1), maxKeysPerRead) && !isLast {
-		if c := s.candidates; c.returnedCount == c.limit { // The limit sizes the next read.
-			c.limit = 2*c.limit + minCandidateCount
-		}
-		row, hasRow := s.candidates.Next()
-		if isLast = !hasRow; hasRow {
-			keys = append(keys, row.Key)
-		}
-	}
-	s.forgetScans(mark)
-	if err := s.candidates.Err(); err != nil {
-		return nil, false, err
-	}
-	values, err := s.GetMany(s.ctx, s.scan.Schema, keys)
-	for index := 0; index < len(values) && err == nil; index++ {
-		var isSelected bool
-		if isSelected, err = s.selectsRow(values[index]); isSelected {
-			rows = append(rows, scannedRow{Row: Row{keys[index], values[index]}})
-		}
-	}
-	return rows, isLast, err
-}
-
-// selectsRow reports whether the current value of a candidate is still in the scan.
-func (s *unlockedRowSource) selectsRow(row []byte) (bool, error) {
-	if row == nil {
-		return false, nil
-	}
-	schema, bounds := s.scan.Schema, s.scan.Range
-	values, err := schema.DecodeRow(nil, row)
-	if err != nil {
-		return false, err
-	}
-	key, _ := schema.AppendIndexKey(nil, schema.FindIndex(binary.BigEndian.Uint32(bounds.Lower)), values)
-	if suffix := key[hashvector.GetVectorLength(schema.Table.Layout):]; bytes.Compare(suffix, bounds.Lower) < 0 ||
-		bytes.Compare(suffix, bounds.Upper) >= 0 {
-		return false, nil
-	}
-	return s.expressions.Match(schema, s.scan.Filter, row)
-}
-
-func (s *unlockedRowSource) close() { s.candidates.Close() }

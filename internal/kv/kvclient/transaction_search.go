@@ -1,15 +1,27 @@
 package kvclient
 
-// RunSearch runs search, whose scans may visit any number of keys. If that passes MaxScannedKeys, the
+// RunSearch runs search, whose scans may visit any number of keys. If they pass a limit of the transaction, the
 // commit validates none of those scans and isValidated is false. The caller must then read the rows that
 // it uses again by key.
 func (t *Transaction) RunSearch(search func() error) (isValidated bool, err error) {
 	mark := t.markScans()
-	if err = search(); err != nil || t.size.scannedKeyCount <= MaxScannedKeys {
+	if err = search(); err != nil || t.size.scannedKeyCount <= MaxScannedKeys && !t.size.hasUnrecordedRanges {
 		return true, err
 	}
 	t.forgetScans(mark)
 	return false, nil
+}
+
+// TryScans runs scan, which the statement can do without. Unless that succeeds and visits at most
+// maxKeyCount keys within the transaction's limits, the commit does not validate it, and the caller must discard its rows.
+func (t *Transaction) TryScans(maxKeyCount int, scan func() error) (isKept bool, err error) {
+	mark := t.markScans()
+	err = scan()
+	isKept = err == nil && t.size.check() == nil && t.size.scannedKeyCount <= mark.size.scannedKeyCount+uint64(maxKeyCount)
+	if !isKept {
+		t.forgetScans(mark)
+	}
+	return isKept, err
 }
 
 // IsReadCommitted returns TransactionOptions.IsReadCommitted.

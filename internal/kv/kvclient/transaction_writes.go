@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
@@ -93,7 +92,7 @@ func (t *Transaction) prefetchRows(ctx context.Context, mutations []Mutation) er
 			return err
 		}
 	}
-	return visitUniqueEntryKeys(mutations, func(entries *rowcodec.Schema, keys [][]byte) error {
+	return visitUniqueEntryKeys(mutations, func(_, entries *rowcodec.Schema, keys [][]byte) error {
 		_, err := t.GetMany(ctx, entries, keys)
 		return err
 	})
@@ -172,10 +171,13 @@ func (t *Transaction) checkInsertsSince(ctx context.Context, savepoint Savepoint
 	return nil
 }
 
-// checkWriteVersions returns ErrStaleSchema if a row was written with two versions of its
-// table. The stores see only the last write, so they could not refuse the older version,
-// whose AUTO_INCREMENT value may come from a revoked block.
-func (t *Transaction) checkWriteVersions() error {
+// checkTableVersions returns ErrStaleSchema if a row was read or written with two versions of its
+// table. A single read is not sent to the stores, and they see only the last write, so they could
+// not refuse the older version, whose AUTO_INCREMENT value may come from a revoked block.
+func (t *Transaction) checkTableVersions() error {
+	if t.hasMixedVersions {
+		return ErrStaleSchema
+	}
 	for index := range t.writes.Writes {
 		write := &t.writes.Writes[index]
 		if table := write.Annotation.schema.Table; write.Previous >= 0 &&
@@ -191,8 +193,10 @@ func (t *Transaction) checkWriteVersions() error {
 // before any is inserted, because the transaction may have swapped their values.
 func (t *Transaction) buildWorkload() workload {
 	mutationCount := len(t.writes.Writes)
-	if slices.ContainsFunc(t.schemas, mutation.HasUniqueIndex) {
-		mutationCount *= 2
+	for index := range t.writes.Writes {
+		if mutation.HasUniqueIndex(t.writes.Writes[index].Annotation.schema) {
+			mutationCount++
+		}
 	}
 	work := t.newWorkload(mutationCount)
 	work.rowChecks, work.rangeChecks = t.rowChecks, t.rangeChecks

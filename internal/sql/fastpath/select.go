@@ -88,10 +88,8 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution) error {
 	if err != nil {
 		return err
 	}
-	var reader kvclient.Executor = e.kv
-	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
-		reader = transaction.NewReader(s.ReadOptions)
-	} else if e.writer.AllowsPending() && e.pending.call.StartGet(e.schema, key) {
+	reader, _ := s.getReader(e)
+	if reader == e.kv && e.writer.AllowsPending() && e.pending.call.StartGet(e.schema, key) {
 		e.pending.filter = filter
 		return mysqlserver.ErrPending
 	}
@@ -100,6 +98,17 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution) error {
 		return err
 	}
 	return s.writePointResult(e, row, filter)
+}
+
+// getReader returns what reads the rows, and whether the commit of a transaction validates them.
+func (s *selectOperation) getReader(e *execution) (_ kvclient.Executor, isValidatedByCommit bool) {
+	transaction, isValidatedByCommit := e.session.GetReadTransaction(s.isForUpdate)
+	if transaction == nil {
+		return e.kv, false
+	}
+	options := s.ReadOptions
+	options.IsUnvalidated = !isValidatedByCommit
+	return transaction.NewReader(options), isValidatedByCommit
 }
 
 // writePointResult writes a result set with row, unless that is nil or fails filter.
@@ -119,13 +128,14 @@ func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (er
 
 func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *query.BoundScan, offset int) (err error) {
 	e.writer.WriteColumns(s.columns)
-	if transaction := e.session.GetReadTransaction(s.isForUpdate); transaction != nil {
-		return s.scanRanges(ctx, e, transaction.NewReader(s.ReadOptions), bound, offset, nil)
+	reader, isValidatedByCommit := s.getReader(e)
+	if isValidatedByCommit {
+		return s.scanRanges(ctx, e, reader, bound, offset, nil)
 	}
 	e.isSnapshot, err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
-		return s.scanRanges(ctx, e, e.kv, bound, offset, reads)
+		return s.scanRanges(ctx, e, reader, bound, offset, reads)
 	})
 	if err == nil {
 		err = s.writeHeldRows(e)

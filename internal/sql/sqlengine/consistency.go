@@ -91,7 +91,8 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 		return errReadOnly
 	}
 	x.hasUsedTable = true
-	statement.Transaction = x.GetReadTransaction(statement.IsLocking)
+	transaction, isValidatedByCommit := x.GetReadTransaction(statement.IsLocking)
+	statement.Transaction, statement.SkipsValidation = transaction, !isValidatedByCommit
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:
 		statement.Context = reads.Attach(x.ctx)
@@ -103,7 +104,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 			return errSnapshotChanged
 		}
 		return err
-	case statement.Transaction != nil:
+	case isValidatedByCommit:
 		return consume(statement, relation)
 	case statement.IsLocking:
 		statement, relation, err := x.readSerializably(node)
@@ -126,7 +127,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 		if isRetry {
 			x.discardAttempt()
 			statement = x.newStatement()
-			statement.Parsed = first.Parsed
+			statement.Parsed, statement.Transaction, statement.SkipsValidation = first.Parsed, first.Transaction, true
 			if relation, err = statement.CompileSelect(node); err != nil {
 				return err
 			}

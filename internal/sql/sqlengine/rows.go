@@ -131,9 +131,18 @@ func (x *execution) runWrite(node ast.Write) error {
 		if err != nil {
 			return query.WriteResult{}, err
 		}
-		return write()
+		result, err := write()
+		if err != nil && (statement.InsertBatchRowCount == 0 || !isInsertFromQuery(node)) { // Batches may be committed.
+			err = statement.ConfirmError(err)
+		}
+		return result, err
 	})
 	return adviseOnLargeWrite(node, err)
+}
+
+func isInsertFromQuery(node ast.Write) bool {
+	insert, isInsert := node.(*ast.Insert)
+	return isInsert && insert.Query != nil
 }
 
 // writeAtomically runs write in the session's transaction and undoes it on an

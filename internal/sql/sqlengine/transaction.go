@@ -64,18 +64,20 @@ func (s *Session) getCharacteristics() characteristics {
 	return s.settings.characteristics
 }
 
-// GetReadTransaction returns the transaction that validates a query's reads, or
-// nil. Under READ COMMITTED a plain query is not validated, unless it has to see
-// the transaction's own writes.
-func (s *Session) GetReadTransaction(isLocking bool) *kvclient.Transaction {
+// GetReadTransaction returns the transaction through which a query reads, or nil, and whether its commit validates
+// those reads. Under READ COMMITTED a plain query is validated by itself, and needs the transaction only for its writes.
+func (s *Session) GetReadTransaction(isLocking bool) (_ *kvclient.Transaction, isValidatedByCommit bool) {
 	transaction := s.GetTransaction()
-	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && transaction.GetSavepoint() == 0 && s.getRetainedReads() == nil {
-		return nil
+	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && s.getRetainedReads() == nil {
+		if !s.hasWrites() {
+			return nil, false
+		}
+		return transaction, false
 	}
 	if transaction != nil && s.current.isReadOnly {
 		transaction.SetReadOnly()
 	}
-	return transaction
+	return transaction, transaction != nil
 }
 
 // Begin commits the open transaction, if any, and starts another.

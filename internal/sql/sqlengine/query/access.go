@@ -52,6 +52,14 @@ type accessPath struct {
 
 // planAccess chooses the cheapest index for the current values of conditions.
 func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*accessPath, error) {
+	path, err := t.choosePath(conditions, usesHints)
+	if err == nil && t.hasUnstorableKey {
+		err = t.confirmVersion()
+	}
+	return path, err
+}
+
+func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*accessPath, error) {
 	alternatives, err := t.findAlternatives(conditions)
 	if err != nil {
 		return nil, err

@@ -160,8 +160,6 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 		}
 	}
 	filter, residual, err := only.compileFilter(path)
-	// Every mutation carries its own copy of the filter.
-	const maxTotalFilterBytes = 1 << 20
 	if err != nil || len(residual) > 0 || len(path.ranges) > 1 && (len(c.matches.order) > 0 || len(filter)*len(path.ranges) > maxTotalFilterBytes) {
 		return nil, false, err
 	}

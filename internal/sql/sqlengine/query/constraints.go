@@ -168,6 +168,7 @@ func (t *table) analyzeComparison(operator expression.Operator, column, operand 
 	}
 	switch match {
 	case rowcodec.MatchNone:
+		t.hasUnstorableKey = true
 		return nil, nil
 	case rowcodec.MatchUnroutable:
 		return unconstrained, nil

@@ -114,7 +114,9 @@ func runMembers(members []*joinMember, emit func() error) error {
 	}
 	outer, last := members[:len(members)-1], members[len(members)-1]
 	runOuter := func(emit func() error) error { return runMembers(outer, emit) }
-	if len(outer) > 0 && last.getLookupTable() != nil {
+	// A batch would lock rows that a limit then drops.
+	if len(outer) > 0 && last.getLookupTable() != nil &&
+		!slices.ContainsFunc((&joinGroup{members: members}).listTables(), (*table).skipsLockedRows) {
 		return last.runInBatches((&joinGroup{members: outer}).listTables(), runOuter, emit)
 	}
 	return runOuter(func() error { return last.run(emit) })

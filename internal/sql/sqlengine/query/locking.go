@@ -44,7 +44,9 @@ func (t *table) getExecutor() kvclient.Executor {
 	if t.Transaction == nil || t.isUnvalidated {
 		return t.Client
 	}
-	return t.Transaction.NewReader(t.readOptions)
+	options := t.readOptions
+	options.IsUnvalidated = t.SkipsValidation
+	return t.Transaction.NewReader(options)
 }
 
 // findUnusedColumns returns columns on which the result of a query cannot depend. Omitting a used

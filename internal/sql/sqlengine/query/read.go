@@ -16,6 +16,12 @@ const (
 	smallBatchBytes    = 1 << 20
 )
 
+// Each range, and each mutation, carries its own copy of the filter. A long IN list would make their sum quadratic.
+const (
+	smallFilterBytes    = 256
+	maxTotalFilterBytes = 1 << 20
+)
+
 // splitKeyEqualities finds for each leading column of a local index a condition "column = operand"
 // that every range implies. It returns their operands, and the other conditions. isKey decides
 // whether an operand selects exactly one key of its column.
@@ -62,7 +68,8 @@ func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scal
 		}
 		if node != nil && len(accepted) < expression.MaxDepth {
 			extended := append(slices.Clip(accepted), node)
-			if code, err := expression.CompileFilter(nil, t.schema, expression.NewCall(expression.And, extended...), nil); err == nil {
+			if code, err := expression.CompileFilter(nil, t.schema, expression.NewCall(expression.And, extended...), nil); err == nil &&
+				(len(code) <= smallFilterBytes || len(code)*len(path.ranges) <= maxTotalFilterBytes) {
 				filter, accepted = code, extended
 				continue
 			}

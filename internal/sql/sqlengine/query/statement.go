@@ -15,6 +15,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -66,6 +67,8 @@ type Statement struct {
 	Client        *kvclient.Client
 	// Transaction is nil only for a query whose reads are not validated.
 	Transaction *kvclient.Transaction
+	// SkipsValidation says that a query uses Transaction only to see its writes.
+	SkipsValidation bool
 	// Parsed, if set, limits the validation of a query to the columns that it can read.
 	Parsed *syntax.Statement
 	// IsAutocommit lets a write that reads nothing bypass Transaction.
@@ -96,6 +99,7 @@ type compilation struct {
 	compiledQuery       *scalar.Relation
 	compiledWrite       Write
 	storedTables        []*table
+	resolvedSchemas     []*rowcodec.Schema
 	commonTableUseCount int
 	// materializedCount counts the volatile derived tables that keep the rows of their first run.
 	materializedCount int
@@ -139,6 +143,9 @@ func (s *Statement) Rebind(next *Statement) bool {
 // resolveTable makes the plan depend on the table's version, and on privilege.
 func (s *Statement) resolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error) {
 	schema, err := s.Tables.ResolveTable(name, privilege)
+	if err == nil && !slices.Contains(s.resolvedSchemas, schema) {
+		s.resolvedSchemas = append(s.resolvedSchemas, schema)
+	}
 	s.AddGuard(func() bool {
 		current, err := s.Tables.ResolveTable(name, privilege)
 		return err == nil && current == schema

@@ -34,6 +34,7 @@ func (g *grouping) pushAggregation() {
 	}
 	g.atStores.aggregates, only.aggregation = g.aggregates, &g.atStores
 	g.atStores.countsOnly = len(g.keys) == 0 && len(g.retained) == 0 && (len(only.joinConditions) == 0 || only.isLookup) &&
+		only.readOptions.Policy != kvclient.SkipLocked &&
 		!slices.ContainsFunc(g.aggregates, func(aggregate *scalar.Aggregate) bool { return !aggregate.CountsRows })
 }
 

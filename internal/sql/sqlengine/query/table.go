@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -16,6 +17,9 @@ const (
 	// table, and keeps looking up if that needs more than maxOptionalCacheBytes.
 	lookupsBeforeCaching  = 1000
 	maxOptionalCacheBytes = 64 << 20
+	// A transaction validates that scan, so it may visit only cachedKeysPerLookup keys for each
+	// lookup so far. It is tried again whenever the lookups have grown by that factor.
+	cachedKeysPerLookup = 10
 )
 
 var errCacheTooLarge = errors.New("table exceeds the optional join cache")
@@ -64,7 +68,13 @@ type tableState struct {
 	isUnvalidated bool // The table is read outside the statement's transaction.
 
 	runCount int
-	cache    *rowCache
+	// nextCachingRun is the run at which a transaction tries the optional cache again, or zero.
+	nextCachingRun int
+	// isVersionConfirmed says that a store has accepted the version of schema.
+	isVersionConfirmed bool
+	// hasUnstorableKey says that a condition was found false because the type of its column excludes the value.
+	hasUnstorableKey bool
+	cache            *rowCache
 	// prefetched, if set, holds the rows of the next run.
 	prefetched *prefetchedRows
 
@@ -168,18 +178,34 @@ func (t *table) isCorrelated() bool { return t.relation != nil && len(t.relation
 func (t *table) considerCaching() error {
 	switch {
 	case t.isCorrelated() || t.changesBetweenRuns:
-	case t.isLookup && t.runCount == lookupsBeforeCaching:
-		if err := t.fillCache(maxOptionalCacheBytes); !errors.Is(err, errCacheTooLarge) {
+	case t.isLookup && t.runCount == max(t.nextCachingRun, lookupsBeforeCaching):
+		if err := t.fillOptionalCache(); !errors.Is(err, errCacheTooLarge) {
 			return err
 		}
 	case t.isHashed() || t.isMaterialized || !t.isLookup && t.runCount > 1:
-		return t.fillCache(0)
+		return t.fillCache(0, math.MaxInt)
 	}
 	return nil
 }
 
-// fillCache fails with errCacheTooLarge above maxBytes, unless that is zero.
-func (t *table) fillCache(maxBytes int) error {
+// fillOptionalCache replaces the lookups of a join by one scan, unless that would lock or validate far more rows.
+func (t *table) fillOptionalCache() error {
+	switch {
+	case t.Transaction == nil || t.isUnvalidated || t.SkipsValidation:
+		return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
+	case t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery):
+		return nil // A subquery would keep rows whose validation TryScans has dropped.
+	}
+	t.nextCachingRun = cachedKeysPerLookup * t.runCount
+	isKept, err := t.Transaction.TryScans(t.nextCachingRun, func() error { return t.fillCache(maxOptionalCacheBytes, t.nextCachingRun) })
+	if !isKept {
+		t.cache = nil
+	}
+	return err
+}
+
+// fillCache fails with errCacheTooLarge above maxRowCount, or above maxBytes unless that is zero.
+func (t *table) fillCache(maxBytes, maxRowCount int) error {
 	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, keys: t.findHashKeys()}
 	reservation := t.NewReservation("join")
 	err := t.readRows(t.localConditions, false, func() error {
@@ -189,7 +215,7 @@ func (t *table) fillCache(maxBytes int) error {
 		}
 		row, err := reservation.RetainRow(t.source.Row, len(key))
 		cache.rowsByKey[string(key)] = append(cache.rowsByKey[string(key)], row)
-		if maxBytes > 0 && (err != nil || reservation.GetByteCount() > maxBytes) {
+		if maxRowCount--; maxRowCount < 0 || maxBytes > 0 && (err != nil || reservation.GetByteCount() > maxBytes) {
 			return errCacheTooLarge
 		}
 		return err
@@ -241,7 +267,9 @@ func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit f
 		if err != nil {
 			return err
 		}
-		t.isOrdered = path.isOrdered
+		if t.isOrdered = path.isOrdered; t.skipsLockedRows() {
+			return t.readUnlockedRows(path, emit)
+		}
 		return t.readStoredRows(path, emit)
 	}
 	emit = filterRows(conditions, emit)

@@ -82,6 +82,9 @@ type Expression struct {
 	environment *Environment
 }
 
+// HasSubquery reports whether evaluating e may run a subquery.
+func (e *Expression) HasSubquery() bool { return e.hasSubquery }
+
 // NewConstant returns a literal.
 func NewConstant(value Value) *Expression {
 	return &Expression{Type: getValueType(value), Evaluate: func() (Value, error) { return value, nil }}

@@ -1,0 +1,88 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// minCandidateCount rows are read first by a scan with SkipLocked; each later read takes twice as many.
+const minCandidateCount = 32
+
+// unvalidatedReader is a Transaction whose reads are neither cached nor checked by its commit.
+type unvalidatedReader struct {
+	*Transaction
+	columns rowcodec.ColumnSet // Those that the caller uses of the rows that it reads by key.
+}
+
+// Get implements Executor.
+func (r *unvalidatedReader) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
+	rows, err := r.GetMany(ctx, schema, [][]byte{key})
+	if err != nil {
+		return nil, err
+	}
+	return rows[0], nil
+}
+
+// GetMany implements Executor.
+func (r *unvalidatedReader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
+	var storedKeys [][]byte
+	for _, key := range keys {
+		if r.writes.Find(key) < 0 {
+			storedKeys = append(storedKeys, key)
+		}
+	}
+	stored, err := r.client.GetMany(ctx, schema, storedKeys)
+	rows := make([][]byte, len(keys))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		if r.writes.Find(keys[index]) < 0 {
+			rows[index], stored = stored[0], stored[1:]
+		} else {
+			rows[index], err = r.getColumns(ctx, schema, keys[index], r.columns)
+		}
+	}
+	return rows, err
+}
+
+// Scan implements Executor.
+func (r *unvalidatedReader) Scan(ctx context.Context, scan Scan) *Scanner {
+	return &Scanner{order: scan.Order, source: &unvalidatedSource{transaction: r.Transaction, scanner: r.Transaction.Scan(ctx, scan)}}
+}
+
+// Count implements Executor.
+func (r *unvalidatedReader) Count(ctx context.Context, scan Scan) (uint64, error) {
+	defer r.forgetScans(r.markScans())
+	return r.Transaction.Count(ctx, scan)
+}
+
+// scanCandidates is an unvalidated scan that takes scan.Limit only as a sign that its caller will stop early.
+func (t *Transaction) scanCandidates(ctx context.Context, scan Scan) *Scanner {
+	source := &unvalidatedSource{transaction: t, growsLimit: scan.Limit > 0}
+	scan.Limit = 0
+	source.scanner = t.Scan(ctx, scan)
+	return &Scanner{order: scan.Order, source: source}
+}
+
+// unvalidatedSource delivers the rows of a transaction's scan, and removes its checks from the commit.
+type unvalidatedSource struct {
+	transaction *Transaction
+	scanner     *Scanner
+	growsLimit  bool
+	row         [1]scannedRow
+}
+
+func (s *unvalidatedSource) fetchRows(int) (rows []scannedRow, isLast bool, err error) {
+	defer s.transaction.forgetScans(s.transaction.markScans())
+	scanner := s.scanner
+	if s.growsLimit && scanner.returnedCount == scanner.limit { // The limit sizes the next read.
+		scanner.limit = 2*scanner.limit + minCandidateCount
+	}
+	row, hasRow := scanner.Next()
+	if !hasRow {
+		return nil, true, scanner.Err()
+	}
+	s.row[0].Row = row
+	return s.row[:], false, nil
+}
+
+func (s *unvalidatedSource) close() { s.scanner.Close() }

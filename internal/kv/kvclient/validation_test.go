@@ -1,0 +1,150 @@
+package kvclient
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+)
+
+// A transfer commits between the two reads of the first attempt, which then fails on their sum.
+func TestErrorOfInconsistentReadsIsNotReturned(t *testing.T) {
+	t.Parallel()
+	store, first, second := newSplitAccounts(t)
+	client, dataError := store.newClient(Config{}), sqlerror.New(sqlerror.NullNotAllowed, "the sum differs")
+	runners := map[string]func(body func(context.Context, Executor) error) error{
+		"transaction": func(body func(context.Context, Executor) error) error {
+			return client.RunTransaction(t.Context(), func(transaction *Transaction) error { return body(t.Context(), transaction) })
+		},
+	}
+	total := first[columnAmount] + second[columnAmount]
+	debit, credit := first, second
+	debit[columnAmount], credit[columnAmount] = -1, 1
+	for name, run := range runners {
+		for expectedSum, expectedErr := range map[int64]error{total: nil, -1: dataError} {
+			attemptCount := 0
+			err := run(func(ctx context.Context, executor Executor) error {
+				readAmount := func(o order) int64 {
+					return plainTable.decodeOrder(must(executor.GetMany(ctx, plainTable.Schema, [][]byte{plainTable.getKey(o)}))[0])[columnAmount]
+				}
+				sum := readAmount(first)
+				if attemptCount++; attemptCount == 1 {
+					must(client.Mutate(t.Context(), plainTable.newMutation(Update, debit), plainTable.newMutation(Update, credit)))
+				}
+				if sum+readAmount(second) != expectedSum {
+					return dataError
+				}
+				return nil
+			})
+			require.Equal(t, expectedErr, err, name)
+			require.Greater(t, attemptCount, 1, name)
+		}
+	}
+}
+
+// The insert is prepared, because an update in another partition comes first.
+func TestDuplicateOfStaleScanIsAConflict(t *testing.T) {
+	t.Parallel()
+	store, first, second := newSplitAccounts(t)
+	client := store.newClient(Config{})
+	added := second
+	added[2]++
+	for _, isStale := range []bool{true, false} {
+		transaction := client.Begin()
+		must(transaction.Count(t.Context(), plainTable.newScan(plainTable.Primary)))
+		must(transaction.Mutate(t.Context(), plainTable.newMutation(Put, first), plainTable.newMutation(Insert, added)))
+		if isStale {
+			must(client.Mutate(t.Context(), plainTable.newMutation(Insert, added)))
+			require.ErrorIs(t, transaction.Commit(t.Context()), errConflict)
+		} else {
+			expectCode(t, transaction.Commit(t.Context()), sqlerror.DuplicateKey)
+		}
+	}
+}
+
+// abandonWrite applies mutations through a router that dies after its step lastAction.
+func (f *fakeStore) abandonWrite(lastAction protocol.TransactionStep_Action, mutations ...Mutation) {
+	dead, isDying := f.newClient(Config{}), make(chan struct{}, 1)
+	f.setFaults(func(request *protocol.WriteRequest) writeFault {
+		if request.GetStep().GetAction() <= lastAction {
+			return faultNone
+		}
+		select {
+		case isDying <- struct{}{}:
+		default:
+		}
+		return faultDropRequest
+	})
+	ctx, cancel := context.WithCancel(f.t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_, _ = dead.Mutate(ctx, mutations...)
+	}()
+	<-isDying
+	cancel()
+	<-done
+	dead.Close()
+	dead.config.Pool.Close()
+	f.setFaults(nil)
+}
+
+func TestBackfillIgnoresDuplicateOfCommittedDelete(t *testing.T) {
+	t.Parallel()
+	store, first, second := newSplitAccounts(t)
+	client, duplicate, unique := store.newClient(Config{}), second, newCodeIndex(21)
+	duplicate[2]++
+	unique.Public = false
+	must(client.Mutate(t.Context(), plainTable.newMutation(Insert, duplicate)))
+	store.abandonWrite(protocol.TransactionStep_COMMIT, plainTable.newMutation(Update, first), plainTable.newMutation(Delete, duplicate))
+	require.NoError(t, client.BackfillIndex(t.Context(), newTestTable(20, 2, unique).Table, 21, nil, nil))
+}
+
+func TestOneAttemptResolvesAllPartitionsOfDeadRouter(t *testing.T) {
+	t.Parallel()
+	store := newFakeStore(t, 1)
+	store.splitEvenly(32)
+	var mutations []Mutation
+	for seller := range int64(200) {
+		mutations = append(mutations, plainTable.newMutation(InsertIgnore, order{seller}))
+	}
+	store.abandonWrite(protocol.TransactionStep_PREPARE, mutations...)
+	attemptIDs := map[string]bool{}
+	// The clock is ahead, so the locks count as expired at once.
+	client := store.newClient(Config{Now: func() time.Time { return time.Now().Add(2 * lockTimeout) }})
+	must(client.Count(t.Context(), newTestTable(30, 1).newScan(newTestTable(30, 1).Primary))) // Loads the routes.
+	store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		if step := request.GetStep(); step.GetAction() == protocol.TransactionStep_PREPARE {
+			attemptIDs[string(step.Transaction.Id)] = true
+		}
+		return faultNone
+	})
+	must(client.Mutate(t.Context(), mutations...))
+	store.setFaults(nil)
+	require.LessOrEqual(t, len(attemptIDs), 3)
+}
+
+func TestNoWaitAwaitsTheResolutionOfPreparedHolder(t *testing.T) {
+	runScriptedPartition(t, func(t *testing.T, p *scriptedPartition) {
+		var isResolved atomic.Bool
+		time.AfterFunc(2*time.Second, func() { isResolved.Store(true) })
+		p.leader.Handle(protocol.MethodWrite, func(call transport.Call) { call.Reply(&protocol.WriteResponse{}) })
+		p.leader.Handle(protocol.MethodLock, func(call transport.Call) {
+			time.AfterFunc(10*time.Millisecond, func() {
+				outcome := &protocol.LockOutcome{IsGranted: isResolved.Load(), IsHolderPrepared: !isResolved.Load(), HasRow: true}
+				call.Reply(&protocol.LockResponse{KeyCount: 1, Outcomes: []*protocol.LockOutcome{outcome}})
+			})
+		})
+		transaction := p.client.Begin()
+		transaction.options.LocksRows = true
+		_, err := transaction.NewReader(ReadOptions{Lock: ForUpdate, Policy: NoWait}).Get(t.Context(), plainTable.Schema, plainTable.getKey(order{}))
+		transaction.Rollback()
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,130 @@
+package sqlengine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+func TestValidation(t *testing.T) {
+	f := startFixture(t)
+	t.Run("SkipLockedBesideMovedRow", func(t *testing.T) { testSkipLockedBesideMovedRow(t, f, f.connectToNewDatabase(t, "moved")) })
+	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
+	t.Run("SmallStatements", func(t *testing.T) { testSmallStatements(t, f.connectToNewDatabase(t, "small")) })
+}
+
+// interruptingSink calls onFirstRow when the first row arrives.
+type interruptingSink struct {
+	textSink
+	onFirstRow func()
+}
+
+func (s *interruptingSink) WriteRow(values []rowcodec.Value) error {
+	if len(s.lines) == 0 {
+		s.onFirstRow()
+	}
+	return s.textSink.WriteRow(values)
+}
+
+// formatList joins the results of format for 0 to count-1.
+func formatList(count int, format func(index int) string) string {
+	items := make([]string, count)
+	for index := range items {
+		items[index] = format(index)
+	}
+	return strings.Join(items, ",")
+}
+
+func testSkipLockedBesideMovedRow(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE jobs (queue INT, id INT, run_at INT, PRIMARY KEY (queue, id), KEY (queue, run_at)) PARTITION BY KEY (queue)")
+	c.mustRun("INSERT INTO jobs VALUES " + formatList(100, func(index int) string { return fmt.Sprintf("(1, %d, %d)", index, 100+index) }))
+	other := f.connect(t, 0, "root")
+	// The index gives the order only to the query with a bound on run_at.
+	for id, bound := range map[int]string{5: "AND run_at > 0", 6: ""} {
+		sink := &interruptingSink{onFirstRow: func() {
+			other.mustRun(fmt.Sprint("UPDATE moved.jobs SET run_at = 999 WHERE queue = 1 AND id = ", id))
+		}}
+		c.mustRun("BEGIN")
+		query := "SELECT run_at FROM jobs WHERE queue = 1 " + bound + " ORDER BY run_at FOR UPDATE SKIP LOCKED"
+		_, err := c.Execute(c.StartStatement(t.Context(), time.Now()), query, nil, sink)
+		require.NoError(t, err)
+		require.True(t, slices.IsSorted(sink.lines), "rows are out of order: %q", sink.lines)
+		require.Len(t, sink.lines, 100)
+		c.mustRun("COMMIT")
+	}
+}
+
+// A statement that is planned with the catalog from before an ALTER TABLE must be planned again.
+func testWidenedColumn(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, status ENUM('paid'), note CHAR(1), KEY (status))")
+	outdated := f.engines[0].watcher.Get()
+	c.expect("SELECT id FROM t WHERE id = 5000000000", "no rows")
+	c.expect("INSERT INTO t VALUES (5000000000, 'paid', '')", "error 1264")
+	for _, clause := range []string{"id BIGINT", "status ENUM('paid', 'refunded')", "note CHAR(2)"} {
+		c.mustRun("ALTER TABLE t MODIFY " + clause)
+	}
+	for _, text := range []string{
+		"SELECT id FROM t WHERE id = 5000000000", "SELECT COUNT(*) FROM t WHERE id > 5000000000",
+		"SELECT id FROM t WHERE status = 'refunded'", "DELETE FROM t WHERE id = 5000000000",
+		"INSERT INTO t VALUES (5000000000, 'paid', '')", "INSERT INTO t VALUES (1, 'refunded', '')", "INSERT INTO t VALUES (1, 'paid', 'ab')",
+	} {
+		var err error
+		x, finish := c.startExecution(c.StartStatement(t.Context(), time.Now()), text, new(error))
+		x.snapshot, x.sink = outdated, &textSink{}
+		x.parsed, err = x.parse(text, c.settings.mode)
+		require.NoError(t, err)
+		if write, isWrite := x.parsed.Node.(ast.Write); isWrite {
+			err = x.runWrite(write)
+		} else {
+			err = x.runSelect(x.parsed.Node.(ast.Query))
+		}
+		if finish(); !errors.Is(err, kvclient.ErrStaleSchema) {
+			t.Errorf("%s returned %v, expected ErrStaleSchema", text, err)
+		}
+	}
+}
+
+func testSmallStatements(t *testing.T, c *client) {
+	const rowCount, batchRowCount = 260_000, 5000
+	c.mustRun("CREATE TABLE items (seller_id INT, order_id INT, n INT, PRIMARY KEY (seller_id, order_id)) PARTITION BY KEY (seller_id)")
+	c.mustRun("CREATE TABLE numbers (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO numbers VALUES " + formatList(batchRowCount, func(index int) string { return fmt.Sprintf("(%d)", index) }))
+	c.mustRun("CREATE TABLE events (id INT PRIMARY KEY, status INT, created_at INT, KEY (status))")
+	c.mustRun("CREATE TABLE details (seller_id INT, order_id INT, line INT, PRIMARY KEY (seller_id, order_id, line))")
+	for first := 0; first < rowCount; first += batchRowCount {
+		c.mustRun(fmt.Sprintf("INSERT INTO items SELECT 1, id + %d, 0 FROM numbers", first))
+		c.mustRun(fmt.Sprintf("INSERT INTO details SELECT 1, id + %d, 0 FROM numbers", first))
+		if first < 120_000 {
+			c.mustRun(fmt.Sprintf("INSERT INTO events SELECT id + %d, 1, id + %[1]d FROM numbers", first))
+		}
+	}
+	c.mustRun("BEGIN")
+	c.expect("SELECT COUNT(n) FROM numbers LEFT JOIN items ON seller_id = 1 AND order_id = id WHERE id < 1100", "1100")
+	c.expect("SELECT COUNT(n) FROM numbers LEFT JOIN items ON seller_id = 1 AND order_id = id AND n > 0 WHERE id < 1100", "0")
+	c.expect("COMMIT", "affected 0")
+
+	c.mustRun("INSERT INTO items VALUES (2, 1, 0), (4000, 1, 0)")
+	sellers := formatList(2000, func(index int) string { return fmt.Sprint(2*index + 2) })
+	c.expect("UPDATE items SET n = 1 WHERE seller_id IN ("+sellers+")", "affected 2")
+
+	c.expect("DELETE FROM events WHERE status = 1 AND created_at < 3 LIMIT 5000", "affected 3")
+
+	knownissue.Expect(t, "acceptance_depends_on_partitioning", func() error {
+		_, err := c.run("DELETE FROM details WHERE seller_id = 1 AND order_id < 10")
+		if sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+			return knownissue.NewViolation("a DELETE of 10 rows returned %v", err)
+		}
+		return err
+	})
+}
