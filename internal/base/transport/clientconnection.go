@@ -59,15 +59,19 @@ type pendingCall struct {
 	queueOffset int
 }
 
-func (c *clientConnection) dialAndRun(network Network, cluster Cluster) {
+func (c *clientConnection) dialAndRun(network Network, cluster Cluster, relayAddress string) {
+	address, greeting := c.target.Address, nodeName{cluster.ID, c.target.NodeID}.encode()
+	if relayAddress != "" {
+		address, greeting = relayAddress, append(greeting, 1)
+	}
 	timer := c.startConnectTimer()
 	defer timer.Stop()
-	socket, err := network.Dial(c.ctx, c.target.Address)
+	socket, err := network.Dial(c.ctx, address)
 	if err != nil {
 		c.cancel(err)
 	} else {
 		connect := func() error {
-			if err := greetServer(socket, cluster, c.target.NodeID); err != nil {
+			if err := greetServer(socket, cluster, greeting); err != nil {
 				return err
 			}
 			timer.Stop()

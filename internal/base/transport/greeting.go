@@ -11,7 +11,7 @@ import (
 )
 
 // A greeting frame follows each side's handshake. The client's names the cluster and the
-// node that it means, in 8 bytes each. The server's is empty, and promises to refuse the
+// node that it means, in 8 bytes each; a further byte asks for a tunnel. The server's is empty, and promises to refuse the
 // frames of a connection that means another node.
 //
 // Releases before cluster version 3 neither send nor read greetings, so a peer without one
@@ -95,8 +95,8 @@ func (i *serverIdentity) checkGreeting(expected *nodeName) (Kind, string) {
 
 // greetServer performs the client's side of the handshake. The server's greeting shares a
 // write with its handshake, so waiting for it costs no round trip.
-func greetServer(stream io.ReadWriter, cluster Cluster, nodeID uint64) error {
-	if err := exchangeHandshake(stream, nodeName{cluster.ID, nodeID}.encode()); err != nil || !cluster.requiresGreeting() {
+func greetServer(stream io.ReadWriter, cluster Cluster, greeting Bytes) error {
+	if err := exchangeHandshake(stream, greeting); err != nil || !cluster.requiresGreeting() {
 		return err
 	}
 	received := make([]byte, HeaderBytes)

@@ -194,12 +194,18 @@ func (p *Pool) dial(target Target) (*clientConnection, error) {
 			return nil, context.Cause(previous.ctx)
 		}
 	}
+	connection := p.startConnectionLocked(target, "", backoff)
+	p.connections[target] = connection
+	return connection, nil
+}
+
+// startConnectionLocked dials target, through a tunnel unless relayAddress is empty.
+func (p *Pool) startConnectionLocked(target Target, relayAddress string, backoff time.Duration) *clientConnection {
 	connection := &clientConnection{target: target, accounts: &p.accounts, backoff: backoff, calls: map[uint64]pendingCall{}}
 	connection.initialize(p.ctx, maxRequestQueueBytes)
-	p.connections[target] = connection
 	cluster := p.cluster
-	p.group.Go(func() { connection.dialAndRun(p.network, cluster) })
-	return connection, nil
+	p.group.Go(func() { connection.dialAndRun(p.network, cluster, relayAddress) })
+	return connection
 }
 
 func (p *Pool) probeConnections() {

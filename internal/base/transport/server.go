@@ -27,6 +27,7 @@ type Server struct {
 	logger      *slog.Logger
 	handlers    [256]atomic.Pointer[func(Call)]
 	identity    atomic.Pointer[serverIdentity]
+	relay       atomic.Pointer[relayConfig]
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	group       sync.WaitGroup

@@ -62,6 +62,7 @@ type serverConnection struct {
 	hasTurn         bool      // The current read has passed server.clientReads.
 	lastPongTime    time.Time
 	accountsVersion uint64
+	upstream        *connection // Set in a tunnel.
 }
 
 func (c *serverConnection) serve(socket net.Conn) {
@@ -84,10 +85,16 @@ func (c *serverConnection) serve(socket net.Conn) {
 }
 
 func (c *serverConnection) handleFrame(header Header, payload []byte) {
+	if c.upstream != nil {
+		c.copyTo(c.upstream)(header, payload)
+		return
+	}
 	if header.Kind == KindGreeting {
 		var err error
 		if c.greeting, err = decodeNodeName(payload); err != nil {
 			c.cancel(err)
+		} else if len(payload) > clientGreetingBytes {
+			c.startTunnel()
 		}
 		c.lastPongTime = time.Now() // The server's greeting answers it.
 	}
@@ -123,7 +130,7 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 // that no reply will answer, not only pings, because on a slow link a ping
 // waits behind large frames.
 func (c *serverConnection) acknowledgeRead() {
-	if !c.hasRequest && time.Since(c.lastPongTime) >= probeInterval/2 {
+	if !c.hasRequest && c.upstream == nil && time.Since(c.lastPongTime) >= probeInterval/2 {
 		c.lastPongTime = time.Now()
 		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
 	}

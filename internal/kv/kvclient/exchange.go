@@ -250,7 +250,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		e.isMisrouted = true
 	case protocol.FailureCode_NOT_LEADER, protocol.FailureCode_UNAVAILABLE:
 		e.hasReplica = true
-		e.skipFollowers(failure)
+		e.skipFollowers(store, failure)
 	case protocol.FailureCode_OUTCOME_UNKNOWN:
 		e.hasReplica, e.isAmbiguous = true, true
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
@@ -282,9 +282,13 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 // skipFollowers leaves only the presumed leader in this round if the follower that sent
 // failure still hears from it. The next round then waits for attemptTimeout. After
 // busyStoreTimeout all are asked, because that follower may be cut off with its leader.
-func (e *exchange) skipFollowers(failure *protocol.Failure) {
+func (e *exchange) skipFollowers(follower *partitionmap.Store, failure *protocol.Failure) {
 	leader, _ := e.entry.GetLeader()
-	e.isLeaderLive = e.elapsed < busyStoreTimeout && len(failure.Routes) > 0 && failure.Routes[0].LeaderStoreId == leader.ID && !slices.Contains(e.tried, leader)
+	hearsLeader := len(failure.Routes) > 0 && failure.Routes[0].LeaderStoreId == leader.ID
+	if hearsLeader && e.elapsed >= busyStoreTimeout && leader.IsSilent() && follower != leader {
+		e.client.startTunnel(leader, follower)
+	}
+	e.isLeaderLive = e.elapsed < busyStoreTimeout && hearsLeader && !slices.Contains(e.tried, leader)
 	for _, store := range e.entry.Stores {
 		if e.isLeaderLive && store != leader {
 			e.tried = append(e.tried, store)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
@@ -27,7 +28,7 @@ func (c *Client) probeStore(store *partitionmap.Store) {
 		ctx, cancel := context.WithTimeout(c.background, probeTimeout)
 		defer cancel()
 		for wait.Sleep(ctx, probeInterval) == nil && store.IsSilent() {
-			if c.sendProbe(ctx, store) {
+			if c.sendProbe(ctx, store.GetTarget()) {
 				store.SetSilent(false)
 			}
 		}
@@ -35,10 +36,10 @@ func (c *Client) probeStore(store *partitionmap.Store) {
 }
 
 // sendProbe reports whether store answers an empty read.
-func (c *Client) sendProbe(ctx context.Context, store *partitionmap.Store) bool {
+func (c *Client) sendProbe(ctx context.Context, store transport.Target) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeInterval)
 	defer cancel()
-	return c.config.Pool.Call(ctx, store.GetTarget(), protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{}) == nil
+	return c.config.Pool.Call(ctx, store, protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{}) == nil
 }
 
 // IsAnyStoreReachable reports whether one of the stores that the Client knows answers.
@@ -48,7 +49,7 @@ func (c *Client) IsAnyStoreReachable() bool {
 	stores := c.routes.ListStores()
 	answers := make(chan bool, len(stores))
 	for _, store := range stores {
-		go func() { answers <- c.sendProbe(ctx, store) }()
+		go func() { answers <- c.sendProbe(ctx, store.GetTarget()) }()
 	}
 	for range stores {
 		if <-answers {

@@ -66,6 +66,16 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 	return p
 }
 
+// findPeerAddress returns the address of a live peer, or "".
+func (n *Node) findPeerAddress(storeID uint64) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p := n.peers[storeID]; p != nil && p.live {
+		return p.address
+	}
+	return ""
+}
+
 func (p *peer) getTarget() transport.Target {
 	return transport.Target{NodeID: p.storeID, Address: p.address}
 }

@@ -23,6 +23,8 @@ import (
 type Store struct {
 	ID      uint64
 	Address string
+	// HasTunnel is set while the router tries or uses a tunnel to the store.
+	HasTunnel atomic.Bool
 
 	isSilent                     atomic.Bool
 	isProbed                     atomic.Bool

@@ -1,0 +1,46 @@
+package kvclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+)
+
+// directProbeTimeout is how much longer than a tunnel a direct connection may take and still be preferred.
+const directProbeTimeout = 100 * time.Millisecond
+
+// startTunnel reaches leader through follower for as long as it does not answer directly. A store that
+// only a few routers cannot reach keeps its leaderships.
+func (c *Client) startTunnel(leader, follower *partitionmap.Store) {
+	if c.GetClusterVersion() < clusterversion.V3 || !leader.HasTunnel.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer leader.HasTunnel.Store(false)
+		ctx, cancel := context.WithTimeout(c.background, probeInterval)
+		defer cancel()
+		// Without the store's id, this has a connection of its own, which no backlog delays.
+		direct, isReachable := transport.Target{Address: leader.Address}, make(chan bool, 1)
+		go func() { isReachable <- c.sendProbe(ctx, direct) }()
+		tunnel, err := c.config.Pool.OpenTunnel(ctx, leader.GetTarget(), follower.GetTarget())
+		if err != nil {
+			_ = wait.Sleep(c.background, attemptTimeout)
+			return
+		}
+		defer tunnel.Close()
+		time.AfterFunc(directProbeTimeout, cancel)
+		if <-isReachable {
+			_ = wait.Sleep(c.background, attemptTimeout)
+			return
+		}
+		c.config.Logger.Warn("cannot reach a store; relaying through another", "store", leader.ID, "relay", follower.ID)
+		tunnel.Use()
+		leader.SetSilent(false)
+		for wait.Sleep(c.background, probeInterval) == nil && tunnel.IsOpen() && !c.sendProbe(c.background, direct) {
+		}
+	}()
+}
