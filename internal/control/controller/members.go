@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -36,6 +37,7 @@ func (m *membership) joinController(ctx context.Context, request *protocol.JoinC
 	}
 	m.state.mu.Lock()
 	isRemoved := slices.Contains(m.state.cluster.GetRemovedControllerIds(), identity.StoreId)
+	isInitialized := m.state.cluster != nil
 	m.state.mu.Unlock()
 	if isRemoved {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "controller %s was removed from the cluster; to add it again, start it with an empty data directory", identity.Address)
@@ -51,7 +53,18 @@ func (m *membership) joinController(ctx context.Context, request *protocol.JoinC
 		return nil, err
 	}
 	joining := &protocol.Replica{StoreId: identity.StoreId, Address: identity.Address}
-	return m.replaceMember(ctx, identity.Address, joining, "joined")
+	response, err := m.replaceMember(ctx, identity.Address, joining, "joined")
+	if response.GetDone() && isInitialized {
+		m.waitForWatchers(ctx)
+	}
+	return response, err
+}
+
+// waitForWatchers delays the readiness of a new member until the routers have had time to find this leader and
+// to receive the new addresses. The operator may stop the old members next.
+func (m *membership) waitForWatchers(ctx context.Context) {
+	const reconnectTimeout, deliveryTimeout = 3 * time.Second, 500 * time.Millisecond
+	_ = wait.Sleep(ctx, max(reconnectTimeout-time.Since(m.state.startTime), deliveryTimeout))
 }
 
 // removeController removes a member. A leader that removes itself hands over
