@@ -28,15 +28,6 @@ func (s *ReadSet) setAnchor(anchor listAnchor) {
 	}
 }
 
-// dropAnchor must be called if the scan of list goes on after its instant.
-func (s *ReadSet) dropAnchor(list *descendingList) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.anchor.list == list {
-		s.anchor = listAnchor{}
-	}
-}
-
 // holdsAtAnchor reports whether all reads are known to have been current at the instant of the
 // first list. A later read must be on one of that list's partitions, which have an earlier cursor.
 func (s *ReadSet) holdsAtAnchor(ctx context.Context) (bool, error) {

@@ -23,7 +23,7 @@ var errNeedsPages = errors.New("the list must be read in pages")
 //
 // One round finds its keys. The list then watches those rows, and no newer ones, until a round
 // reports that none has changed since the previous round: they were current between the two.
-// A change replaces only that row. See docs/queries.md.
+// A change replaces only that row, and adds the other rows of its transaction. See docs/queries.md.
 //
 // Its listGroup owns it until done has a value.
 type list struct {
@@ -49,9 +49,12 @@ type list struct {
 	watched                   []listEntry
 	// checksPhantoms is set while every round since the scan has reported the rows that entered
 	// the range. A list with fewer rows than its limit needs that: it also says that there are no others.
-	checksPhantoms  bool
-	phantoms        []phantom // Reported by the latest round.
-	mayLackPhantoms bool      // A piece of that round had lost its cursor.
+	checksPhantoms bool
+	check          *phantomCheck // Of the current round.
+	phantoms       []phantom     // The rows that the latest round makes the list watch.
+	writers        writerTracker
+	// hasChangedKeys is set once the list has had to add keys, so that a hold of its rows would not end it.
+	hasChangedKeys bool
 	// mayLackMovedRows asks for one such report after pages of an index: a row may have
 	// moved from a page that was still to be read to one that had been.
 	mayLackMovedRows bool
@@ -68,12 +71,6 @@ type listEntry struct {
 	row        *watchedRow
 	valueRound int    // The row's valueRound when sortKey was computed.
 	sortKey    []byte // Nil if the row is absent, outside the range or rejected by the filter.
-}
-
-// phantom is a row that may have entered a list's range.
-type phantom struct {
-	key   []byte
-	piece *listPiece
 }
 
 // waitForResult returns nil once l has its result. After an error the group may still own it.
@@ -97,6 +94,7 @@ func (l *list) getWatchLimit() int { return l.limit + (l.limit/16+1)<<min(l.scan
 func (l *list) startScan() {
 	l.needsScan, l.checksPhantoms, l.mayLackMovedRows, l.changingPiece = true, false, false, nil
 	l.spare, l.frontier, l.watched = nil, nil, l.watched[:0]
+	l.writers = writerTracker{}
 }
 
 // finishScan takes the keys of l.scan, or asks for more.
@@ -120,7 +118,7 @@ func (l *list) finishScan(table *rowTable) error {
 // startWatching takes the sorted rows of the range down to frontier, or to its end if that is nil.
 func (l *list) startWatching(table *rowTable, rows []scannedRow, frontier []byte) {
 	l.spare, l.frontier = l.watchRows(table, rows, l.getWatchLimit()), frontier
-	l.needsScan, l.checksPhantoms = false, l.mayLackMovedRows || l.watchesWholeRange()
+	l.needsScan, l.checksPhantoms = false, l.watchesWholeRange()
 	l.scanCount++
 }
 
@@ -142,9 +140,9 @@ func (l *list) watchRows(table *rowTable, rows []scannedRow, count int) []scanne
 	return rows
 }
 
-func (l *list) watchPhantoms(table *rowTable) {
-	rows := make([]scannedRow, len(l.phantoms))
-	for index, entered := range l.phantoms {
+func (l *list) watchPhantoms(table *rowTable, phantoms []phantom) {
+	rows := make([]scannedRow, len(phantoms))
+	for index, entered := range phantoms {
 		rows[index].Key = entered.key
 	}
 	l.watchRows(table, rows, len(rows))
@@ -152,15 +150,19 @@ func (l *list) watchPhantoms(table *rowTable) {
 
 // evaluate takes the outcome of a round in which the list watched rows. It reports whether l.rows is the result.
 func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
-	if l.mayLackMovedRows {
-		l.watchPhantoms(table)
-		l.mayLackMovedRows, l.checksPhantoms = false, l.watchesWholeRange()
+	l.writers.addCheck(l.check)
+	missing := l.writers.findMissingRows(table, l.watched)
+	if l.mayLackMovedRows, l.phantoms = false, missing; l.checksPhantoms {
+		l.phantoms = append(l.phantoms, l.check.phantoms...)
 	}
 	changes := l.summarizeChanges(table.round)
 	if l.changingPiece != nil && changes.piece == l.changingPiece && !changes.hasManyPieces {
 		return true, nil
 	}
-	if l.changingPiece = nil; !changes.hasAllValues {
+	if l.changingPiece = nil; len(missing) > 0 || !changes.hasAllValues {
+		if l.watchPhantoms(table, l.phantoms); len(missing) > 0 {
+			l.recordChangedKeys()
+		}
 		return false, l.checkSize()
 	}
 	if err := l.collectRows(table); err != nil {
@@ -177,7 +179,7 @@ func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 		l.startScan()
 		changes.isIncomplete = true
 	case len(l.phantoms) > 0:
-		l.watchPhantoms(table)
+		l.watchPhantoms(table, l.phantoms)
 	}
 	if changes.piece == nil && !changes.isIncomplete {
 		return true, l.checkSize()
@@ -187,6 +189,11 @@ func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 		l.changingPiece = changes.piece
 	}
 	return false, nil
+}
+
+func (l *list) recordChangedKeys() {
+	l.hasChangedKeys = true
+	l.changeCount++
 }
 
 // roundChanges is what one round has reported about a list's rows.

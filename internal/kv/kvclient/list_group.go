@@ -48,6 +48,8 @@ func getListGroupID(selection *protocol.Selection) listGroupID {
 type listScheduler struct {
 	listCount, roundCount, holdCount, forwardCount prometheus.Counter
 
+	cursors cursorHistory
+
 	mu        sync.Mutex
 	groups    map[listGroupID]*listGroup // Guarded by mu.
 	demands   map[listGroupID]listDemand // Guarded by mu.
@@ -83,19 +85,22 @@ type listGroup struct {
 	spanEnd string
 	waiting []*list // Guarded by listScheduler.mu.
 
-	memory    backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
-	lists     []*list
-	pieces    []*listPiece
-	scans     []*keyScan           // Of the current round.
-	lockTimes map[string]time.Time // When each reported transaction was first seen, by id.
-	holdID    uint64               // Nonzero while the rounds hold writes.
-	holdTime  time.Time            // When the last hold began or ended.
+	memory       backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
+	lists        []*list
+	pieces       []*listPiece
+	scans        []*keyScan                 // Of the current round.
+	checks       []*phantomCheck            // Of the current round.
+	isCursorLost bool                       // In the current round, by a piece that may have changed.
+	scanWriters  map[protocol.WriterID]bool // Of the current round; see writerTracker.
+	lockTimes    map[string]time.Time       // When each reported transaction was first seen, by id.
+	holdID       uint64                     // Nonzero while the rounds hold writes.
+	holdTime     time.Time                  // When the last hold began or ended.
 }
 
 // newListGroup retains selection.
 func (c *Client) newListGroup(schema *rowcodec.Schema, selection *protocol.Selection) *listGroup {
 	return &listGroup{
-		rowTable: rowTable{schema: schema, rows: map[string]*watchedRow{}, round: 1},
+		rowTable: rowTable{schema: schema, rows: map[string]*watchedRow{}, writes: map[string][]rowWrite{}, round: 1},
 		client:   c, span: selection, spanEnd: string(selection.End),
 	}
 }

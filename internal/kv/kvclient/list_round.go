@@ -39,7 +39,8 @@ type watchedRow struct {
 type rowTable struct {
 	schema    *rowcodec.Schema
 	rows      map[string]*watchedRow
-	round     int // Starts at 1.
+	writes    map[string][]rowWrite // By key, also of rows that no list watches yet.
+	round     int                   // Starts at 1.
 	markCount int
 
 	evaluator expression.Evaluator
@@ -62,6 +63,12 @@ type pieceCursor struct {
 	start, end []byte
 	cursor     *protocol.ChangeCursor // Nil if it is unknown.
 	version    partitionVersion
+}
+
+// lacksChanges reports whether the answer to a ListStep from p may omit writes. A new
+// leader has no log of changes, but its version tells if the partition has applied none.
+func (p *pieceCursor) lacksChanges(request *protocol.ReadRequest, response *protocol.ReadResponse) bool {
+	return response.List.GetIsCursorLost() && getCommonVersion(p.version, getVersion(request, response)) == partitionVersion{}
 }
 
 // listPiece is the part of a group's span that one partition owns. Another span makes another listPiece.
@@ -121,7 +128,12 @@ func (g *listGroup) runRound() error {
 	if err := g.memory.setBytes(g.assignRows()); err != nil {
 		return err
 	}
+	g.forgetWriters()
 	g.planScans()
+	g.planChecks()
+	if g.isCursorLost, g.scanWriters = false, nil; len(g.scans) > 0 {
+		g.scanWriters = map[protocol.WriterID]bool{}
+	}
 	var pieces []*listPiece
 	var requests []*protocol.ReadRequest
 	for _, piece := range g.pieces {
@@ -140,6 +152,7 @@ func (g *listGroup) runRound() error {
 	var holders []*protocol.LockHolder
 	for index, piece := range pieces {
 		response := responses[index]
+		g.isCursorLost = g.isCursorLost || piece.lacksChanges(requests[index], response)
 		if err := cmp.Or(g.takeRows(piece, response.List), g.takeKeys(piece, response.List)); err != nil {
 			return err
 		}
@@ -171,7 +184,6 @@ func (g *listGroup) assignRows() (byteCount int) {
 				piece.newRows = append(piece.newRows, row)
 			}
 		}
-		l.phantoms, l.mayLackPhantoms = nil, false
 	}
 	maps.DeleteFunc(g.rows, func(_ string, row *watchedRow) bool { return row.sentRound != g.round })
 	return byteCount
@@ -185,8 +197,9 @@ type listRequest struct {
 	step      protocol.ListStep
 }
 
-func (g *listGroup) newEmptyRequest(start, end []byte) *protocol.ReadRequest {
-	r, span := &listRequest{}, g.span
+// newListRequest returns an empty ListStep for the part [start, end) of span.
+func newListRequest(span *protocol.Selection, start, end []byte) *protocol.ReadRequest {
+	r := &listRequest{}
 	r.selection.TableId, r.selection.TableVersion = span.TableId, span.TableVersion
 	r.selection.VectorLength = span.VectorLength
 	r.selection.Start, r.selection.End, r.selection.Lower, r.selection.Upper = start, end, span.Lower, span.Upper
@@ -196,12 +209,11 @@ func (g *listGroup) newEmptyRequest(start, end []byte) *protocol.ReadRequest {
 
 // newRequest returns nil if the round needs nothing from piece.
 func (g *listGroup) newRequest(piece *listPiece) *protocol.ReadRequest {
-	needsAllPieces := slices.ContainsFunc(g.lists, func(l *list) bool { return l.needsScan || l.checksPhantoms })
 	rowCount := len(piece.knownRows) + len(piece.newRows)
-	if !needsAllPieces && rowCount == 0 && piece.holdID == 0 {
+	if len(g.lists) == 0 && piece.holdID == 0 {
 		return nil
 	}
-	request := g.newEmptyRequest(piece.start, piece.end)
+	request := newListRequest(g.span, piece.start, piece.end)
 	step := request.List
 	step.LogId, step.Position = piece.cursor.GetLogId(), piece.cursor.GetPosition()
 	step.HoldId, step.IsHolding = cmp.Or(g.holdID, piece.holdID), g.holdID != 0
@@ -209,10 +221,9 @@ func (g *listGroup) newRequest(piece *listPiece) *protocol.ReadRequest {
 		rowLimit := estimatePieceRows(scan.selection, scan.rowCount, piece.share, scan.shortScanCount)
 		step.Scans = append(step.Scans, newListRange(scan.selection, rowLimit))
 	}
-	for _, l := range g.lists {
-		if l.checksPhantoms {
-			step.PhantomChecks = append(step.PhantomChecks, newListRange(l.selection, 0))
-		}
+	step.ReportsWriters = len(g.lists) > 0
+	for _, check := range g.checks {
+		step.PhantomChecks = append(step.PhantomChecks, check.listRange)
 	}
 	step.Keys, step.KnownKeyCount = make([][]byte, rowCount), uint32(len(piece.knownRows))
 	for index := range step.Keys {
@@ -245,7 +256,7 @@ func (g *listGroup) readPiece(op operation, piece *listPiece, request *protocol.
 			}
 		} else if entry.Generation == piece.generation {
 			// A part with a newer route is not probed: a store that has just split a hot seller has long queues.
-			_, err = g.client.readInto(op, g.schema, g.newEmptyRequest(start, end), response)
+			_, err = g.client.readInto(op, g.schema, newListRequest(g.span, start, end), response)
 		}
 		if err == nil {
 			start = end
@@ -278,28 +289,24 @@ func (g *listGroup) takeRows(piece *listPiece, result *protocol.ListResult) (err
 	return nil
 }
 
-// takeKeys passes the keys of piece to the scans, and its phantoms to the lists.
+// takeKeys passes the keys of piece to the scans, and its phantoms to the checks.
 func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) error {
-	if len(result.GetScans()) != len(g.scans) {
+	if result == nil || len(result.Scans) != len(g.scans) || len(result.Phantoms) != len(g.checks) {
 		return errListResult
 	}
 	for index, scan := range g.scans {
 		scan.addKeys(result.Scans[index])
 	}
-	phantoms := result.GetPhantoms()
+	for index, check := range g.checks {
+		if err := check.addPhantoms(piece, result.Phantoms[index], g.round); err != nil {
+			return err
+		}
+	}
 	for _, l := range g.lists {
 		l.isShared = l.isShared || len(g.lists) > 1
-		l.hasBusyPiece = l.hasBusyPiece || result.GetIsBusy()
-		if !l.checksPhantoms {
-			continue
-		}
-		addPhantom := func(row protocol.PackedRow) { l.phantoms = append(l.phantoms, phantom{row.Key, piece}) }
-		if len(phantoms) == 0 || protocol.VisitPackedRows(phantoms[0].Rows, addPhantom) != nil {
-			return errListResult
-		}
-		l.mayLackPhantoms, phantoms = l.mayLackPhantoms || result.IsCursorLost, phantoms[1:]
+		l.hasBusyPiece = l.hasBusyPiece || result.IsBusy
 	}
-	return nil
+	return g.takeWriters(result)
 }
 
 // advanceLists ends the lists that are done.
@@ -311,10 +318,12 @@ func (g *listGroup) advanceLists() {
 	g.lists = slices.DeleteFunc(g.lists, func(l *list) (isDone bool) {
 		var err error
 		switch {
-		case l.mayLackPhantoms:
-			l.startScan()
 		case l.needsScan:
+			l.writers = writerTracker{scanRound: g.round, scanWriters: g.scanWriters}
 			l.firstPieces, err = cursors, l.finishScan(&g.rowTable)
+		case g.isCursorLost:
+			l.recordChangedKeys()
+			l.startScan()
 		default:
 			if isDone, err = l.evaluate(&g.rowTable); !isDone || l.changingPiece == nil {
 				l.lastPieces = cursors

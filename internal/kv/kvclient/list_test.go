@@ -325,7 +325,9 @@ func TestDescendingScanWithoutLimit(t *testing.T) {
 					orders = append(orders, listedTable.decodeOrder(row.Value))
 				}
 				if attemptCount++; attemptCount == 1 {
-					must(client.Mutate(t.Context(), listedTable.newMutation(Update, order{0, orderCount - 1, 0, 0, 1})))
+					for _, id := range []int64{orderCount - 1, orderCount - 1 - firstRoundRows} { // In the list, and after it.
+						must(client.Mutate(t.Context(), listedTable.newMutation(Update, order{0, id, 0, 0, 1})))
+					}
 				}
 				return scanner.Err()
 			})
@@ -346,7 +348,7 @@ func TestListDoesNotProbeKnownPiecesOfASplit(t *testing.T) {
 	expected := runList(t, client, newList(listedTable.Primary, 10))
 	probeCount, isSplit := 0, false
 	store.setReadHook(func(request *protocol.ReadRequest) {
-		if len(request.List.GetScans())+len(request.List.GetKeys()) == 0 {
+		if len(request.List.GetScans())+len(request.List.GetPhantomChecks()) == 0 {
 			probeCount++
 		}
 		if isSplit {

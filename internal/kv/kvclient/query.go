@@ -28,14 +28,15 @@ const (
 // to validate runs again on pinned partitions. Before cluster version 3 it is streamed
 // instead, and is not a snapshot.
 //
-// A descending scan that stops before its last row is validated only for the rows
-// that it returned. Otherwise the newest rows of a busy range could be listed
+// A descending scan that stops before its last row may leave out whole transactions
+// that commit meanwhile. Otherwise the newest rows of a busy range could be listed
 // only by blocking its inserts. See journal/consistent-queries.md.
 func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) (isSnapshot bool, err error) {
 	var op operation
 	var start time.Time // Of the first validation.
 	var locks []*commitAttempt
 	var previousList *descendingList
+	minOpenListRows := 0
 	releaseLocks := func() {
 		for _, lock := range locks {
 			lock.finish(errConflict)
@@ -44,7 +45,7 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 	}
 	defer releaseLocks()
 	for attemptCount := 1; ; attemptCount++ {
-		set := &ReadSet{client: c}
+		set := &ReadSet{client: c, minOpenListRows: minOpenListRows}
 		set.requiresSnapshot = c.GetClusterVersion() >= clusterversion.V3
 		err := body(set.Attach(ctx), set)
 		if set.IsAbandoned() && set.requiresSnapshot {
@@ -62,9 +63,14 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		}
 		reads, isList := set.listValidatedReads()
 		changed, unchanged, err := c.findChangedReads(ctx, reads)
-		if err != nil || len(changed) == 0 {
+		isConsistent := err == nil && len(changed) == 0
+		if isConsistent {
+			isConsistent, err = set.omitsWholeTransactions(ctx)
+		}
+		if isConsistent || err != nil {
 			return true, err
 		}
+		minOpenListRows = set.getNextOpenListRows()
 		// A list checks single keys, so a change is real, and its next attempt probably returns other rows.
 		// Locks on rows that the next attempt does not return would only block writers.
 		if list := set.reads[0].list; isList && (attemptCount <= maxListRetries || attemptCount <= maxMovingListRetries && !list.sharesRow(previousList) && time.Until(op.deadline) > 0) {
@@ -73,6 +79,12 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 		}
 		if set.anchor.list.isTruncated() && time.Since(start) < starvationTime {
 			continue // The rows that a list is joined with.
+		}
+		if len(set.listTruncatedLists()) > 0 { // A commit cannot tell which transactions a list may leave out.
+			reads = set.listRangeReads()
+			if changed, unchanged, err = c.findChangedReads(ctx, reads); err != nil || len(changed) == 0 {
+				return true, err
+			}
 		}
 		if err := c.validateChangedReads(ctx, changed, unchanged); !errors.Is(err, errConflict) {
 			return true, err
@@ -100,13 +112,14 @@ func (l *descendingList) sharesRow(other *descendingList) bool {
 func compareRowKey(row Row, key []byte) int { return bytes.Compare(row.Key, key) }
 
 // listValidatedReads replaces the pages of each truncated list by the rows that it
-// has returned from them. isList says that one such list made all the reads.
+// has returned from them. isList says that one such scan of cluster version 1 made all the reads.
 func (s *ReadSet) listValidatedReads() (reads []*recordedRead, isList bool) {
-	isList = s.reads[0].list.isTruncated()
+	runsLists := s.client.GetClusterVersion() >= clusterversion.V2
+	isList = s.reads[0].list.isTruncated() && !runsLists
 	for index := range s.reads {
 		page := &s.reads[index]
 		isList = isList && page.list == s.reads[0].list
-		if !page.list.isTruncated() {
+		if !page.list.isTruncated() || runsLists && page.list.result == nil {
 			reads = append(reads, page)
 			continue
 		}

@@ -38,6 +38,10 @@ type ReadSet struct {
 	isRetained bool
 	// isAbandoned marks a set that has passed a limit and records nothing more.
 	isAbandoned atomic.Bool
+	// hasNoKeyLimit marks the pages of a list, of which only the cursors are used.
+	hasNoKeyLimit bool
+	// minOpenListRows is the rows that a descending scan without a limit runs as a list, if above the default.
+	minOpenListRows int
 	largeQuery
 
 	mu        sync.Mutex
@@ -72,6 +76,8 @@ type descendingList struct {
 	rows        []Row
 	isExhausted bool   // The scan ran out of rows before its caller stopped.
 	isTaken     []bool // For each row, once takeRows has sorted them.
+	result      *list  // Nil unless the scan ran as a list.
+	readCount   int    // The reads that had ended when the list began.
 }
 
 type readSetKey struct{}
@@ -124,7 +130,7 @@ func (s *ReadSet) addReads(keyCount uint64, byteCount int, reads ...recordedRead
 		s.reads = append(s.reads, read)
 	}
 	s.keyCount, s.byteCount = s.keyCount+keyCount, s.byteCount+byteCount
-	if len(s.reads) > maxRetainedReads || !s.isRetained && (s.keyCount > maxQueryKeys || s.byteCount > maxQueryBytes) {
+	if len(s.reads) > maxRetainedReads || !s.isRetained && (s.keyCount > maxQueryKeys && !s.hasNoKeyLimit || s.byteCount > maxQueryBytes) {
 		s.Abandon()
 	}
 	if s.IsAbandoned() {

@@ -29,10 +29,12 @@ type listSource struct {
 
 func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool, err error) {
 	if s.rest != nil {
-		s.list.reads.dropAnchor(s.list)
 		return s.rest.fetchRows(neededCount)
 	}
 	reads := s.list.reads
+	if s.isOpenEnded {
+		s.limit = max(s.limit, reads.minOpenListRows)
+	}
 	readCount := reads.countReads()
 	l, err := s.runList()
 	if err != nil {
@@ -45,6 +47,7 @@ func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool,
 	}
 	if s.isOpenEnded && s.rest == nil && len(l.rows) == s.limit {
 		rest := &suffixOrderSource{scanContext: s.scanContext, fetchCount: 1}
+		rest.list = nil // Its pages are validated like the query's other reads.
 		rest.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
 		rest.selection.StartAfterSuffix(Descending, l.rows[s.limit-1].sortKey)
 		s.rest = rest
@@ -93,7 +96,7 @@ func (s *listSource) runList() (*list, error) {
 		}
 	}
 	for isFirst := true; ; isFirst = false {
-		g, err := s.readPages(l)
+		g, err := s.readPages(l, isFirst)
 		if g == nil || err != nil {
 			return l, err
 		}
@@ -116,10 +119,11 @@ func (s *listSource) waitForList(l *list, start func()) error {
 }
 
 // readPages finds the rows of l with an ordered scan. Unless they are the result, it returns a
-// group of its own that watches them.
-func (s *listSource) readPages(l *list) (*listGroup, error) {
+// group of its own that watches them. Only the first attempt may visit more keys than a query
+// validates, because the logs of changes may not last as long as such a scan.
+func (s *listSource) readPages(l *list, isFirst bool) (*listGroup, error) {
 	l.watched = nil // No account covers the rows of a group that l has left.
-	pages := &ReadSet{client: s.client}
+	pages := &ReadSet{client: s.client, hasNoKeyLimit: isFirst}
 	source := &suffixOrderSource{scanContext: s.scanContext, isRarelyMatched: l.isRarelyMatched}
 	source.ctx, source.transaction, source.list = pages.Attach(s.ctx), nil, nil
 	source.selection = s.selection.WithSpan(s.selection.Start, s.selection.End)
@@ -144,11 +148,11 @@ func (s *listSource) readPages(l *list) (*listGroup, error) {
 			return nil, nil
 		}
 	}
-	switch isAbandoned := pages.IsAbandoned(); {
-	case isAbandoned && len(l.rows) < l.limit:
-		l.lastPieces = nil // A log of changes does not last as long as such a scan.
+	switch {
+	case pages.IsAbandoned() || pages.keyCount > maxQueryKeys && len(l.rows) < l.limit:
+		l.rows, l.lastPieces = l.rows[:min(len(l.rows), l.limit)], nil
 		return nil, nil
-	case !isAbandoned && pages.hasSingleVersion():
+	case pages.hasSingleVersion():
 		page := &pages.reads[0]
 		l.lastPieces = []pieceCursor{
 			{start: s.selection.Start, end: s.selection.End, cursor: page.cursor, version: page.version},
@@ -171,14 +175,16 @@ func (s *listSource) newPrivateGroup(l *list, pages []recordedRead, isWholeRange
 		for ; index < len(g.pieces) && bytes.Compare(g.pieces[index].start, page.selection.End) < 0; index++ {
 			if piece := g.pieces[index]; isSeeded[index] {
 				piece.cursor = getEarlierCursor(piece.cursor, page.cursor)
+				piece.version = getCommonVersion(piece.version, page.version)
 			} else {
-				piece.cursor, isSeeded[index] = page.cursor, true
+				piece.cursor, piece.version, isSeeded[index] = page.cursor, page.version, true
 			}
 		}
 	}
 	l.startScan()
 	isIndex := binary.BigEndian.Uint32(s.selection.Lower) != s.selection.TableId
-	g.lists, l.firstPieces, l.mayLackMovedRows = []*list{l}, g.listCursors(), isIndex && len(pages) > 0
+	g.lists, l.firstPieces, l.mayLackMovedRows = []*list{l}, g.listCursors(), isIndex
+	l.writers = writerTracker{scanRound: g.round, hasReadPages: true}
 	var frontier []byte
 	if !isWholeRange {
 		frontier = l.rows[len(l.rows)-1].sortKey
@@ -202,30 +208,53 @@ func getEarlierCursor(left, right *protocol.ChangeCursor) *protocol.ChangeCursor
 	return right
 }
 
+// getCommonVersion returns the unknown version unless both are equal.
+func getCommonVersion(left, right partitionVersion) partitionVersion {
+	if left != right {
+		return partitionVersion{}
+	}
+	return left
+}
+
 // recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
 func (s *listSource) recordList(l *list, readCount int) {
-	selection, pieces := s.selection.WithSpan(nil, nil), l.lastPieces
+	s.list.result, s.list.readCount = l, readCount
+	pieces, needsDigests := l.lastPieces, len(l.rows) < l.limit || s.isOpenEnded
+	if s.isOpenEnded && len(l.rows) == l.limit { // A row that has entered the range since is missing.
+		pieces = l.firstPieces
+	}
+	s.list.reads.setAnchor(listAnchor{list: s.list, pieces: l.firstPieces, readCount: readCount})
+	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), s.list.newPages(pieces, needsDigests)...)
+}
+
+// getListedRange returns the part of the selection that the result of l covers, without a span.
+func (l *list) getListedRange() *protocol.Selection {
+	selection := l.selection.WithSpan(nil, nil)
 	if len(l.rows) == l.limit {
 		selection.EndAtSuffix(Descending, l.rows[l.limit-1].sortKey)
 	}
-	if s.isOpenEnded { // A row that has entered the range since is missing.
-		pieces = l.firstPieces
-	}
+	return selection
+}
+
+// newPages describes the result of the list as a read of each of pieces. It
+// has a version only if the list has found the same one in all its rounds.
+func (d *descendingList) newPages(pieces []pieceCursor, needsDigests bool) []recordedRead {
+	l, selection := d.result, d.result.getListedRange()
 	pages := make([]recordedRead, len(pieces))
 	for index, piece := range pieces {
 		pages[index] = recordedRead{
-			schema: s.schema, selection: selection.WithSpan(piece.start, piece.end),
-			version: piece.version, cursor: piece.cursor, list: s.list,
+			schema: d.schema, selection: selection.WithSpan(piece.start, piece.end), cursor: piece.cursor, list: d,
+		}
+		if len(l.firstPieces) == len(l.lastPieces) {
+			pages[index].version = getCommonVersion(l.firstPieces[index].version, l.lastPieces[index].version)
 		}
 	}
-	if len(l.rows) < l.limit || s.isOpenEnded { // The pages may be validated as ranges.
-		for _, row := range l.rows {
-			index, _ := slices.BinarySearchFunc(pages[:len(pages)-1], row.Key, func(page recordedRead, key []byte) int {
-				return bytes.Compare(page.selection.End, key)
-			})
-			pages[index].getDigest().AddRow(row.Key, row.Value)
-		}
+	for position := 0; needsDigests && position < len(l.rows); position++ {
+		row := l.rows[position]
+		index, _ := slices.BinarySearchFunc(pages[:len(pages)-1], row.Key, func(page recordedRead, key []byte) int {
+			return bytes.Compare(page.selection.End, key)
+		})
+		pages[index].getDigest().AddRow(row.Key, row.Value)
 	}
-	s.list.reads.setAnchor(listAnchor{list: s.list, pieces: l.firstPieces, readCount: readCount})
-	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), pages...)
+	return pages
 }

@@ -53,7 +53,8 @@ type evaluation struct {
 	cost         protocol.WriteCost  // Counted only against a budget.
 	probedBytes  uint64              // Of the index entries that the current mutation has read.
 
-	transactionID []byte // Its own locks do not block the request.
+	transactionID []byte            // Its own locks do not block the request.
+	writer        protocol.WriterID // Set with the first change that is logged.
 	isPreparing   bool
 	inserter      *Applier                  // Set while an insert is evaluated.
 	readKeys      [][]byte                  // Collected only if isPreparing.
@@ -137,7 +138,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
-		state.recordChange(write.Key, write.Value, timestamp)
+		a.current.recordChange(write.Key, write.Value)
 		word, bit := state.getRunKeyBit(write.Key)
 		*word |= bit
 		a.uncommittedWrites = state.rows.recordWrite(a.uncommittedWrites, write.Key, write.Value)

@@ -18,7 +18,7 @@ const (
 	maxChangeSegmentAge      = 5 * time.Second
 )
 
-// An entry of a changeLog is: key length | key | tag | value. A tag from firstValueTag
+// An entry of a changeLog is: key length | key | writer | tag | value. A tag from firstValueTag
 // up is that plus the length of the value.
 const (
 	deletionTag = iota
@@ -33,6 +33,7 @@ type change struct {
 	isDeleted bool
 	// isIncremented says that columns without an index may yet differ from value.
 	isIncremented bool
+	writer        protocol.WriterID
 }
 
 // changeLog holds the keys that a replica has written lately, so that a query can
@@ -59,13 +60,28 @@ type changeLog struct {
 }
 
 // recordChange must be called for each key that a request sets, or deletes with a nil value.
-func (s *State) recordChange(key, value []byte, timestamp int64) {
-	if s.changes.id.Load() != 0 {
-		s.changes.mu.Lock()
-		defer s.changes.mu.Unlock()
-		s.keys.recordChange(change{key: key, value: value, isDeleted: value == nil})
-		s.changes.addChange(key, value, timestamp)
+func (e *evaluation) recordChange(key, value []byte) {
+	e.addChange(change{key: key, value: value, isDeleted: value == nil})
+}
+
+// addChange logs changed as a write of the current request.
+func (e *evaluation) addChange(changed change) {
+	changes := e.state.changes
+	logID := changes.id.Load()
+	switch {
+	case logID == 0:
+		return
+	case e.writer != 0:
+	case e.transactionID != nil:
+		e.writer = protocol.NewTwoPhaseWriterID(e.transactionID)
+	default:
+		e.writer = protocol.NewLocalWriterID(logID, changes.end.Load())
 	}
+	changes.mu.Lock()
+	defer changes.mu.Unlock()
+	changed.writer = e.writer
+	e.state.keys.recordChange(changed)
+	changes.addChange(changed, e.timestamp)
 }
 
 // restartChangeLog must be called when the partition's span changes. Reads in progress then lose their cursors.
@@ -78,16 +94,18 @@ func (s *State) restartChangeLog() {
 // visitPreparedWrites calls visit for each write of a prepared transaction.
 func (s *State) visitPreparedWrites(visit func(change)) {
 	for _, fragment := range s.prepared {
+		writer := protocol.NewTwoPhaseWriterID(fragment.Transaction.GetId())
 		for _, prepared := range fragment.Writes {
 			visit(change{
 				key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted,
-				isIncremented: prepared.Increment != nil,
+				isIncremented: prepared.Increment != nil, writer: writer,
 			})
 		}
 	}
 }
 
-func (l *changeLog) addChange(key, value []byte, timestamp int64) {
+func (l *changeLog) addChange(changed change, timestamp int64) {
+	key, value := changed.key, changed.value
 	isFull := l.segmentKeyBytes > maxChangeSegmentKeyBytes || len(l.current) > maxChangeSegmentBytes
 	if isFull || timestamp-l.segmentTime > int64(maxChangeSegmentAge) {
 		l.start += uint64(len(l.previous))
@@ -95,11 +113,11 @@ func (l *changeLog) addChange(key, value []byte, timestamp int64) {
 		l.valueSegmentCount.Store(max(0, l.valueSegmentCount.Load()-1))
 	}
 	l.segmentKeyBytes += len(key)
-	l.current = append(binary.AppendUvarint(l.current, uint64(len(key))), key...)
+	l.current = changed.writer.AppendTo(append(binary.AppendUvarint(l.current, uint64(len(key))), key...))
 	switch {
-	case value == nil:
+	case changed.isDeleted:
 		l.current = append(l.current, deletionTag)
-	case len(value) > len(key) && (l.valueSegmentCount.Load() == 0 || len(value) > maxChangeSegmentKeyBytes):
+	case value == nil, len(value) > len(key) && (l.valueSegmentCount.Load() == 0 || len(value) > maxChangeSegmentKeyBytes):
 		l.current = append(l.current, omittedValueTag)
 	default:
 		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
@@ -149,6 +167,7 @@ func decodeChange(segment []byte) (changed change, rest []byte, isValid bool) {
 		return changed, nil, false
 	}
 	changed.key, rest = segment[size:size+int(length)], segment[size+int(length):]
+	changed.writer, rest = protocol.ReadWriterID(rest)
 	tag, size := binary.Uvarint(rest)
 	if size <= 0 || tag > uint64(len(rest)-size+firstValueTag) {
 		return changed, nil, false

@@ -24,9 +24,9 @@ func TestChangeLogListsAllChangesOrNone(t *testing.T) {
 	var changes []change
 	var cursors []*protocol.ChangeCursor
 	for index := range uint64(20000) {
-		added := change{key: binary.BigEndian.AppendUint64(nil, index), isDeleted: true}
+		added := change{key: binary.BigEndian.AppendUint64(nil, index), isDeleted: true, writer: protocol.WriterID(index)}
 		changes, cursors = append(changes, added), append(cursors, log.getCursor())
-		log.addChange(added.key, nil, 0)
+		log.addChange(added, 0)
 	}
 	for index := 0; index < len(changes); index += 997 {
 		listed, isKnown := log.listChanges(cursors[index])
@@ -47,7 +47,7 @@ func TestChangeLogHoldsLongValuesOnlyOnRequest(t *testing.T) {
 	getLoggedValue := func() []byte {
 		cursor := log.getCursor()
 		timestamp += int64(maxChangeSegmentAge) + 1
-		log.addChange(key, value, timestamp)
+		log.addChange(change{key: key, value: value}, timestamp)
 		changes, _ := log.listChanges(cursor)
 		return changes[0].value
 	}
@@ -62,7 +62,7 @@ func FuzzChangeCursor(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key, value []byte, position uint64) {
 		var log changeLog
 		cursor := log.getCursor()
-		log.addChange(key, value, 0)
+		log.addChange(change{key: key, value: value}, 0)
 		cursor.Position = position
 		if listed, _ := log.listChanges(cursor); position == 0 {
 			require.Equal(t, string(key), string(listed[0].key))

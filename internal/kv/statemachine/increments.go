@@ -193,6 +193,9 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 	if err := a.makeExclusive(state, batch.findCarrier().fragment); err != nil {
 		return err
 	}
+	if isCommitted { // The write of the stored row will name only the last member.
+		a.current.addChange(change{key: write.Key})
+	}
 	state.locks.findBatch(write.Key).findCarrier().Increment.CommittedRow = row
 	return nil
 }

@@ -52,13 +52,21 @@ func (s *State) planList(
 	}
 	s.visitPreparedWrites(addChange)
 	preparedCount := len(changes)
-	if len(step.Keys)+len(step.PhantomChecks) > 0 {
-		result.IsCursorLost = !s.changes.visitChanges(step.LogId, step.Position, addChange)
+	if len(step.Keys)+len(step.PhantomChecks) > 0 || step.ReportsWriters {
+		result.IsCursorLost = !s.changes.visitChanges(step.LogId, step.Position, func(changed change) {
+			addChange(changed)
+			p.addTwoPhaseWriter(changed.writer)
+		})
+	}
+	var sharedChanges []change
+	if step.ReportsWriters {
+		sharedChanges = p.addSharedWrites(changes, preparedCount)
 	}
 
 	for _, listRange := range step.Scans {
 		// A prepared row may have been acknowledged before the list began.
-		result.Scans = append(result.Scans, p.findEnteringRows(span.WithRange(listRange), changes[:preparedCount]))
+		entering := p.findEnteringRows(span.WithRange(listRange), changes[:preparedCount], false)
+		result.Scans = append(result.Scans, entering)
 		request := &protocol.ScanRequest{Order: protocol.ScanOrder_ORDER_DESCENDING, RowLimit: listRange.RowLimit}
 		scan := newOrderedScan(schema, span.WithRange(listRange), request)
 		if scan.omitsValues = true; scan.readCaches(s, partition) != nil {
@@ -67,11 +75,44 @@ func (s *State) planList(
 		p.scans = append(p.scans, scan)
 	}
 	for _, listRange := range step.PhantomChecks {
-		s.changes.requestValues()
-		result.Phantoms = append(result.Phantoms, p.findEnteringRows(span.WithRange(listRange), changes))
+		selection, checked := span.WithRange(listRange), changes
+		if listRange.OmitsSingleWrites {
+			checked = sharedChanges
+		}
+		if len(selection.Filter) > 0 || getScannedID(selection) != span.TableId {
+			s.changes.requestValues()
+		}
+		result.Phantoms = append(result.Phantoms, p.findEnteringRows(selection, checked, step.ReportsWriters))
 	}
 	p.checkKeys(s, changes[preparedCount:])
 	return p, nil
+}
+
+// addTwoPhaseWriter must be called for each applied change, in order.
+func (p *listPlan) addTwoPhaseWriter(writer protocol.WriterID) {
+	ids := &p.response.List.TwoPhaseWriterIds
+	isRepeated := len(*ids) > 0 && (*ids)[len(*ids)-1] == uint64(writer)
+	if p.step.ReportsWriters && len(p.step.Scans) > 0 && writer.IsTwoPhase() && !isRepeated {
+		*ids = append(*ids, uint64(writer))
+	}
+}
+
+// addSharedWrites returns the changes whose writers may have written other rows of the span, and
+// reports those after the first preparedCount. The changes of one request are adjacent.
+func (p *listPlan) addSharedWrites(changes []change, preparedCount int) (shared []change) {
+	result := p.response.List
+	var encodedWriter []byte
+	for index, changed := range changes {
+		if !changed.writer.IsTwoPhase() && (index == 0 || changes[index-1].writer != changed.writer) &&
+			(index == len(changes)-1 || changes[index+1].writer != changed.writer) {
+			continue
+		}
+		if shared = append(shared, changed); index >= preparedCount {
+			encodedWriter = changed.writer.AppendTo(encodedWriter[:0])
+			result.SharedWrites = protocol.AppendPackedRow(result.SharedWrites, protocol.PackedRow{Key: changed.key, Value: encodedWriter})
+		}
+	}
+	return shared
 }
 
 func isInSpan(span *protocol.Selection, key []byte) bool {
@@ -97,7 +138,7 @@ func (s *State) checkListStep(partition *protocol.Descriptor, span *protocol.Sel
 
 // findEnteringRows returns the keys of the changes whose rows may be in selection. If the
 // value of one is unknown, its index key is the highest of the selection.
-func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []change) *protocol.ListKeys {
+func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []change, namesWriters bool) *protocol.ListKeys {
 	found := &protocol.ListKeys{}
 	if len(changes) == 0 {
 		return found
@@ -126,6 +167,9 @@ func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []cha
 			}
 		}
 		if isInRange {
+			if namesWriters {
+				row.Value = changed.writer.AppendTo(nil)
+			}
 			found.Rows = protocol.AppendPackedRow(found.Rows, row)
 		}
 	}

@@ -102,8 +102,9 @@ func (h *writeHold) coversWrite(request *protocol.WriteRequest) bool {
 	if request.QueueTimeoutMs != 0 || transaction != nil && transaction.StartedAt < int64(step.HoldId) {
 		return false
 	}
+	coversAllRows := slices.ContainsFunc(step.PhantomChecks, func(r *protocol.ListRange) bool { return !r.OmitsSingleWrites })
 	return slices.ContainsFunc(request.Mutations, func(m *protocol.Mutation) bool {
-		if len(step.PhantomChecks) > 0 {
+		if coversAllRows {
 			return m.TableId == span.GetTableId() &&
 				bytes.Compare(span.GetStart(), m.Key) <= 0 && bytes.Compare(m.Key, span.GetEnd()) < 0
 		}
