@@ -66,7 +66,7 @@ func (c *Cache) GetPlanCount() int {
 // of a prepared one follows. Database names hold no zero byte.
 func appendKeyPrefix(key []byte, source *planSource) []byte {
 	flags := byte(0)
-	for bit, isSet := range [...]bool{source.isPrepared, source.Mode.ANSIQuotes, source.Mode.PipesAsConcat} {
+	for bit, isSet := range [...]bool{source.isPrepared, source.Mode.ANSIQuotes, source.Mode.PipesAsConcat, source.Mode.RealAsFloat} {
 		if isSet {
 			flags |= 1 << bit
 		}

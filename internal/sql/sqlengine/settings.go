@@ -124,6 +124,7 @@ func (s *settings) setSQLMode(text string) (rowcodec.Value, error) {
 	}
 	isANSI := slices.Contains(modes, "ANSI")
 	s.mode = syntax.Mode{ANSIQuotes: isANSI || slices.Contains(modes, "ANSI_QUOTES"), PipesAsConcat: isANSI || slices.Contains(modes, "PIPES_AS_CONCAT")}
+	s.mode.RealAsFloat = isANSI
 	s.keepsZeroID = slices.Contains(modes, "NO_AUTO_VALUE_ON_ZERO")
 	return rowcodec.NewString(strings.Join(modes, ",")), nil
 }

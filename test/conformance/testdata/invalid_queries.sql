@@ -16,3 +16,6 @@ SELECT RANK() OVER (w ORDER BY total) FROM orders WINDOW w AS (ORDER BY id); -- 
 SELECT RANK() OVER (w PARTITION BY total) FROM orders WINDOW w AS (ORDER BY id); -- error
 SELECT SUM(id) OVER (w ORDER BY id) FROM orders WINDOW w AS (ROWS UNBOUNDED PRECEDING); -- error
 SELECT id, SUM(id) OVER (w ORDER BY id) FROM orders WINDOW w AS (PARTITION BY total > 10) ORDER BY id;
+SELECT CAST(1.55 AS DOUBLE(3,1)); -- error
+SELECT CAST(15 AS SIGNED(1)); -- error
+SELECT CAST('abc' AS CHAR(2,1)); -- error

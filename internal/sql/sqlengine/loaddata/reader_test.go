@@ -62,6 +62,37 @@ func TestReadRecordRefusals(t *testing.T) {
 	}
 }
 
+func TestLineFeedInCRLFFormat(t *testing.T) {
+	format := Format{FieldTerminator: ",", LineTerminator: "\r\n"}
+	for content, expected := range map[string][][]string{
+		"a\nb\n":        {{"a"}, {"b"}},
+		"a\nb\r\nc\r\n": {{"a\nb"}, {"c"}},
+		// The first CRLF comes too late to take the earlier LFs back.
+		strings.Repeat("a\n", bufferBytes) + "b\r\n": nil,
+	} {
+		if actual, err := readAll(content, format); (err != nil) != (expected == nil) || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%.20q: %d records, error %v; expected %q", content, len(actual), err, expected)
+		}
+	}
+}
+
+// FuzzSkipLine checks that an ignored line never takes the next record with it.
+func FuzzSkipLine(f *testing.F) {
+	f.Add(`"Spring sale" orders`)
+	f.Fuzz(func(t *testing.T, line string) {
+		reader, err := NewReader(strings.NewReader(strings.ReplaceAll(line, "\n", "")+"\n\"a\"\n"), csvFormat)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := reader.SkipLine(nil); err != nil && strings.Contains(line, "\r") {
+			return
+		}
+		if fields, err := reader.ReadRecord(nil); err != nil || len(fields) != 1 || fields[0].Text != "a" {
+			t.Errorf("record %v, error %v; expected the field a", fields, err)
+		}
+	})
+}
+
 func FuzzReadRecord(f *testing.F) {
 	f.Add("a\"", ",\r\n\\")
 	f.Fuzz(func(t *testing.T, first, second string) {

@@ -13,6 +13,7 @@ var (
 	reservedFunctions = newWordSet("default insert left mod right values")
 	castTypes         = newWordSet(`binary char date datetime decimal double float json nchar real signed time
 		unsigned year`)
+	unsizedCastTypes = map[string]bool{"date": true, "double": true, "json": true, "real": true, "signed": true, "unsigned": true}
 )
 
 // readCall reads a name with arguments in parentheses.
@@ -142,6 +143,9 @@ func (p *parser) readCast(functionName string) ast.Expr {
 	} else {
 		p.failAtToken("a type")
 	}
+	if cast.Type.Scale != ast.NoSize && cast.Type.Name != "decimal" || cast.Type.Length != ast.NoSize && unsizedCastTypes[cast.Type.Name] {
+		p.failAtToken("the type " + strings.ToUpper(cast.Type.Name) + " without that size")
+	}
 	switch cast.Type.Name {
 	case "signed", "unsigned":
 		p.acceptAny("INTEGER", "INT")
@@ -162,6 +166,9 @@ func (p *parser) acceptCharacterSet() bool {
 // readTypeSize reads the optional length and scale of a type. Sizes saturate, and users refuse one that large.
 func (p *parser) readTypeSize(name string) ast.Type {
 	readSize := func() int { return int(min(p.readInteger(0, math.MaxUint64), math.MaxUint32)) }
+	if name == "real" && p.options.RealAsFloat {
+		name = "float"
+	}
 	result := ast.Type{Name: name, Length: ast.NoSize, Scale: ast.NoSize}
 	if p.accept("(") {
 		if result.Length = readSize(); p.accept(",") {

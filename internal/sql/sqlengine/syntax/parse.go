@@ -20,7 +20,7 @@ const TreeBytesPerToken = 48
 
 // Mode holds the parts of sql_mode that change the grammar.
 type Mode struct {
-	ANSIQuotes, PipesAsConcat bool
+	ANSIQuotes, PipesAsConcat, RealAsFloat bool
 }
 
 // Options configures Parse.

@@ -1,0 +1,8 @@
+-- Under ANSI, REAL is FLOAT.
+SET sql_mode = 'ANSI_QUOTES,PIPES_AS_CONCAT';
+SELECT CAST(0.1 AS REAL) + 0e0;
+SET sql_mode = 'ANSI';
+SELECT CAST(0.1 AS REAL) + 0e0 AS rounded;
+CREATE TABLE t (id INT PRIMARY KEY, weight REAL);
+INSERT INTO t VALUES (1, 0.1);
+SELECT weight + 0e0 FROM t;
