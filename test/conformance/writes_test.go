@@ -1,11 +1,14 @@
 package conformance
 
 import (
+	"flag"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 )
+
+var writeCount = flag.Int("writes", 250, "number of statements in each sequence of TestWriteStructuresMatchMySQL")
 
 // In writeSetup, the statements change t and s, and read u and o. Table t has a namesake in another database.
 const writeSetup = `CREATE DATABASE ~; CREATE DATABASE ~_other; USE ~;
@@ -102,7 +105,6 @@ var writeGrammar = grammar{
 }
 
 func TestWriteStructuresMatchMySQL(t *testing.T) {
-	const statementCount = 250
 	f := startFixture(t)
 	runSeeds(t, func(t *testing.T, g generator) {
 		c, validCount := f.startComparison(t, strconv.Itoa(g.seed), writeSetup), 0
@@ -113,7 +115,7 @@ func TestWriteStructuresMatchMySQL(t *testing.T) {
 			columns := []string{"a, '|', b", "a, '|', c", "ci, '|', n, '|', x, '|', y"}[index]
 			contents = append(contents, "(SELECT GROUP_CONCAT(CONCAT_WS('', id, ':', "+columns+") ORDER BY id) FROM "+table.name+")")
 		}
-		for range statementCount {
+		for range *writeCount {
 			statement := g.expand(writeGrammar, "statement")
 			c.run("BEGIN", false)
 			outcomes := c.run(statement, g.IntN(2) == 0)
@@ -132,8 +134,8 @@ func TestWriteStructuresMatchMySQL(t *testing.T) {
 			}
 			c.run("ROLLBACK", false)
 		}
-		if validCount < statementCount/2 {
-			t.Errorf("only %d of %d statements are valid", validCount, statementCount)
+		if validCount < *writeCount/2 {
+			t.Errorf("only %d of %d statements are valid", validCount, *writeCount)
 		}
 	})
 }
