@@ -8,4 +8,4 @@
 
 **Fix.** A wait that ends without a rollback restores the increment lock before the statement returns.
 
-**Test.** `test/rowlocks/testdata/hotsplit/decrements.txt`.
+**Test.** `test/rowlocks/testdata/hotsplit/decrement_timeout.txt`.

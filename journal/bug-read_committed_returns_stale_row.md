@@ -12,4 +12,5 @@ that a lock replaces an earlier read is deleted.
 
 **Cost.** A repeated read asks the store again. If a write has read a row without a lock, in a subquery or a join, and that row changes, the transaction gets 1213 even if it locks the row later.
 
-**Test.** `test/rowlocks/testdata/mysql/readcommitted.txt`, which also runs on MySQL, and `hotsplit/duplicates.txt` beside it.
+**Test.** `test/rowlocks/testdata/mysql/readcommitted.txt`, which also runs on MySQL, and `hotsplit/duplicates.txt` beside it;
+`TestQueryWithOwnWritesShowsOneState` in `internal/kv/kvclient`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a commit waits for the open decrements of the row.
 
-**Test.** `test/rowlocks/testdata/hotsplit/decrements.txt`.
+**Test.** `test/rowlocks/testdata/hotsplit/decrement_savepoint.txt`.

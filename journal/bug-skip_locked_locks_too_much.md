@@ -13,5 +13,5 @@ awaited for as long as a commit can take. The router unlocks a prefix that it ca
 
 **Cost.** `NOWAIT` and `SKIP LOCKED` can wait up to 8 s for a holder whose commit is stalled. An `INSERT` of an existing order takes one more round trip.
 
-**Test.** `test/rowlocks/testdata/mysql/skiplocked.txt`, which also runs on MySQL; `hotsplit/duplicateparent.txt` and `hotsplit/decrements.txt` beside it;
+**Test.** `test/rowlocks/testdata/mysql/skiplocked.txt`, which also runs on MySQL; `hotsplit/duplicateparent.txt` and `hotsplit/decrement_nowait.txt` beside it;
 `TestNoWaitAwaitsTheResolutionOfPreparedHolder` in `internal/kv/kvclient`.

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -129,6 +130,24 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 		t.size.byteCount -= len(undone.Key) + len(undone.Value) + keyOverheadBytes
 	}
 	t.writes.Truncate(count)
+}
+
+// RollbackStatementsTo is RollbackTo for statements that have succeeded. Their inserts
+// have told the client that the keys were absent, so the commit still checks that.
+func (t *Transaction) RollbackStatementsTo(savepoint Savepoint) {
+	var inserts []mutation.Write[writeAnnotation]
+	for _, write := range t.writes.Writes[min(int(savepoint), len(t.writes.Writes)):] {
+		if write.Annotation.isKnownAbsent {
+			inserts = append(inserts, write)
+		}
+	}
+	t.RollbackTo(savepoint)
+	for _, insert := range inserts {
+		if _, wasRead := t.reads[string(insert.Key)]; !wasRead {
+			t.hasUnconfirmedRead = true
+			_ = t.recordRead(insert.Annotation.schema, Row{Key: insert.Key}, rowcodec.AllColumns, true) // Only an earlier read conflicts.
+		}
+	}
 }
 
 // findLocal returns the value at key if the transaction has written or cached it.

@@ -48,6 +48,48 @@ func TestErrorOfInconsistentReadsIsNotReturned(t *testing.T) {
 	}
 }
 
+// Without a lock, as after a leader's crash, another client can insert the key.
+func TestUndoneInsertIsValidated(t *testing.T) {
+	t.Parallel()
+	store, first, _ := newSplitAccounts(t)
+	client, insert := store.newClient(Config{}), plainTable.newMutation(Insert, order{9, 9})
+	transaction := client.Begin()
+	transaction.SetOptions(TransactionOptions{ChecksInserts: true})
+	must(transaction.Mutate(t.Context(), insert))
+	transaction.RollbackStatementsTo(0)
+	must(client.Mutate(t.Context(), insert, plainTable.newMutation(Update, first)))
+	must(transaction.Get(t.Context(), plainTable.Schema, plainTable.getKey(first)))
+	require.ErrorIs(t, transaction.Commit(t.Context()), errConflict)
+}
+
+// A transfer commits between two reads of a query that also sees a write of its transaction.
+func TestQueryWithOwnWritesShowsOneState(t *testing.T) {
+	t.Parallel()
+	store, first, second := newSplitAccounts(t)
+	client, own := store.newClient(Config{}), first
+	own[2]++
+	transaction := client.Begin()
+	must(transaction.Mutate(t.Context(), plainTable.newMutation(Insert, own)))
+	reader, debit, credit := transaction.NewReader(ReadOptions{IsUnvalidated: true}), first, second
+	debit[columnAmount], credit[columnAmount] = -1, 1
+	for _, scanOrder := range []protocol.ScanOrder{Unordered, Ascending, Descending} {
+		scan, attemptCount := plainTable.newScan(plainTable.Primary, first[0]), 0
+		scan.Order, scan.Limit = scanOrder, 2
+		var total int64
+		must(client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			total = must(sumAmounts(ctx, reader, plainTable, scan))
+			if attemptCount++; attemptCount == 1 {
+				must(client.Mutate(t.Context(), plainTable.newMutation(Update, debit), plainTable.newMutation(Update, credit)))
+			}
+			total += plainTable.decodeOrder(must(reader.Get(ctx, plainTable.Schema, plainTable.getKey(second))))[columnAmount]
+			return nil
+		}))
+		require.Equal(t, first[columnAmount]+own[columnAmount]+second[columnAmount], total, scanOrder)
+	}
+	must(client.Mutate(t.Context(), plainTable.newMutation(Update, debit)))
+	require.NoError(t, transaction.Commit(t.Context()))
+}
+
 // The insert is prepared, because an update in another partition comes first.
 func TestDuplicateOfStaleScanIsAConflict(t *testing.T) {
 	t.Parallel()

@@ -240,7 +240,7 @@ func (s *Session) createSavepoint(name string) error {
 func (s *Session) rollBackToSavepoint(name string) error {
 	index, err := s.findSavepoint(name)
 	if err == nil {
-		s.transaction.RollbackTo(s.savepoints[index].position)
+		s.transaction.RollbackStatementsTo(s.savepoints[index].position)
 		s.savepoints = s.savepoints[:index+1]
 	}
 	return err

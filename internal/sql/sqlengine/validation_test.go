@@ -97,7 +97,7 @@ func testWidenedColumn(t *testing.T, f *fixture, c *client) {
 
 func testSmallStatements(t *testing.T, c *client) {
 	const rowCount, batchRowCount = 260_000, 5000
-	c.mustRun("CREATE TABLE items (seller_id INT, order_id INT, n INT, PRIMARY KEY (seller_id, order_id)) PARTITION BY KEY (seller_id)")
+	c.mustRun("CREATE TABLE items (seller_id BIGINT, order_id INT, n INT, PRIMARY KEY (seller_id, order_id)) PARTITION BY KEY (seller_id)")
 	c.mustRun("CREATE TABLE numbers (id INT PRIMARY KEY)")
 	c.mustRun("INSERT INTO numbers VALUES " + formatList(batchRowCount, func(index int) string { return fmt.Sprintf("(%d)", index) }))
 	c.mustRun("CREATE TABLE events (id INT PRIMARY KEY, status INT, created_at INT, KEY (status))")
@@ -114,8 +114,8 @@ func testSmallStatements(t *testing.T, c *client) {
 	c.expect("SELECT COUNT(n) FROM numbers LEFT JOIN items ON seller_id = 1 AND order_id = id AND n > 0 WHERE id < 1100", "0")
 	c.expect("COMMIT", "affected 0")
 
-	c.mustRun("INSERT INTO items VALUES (2, 1, 0), (4000, 1, 0)")
-	sellers := formatList(2000, func(index int) string { return fmt.Sprint(2*index + 2) })
+	c.mustRun("INSERT INTO items VALUES (1000000000002, 1, 0), (1000000004000, 1, 0)")
+	sellers := formatList(2000, func(index int) string { return fmt.Sprint(1_000_000_000_002 + 2*index) })
 	c.expect("UPDATE items SET n = 1 WHERE seller_id IN ("+sellers+")", "affected 2")
 
 	c.expect("DELETE FROM events WHERE status = 1 AND created_at < 3 LIMIT 5000", "affected 3")
