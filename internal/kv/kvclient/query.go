@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,7 +32,21 @@ const (
 // A descending scan that stops before its last row may leave out whole transactions
 // that commit meanwhile. Otherwise the newest rows of a busy range could be listed
 // only by blocking its inserts. See journal/consistent-queries.md.
+//
+// An error of body that may depend on the rows is validated like a result.
 func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) (isSnapshot bool, err error) {
+	var heldErr error
+	isSnapshot, err = c.runUntilSerializable(ctx, func(ctx context.Context, reads *ReadSet) error {
+		err := body(ctx, reads)
+		if heldErr = nil; err != nil && mayDependOnRows(err) && !reads.IsAbandoned() {
+			heldErr, err = err, nil
+		}
+		return err
+	})
+	return isSnapshot, cmp.Or(err, heldErr)
+}
+
+func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
 	var op operation
 	var start time.Time // Of the first validation.
 	var locks []*commitAttempt

@@ -36,6 +36,8 @@ type Transaction struct {
 	outdated    outdatedChecks
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
+	// isScanningUnvalidated is set while an unvalidatedSource reads. A list would record its rows by key.
+	isScanningUnvalidated bool
 	// hasMixedVersions is set once a row has been read under two versions of its table.
 	hasMixedVersions bool
 	// undoneIncrements holds, by key, the writes that RollbackTo has undone while their lock was shared.
@@ -251,6 +253,9 @@ func setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []
 // recordRead adds a check of columns for the commit. Past the size limit it records
 // nothing, so that reading stays possible in bounded memory, and Commit fails.
 func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowcodec.ColumnSet, isLocked bool) error {
+	if t.isScanningUnvalidated && !isLocked {
+		return nil
+	}
 	if earlier, ok := t.reads[string(row.Key)]; ok {
 		t.hasMixedVersions = t.hasMixedVersions || earlier.check.TableVersion != schema.Table.Version
 		var digest protocol.Digest

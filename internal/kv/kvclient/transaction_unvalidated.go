@@ -77,8 +77,9 @@ func (s *unvalidatedSource) fetchRows(int) (rows []scannedRow, isLast bool, err 
 	if s.growsLimit && scanner.returnedCount == scanner.limit { // The limit sizes the next read.
 		scanner.limit = 2*scanner.limit + minCandidateCount
 	}
+	s.transaction.isScanningUnvalidated = true
 	row, hasRow := scanner.Next()
-	if !hasRow {
+	if s.transaction.isScanningUnvalidated = false; !hasRow {
 		return nil, true, scanner.Err()
 	}
 	s.row[0].Row = row

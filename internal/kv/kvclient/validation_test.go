@@ -22,6 +22,10 @@ func TestErrorOfInconsistentReadsIsNotReturned(t *testing.T) {
 		"transaction": func(body func(context.Context, Executor) error) error {
 			return client.RunTransaction(t.Context(), func(transaction *Transaction) error { return body(t.Context(), transaction) })
 		},
+		"query": func(body func(context.Context, Executor) error) error {
+			_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error { return body(ctx, client) })
+			return err
+		},
 	}
 	total := first[columnAmount] + second[columnAmount]
 	debit, credit := first, second
