@@ -17,6 +17,8 @@ var (
 		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
 	warningNotSnapshot = sqlerror.New(sqlerror.Unknown,
 		"the query read more than 10,000 keys or 4 MiB, so until the upgrade to cluster version 3 has ended its result is not a snapshot; add FOR SHARE to require one")
+	errExclusiveTableLock = sqlerror.New(sqlerror.NotSupported,
+		"LOCK TABLES ... WRITE cannot block other sessions; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
 	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
 		"LOCK TABLES blocks no other session, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
 )
@@ -30,6 +32,12 @@ type tableLock struct {
 	hasRead, hasWritten bool
 	// transaction is that of all statements so far, or nil if they do not share one.
 	transaction *kvclient.Transaction
+}
+
+// isLoadingDump reports whether the session has run the header of a dump, whose LOCK TABLES ... WRITE
+// only makes MySQL load faster. Any other caller relies on the exclusion that it would not get.
+func (s *Session) isLoadingDump() bool {
+	return s.getNumericVariable("foreign_key_checks") == 0 || s.getNumericVariable("unique_checks") == 0
 }
 
 // admitUnderLock refuses a statement that only a real table lock would isolate.

@@ -1,6 +1,10 @@
 package sqlengine
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
 
 // createPair creates the tables a and b with the row (1, 10), and returns a session of the other engine.
 func createPair(t *testing.T, f *fixture, c *client) *client {
@@ -32,6 +36,17 @@ func testSnapshot(t *testing.T, f *fixture, c *client) {
 func testTableLocks(t *testing.T, f *fixture, c *client) {
 	other := createPair(t, f, c)
 	const read, update, insert = "SELECT n FROM a", "UPDATE a SET n = n + 1", "REPLACE INTO a VALUES (1, 11)"
+	for _, statement := range []string{"LOCK TABLES a WRITE", "LOCK TABLE a READ, b AS c LOW_PRIORITY WRITE"} {
+		c.expect(statement, "error 1235")
+	}
+	c.mustRun("/*!40014 SET @OLD_FOREIGN_KEY_CHECKS=@@FOREIGN_KEY_CHECKS, FOREIGN_KEY_CHECKS=0 */")
+	knownissue.Expect(t, "lock_tables_blocks_nobody", func() error {
+		for _, statement := range []string{"LOCK TABLES a READ", "LOCK TABLES a WRITE"} {
+			c.mustRun(statement)
+			other.mustRun(insert)
+		}
+		return knownissue.NewViolation("another session wrote under the table locks of a dump")
+	})
 	for _, pair := range [][2]string{
 		{read, update}, {read, insert}, {update, read}, {insert, read}, {update, update}, {read, "TRUNCATE a"},
 		{"SET @n = (SELECT n FROM a)", insert}, {insert, "INSERT INTO a VALUES ((SELECT MAX(id) + 1 FROM b), 0)"},

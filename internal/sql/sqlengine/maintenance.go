@@ -11,6 +11,8 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	switch kind := statement.Kind; {
 	case kind == syntax.UnlockTables && x.tableLock == nil:
 		return nil
+	case statement.HasWriteLock && !x.isLoadingDump():
+		return errExclusiveTableLock
 	case kind == syntax.UnlockTables || kind == syntax.LockTables:
 		x.tableLock = nil
 	}

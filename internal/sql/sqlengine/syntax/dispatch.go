@@ -131,8 +131,9 @@ const (
 
 // Maintenance is a statement that dumps and tools send, and that changes nothing on the stores.
 type Maintenance struct {
-	Kind   MaintenanceKind
-	Tables []ast.TableName
+	Kind         MaintenanceKind
+	Tables       []ast.TableName
+	HasWriteLock bool // LOCK TABLES names the mode WRITE.
 }
 
 func (p *parser) expectTables() {
@@ -143,8 +144,13 @@ func (p *parser) expectTables() {
 
 func parseLockTables(p *parser) any {
 	p.expectTables()
-	acceptMode := func() bool { return p.acceptAny("READ LOCAL", "READ", "LOW_PRIORITY WRITE", "WRITE") }
-	return &Maintenance{LockTables, readList(p, func() ast.TableName {
+	statement := &Maintenance{Kind: LockTables}
+	acceptMode := func() bool {
+		isWrite := p.acceptAny("LOW_PRIORITY WRITE", "WRITE")
+		statement.HasWriteLock = statement.HasWriteLock || isWrite
+		return isWrite || p.acceptAny("READ LOCAL", "READ")
+	}
+	statement.Tables = readList(p, func() ast.TableName {
 		name := p.readTableName()
 		if !acceptMode() {
 			p.accept("AS")
@@ -153,7 +159,8 @@ func parseLockTables(p *parser) any {
 			}
 		}
 		return name
-	})}
+	})
+	return statement
 }
 
 func parseUnlockTables(p *parser) any {
@@ -178,5 +185,5 @@ func parseAnalyze(p *parser) any {
 	p.acceptAny("NO_WRITE_TO_BINLOG", "LOCAL")
 	p.expectTables()
 	defer p.refuse("histograms", "UPDATE HISTOGRAM", "DROP HISTOGRAM")
-	return &Maintenance{Analyze, readList(p, p.readTableName)}
+	return &Maintenance{Kind: Analyze, Tables: readList(p, p.readTableName)}
 }
