@@ -42,7 +42,7 @@ func TestReadOnlyTransactionListsBusySeller(t *testing.T) {
 			_, _ = f.db.Exec("INSERT INTO orders (seller_id, order_id, total) VALUES (7, ?, 1)", orderID)
 		}
 	})
-	for range 10 {
+	runTransaction := func(readsItems bool) error {
 		transaction, err := f.db.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true})
 		requireNoError(t, err)
 		orderIDs := queryLines(
@@ -55,7 +55,50 @@ func TestReadOnlyTransactionListsBusySeller(t *testing.T) {
 		listedTotal := strings.TrimSpace(queryText(t, f.db, selectTotal, orderIDs[0]))
 		f.Execute(f.db, "UPDATE orders SET total = total + 1 WHERE seller_id = 7 AND order_id = "+orderIDs[0])
 		requireEqual(t, queryLines(t, transaction, selectTotal, orderIDs[0])[0], listedTotal)
-		requireNoError(t, transaction.Commit())
+		if readsItems {
+			queryLines(t, transaction, "SELECT * FROM order_items WHERE seller_id = 7 AND order_id = ?", orderIDs[0])
+		}
+		return transaction.Commit()
+	}
+	for range 10 {
+		requireNoError(t, runTransaction(false))
+		// The later read cannot be proven if its piece gets a new leader meanwhile, which a young cluster does a few times.
+		err := runTransaction(true)
+		for attemptCount := 1; err != nil && attemptCount < 5; attemptCount++ {
+			err = runTransaction(true)
+		}
+		requireNoError(t, err)
+	}
+}
+
+// Each transaction has one query, whose rows change after it has returned.
+func TestReadOnlyTransactionCommitsItsOnlyQuery(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	f.Execute(f.db, `CREATE TABLE sales (seller_id INT, order_id INT, buyer_id INT, total INT,
+		PRIMARY KEY (seller_id, order_id), KEY by_buyer (buyer_id, order_id)) PARTITION BY KEY (seller_id, order_id) PARTITIONS 4`)
+	var rows []string
+	for orderID := range 700 {
+		rows = append(rows, fmt.Sprintf("(1, %d, 1, 0)", orderID))
+	}
+	f.Execute(f.db, "INSERT INTO sales VALUES "+strings.Join(rows, ","))
+	for index, clauses := range []string{
+		"buyer_id = 1 ORDER BY order_id DESC LIMIT 20",
+		"seller_id = 1 AND MOD(order_id, 2) = 0 ORDER BY order_id DESC LIMIT 20",
+		"seller_id = 1 AND MOD(order_id, 200) = 0 ORDER BY order_id DESC LIMIT 4",
+		"seller_id IN (1, 2) ORDER BY order_id DESC LIMIT 20",
+	} {
+		for attemptCount := 1; ; attemptCount++ { // A new leader or an unresolved write can leave a query unproven.
+			transaction, err := f.db.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true})
+			requireNoError(t, err)
+			queryLines(t, transaction, "SELECT * FROM sales WHERE "+clauses)
+			f.Execute(f.db, fmt.Sprintf("INSERT INTO sales VALUES (1, %d, 1, 0)", 701+20*index+2*attemptCount),
+				"UPDATE sales SET total = total + 1 WHERE seller_id = 1 AND order_id IN (600, 698)")
+			if err = transaction.Commit(); err == nil {
+				break
+			} else if attemptCount == 5 {
+				t.Fatalf("COMMIT after %q: %v", clauses, err)
+			}
+		}
 	}
 }
 

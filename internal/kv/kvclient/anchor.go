@@ -37,7 +37,8 @@ func (s *ReadSet) holdsAtAnchor(ctx context.Context) (bool, error) {
 	var others []*recordedRead
 	var cursors map[uint64]*protocol.ChangeCursor
 	for index := range s.reads {
-		if s.reads[index].list == s.anchor.list {
+		isValidatedWithList := index < s.consistentCount && s.anchor.readCount < s.consistentCount
+		if isValidatedWithList || s.reads[index].list == s.anchor.list {
 			continue
 		}
 		read := s.reads[index]

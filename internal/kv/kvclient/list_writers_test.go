@@ -286,3 +286,31 @@ func TestQueryShowsNoWriteOfTransactionThatItsListOmits(t *testing.T) {
 		}
 	}
 }
+
+// A transaction inserts an order and updates another seller's row between the first attempt's list and its read of that row.
+func TestFirstReadOnlyQueryIsRepeatedUntilConsistent(t *testing.T) {
+	t.Parallel()
+	store, client := newListFixture(t, 100, 4)
+	store.split(getSellerPrefix(1))
+	store.split(append(getSellerPrefix(1), 255, 255))
+	must(client.Mutate(t.Context(), listedTable.newMutation(Insert, order{1, 1})))
+	addOrder := func(id int64) {
+		store.mu.Lock()
+		defer store.mu.Unlock()
+		store.commitLocked(uint64(id), listedTable.newMutation(Insert, order{0, id}), listedTable.newMutation(Update, order{1, 1, 0, 0, 1}))
+	}
+	transaction := client.Begin()
+	transaction.SetReadOnly()
+	require.True(t, transaction.IsBeforeReadOnlyQuery())
+	var newest, counter order
+	must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		if newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]; newest[columnID] == 99 {
+			addOrder(100)
+		}
+		counter = listedTable.decodeOrder(must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))))
+		return nil
+	}))
+	require.Equal(t, []order{{0, 100}, {1, 1, 0, 0, 1}}, []order{newest, counter})
+	addOrder(101)
+	require.NoError(t, transaction.Commit(t.Context()))
+}

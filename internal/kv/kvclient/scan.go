@@ -156,7 +156,7 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		s.source = source
 	case isList && scan.Limit > 0 && scan.Limit <= maxQueryKeys:
 		s.source = &listSource{scanContext: base, limit: scan.Limit}
-	case isList && scan.Limit == 0 && transaction == nil:
+	case isList && scan.Limit == 0 && (transaction == nil || transaction.readOnlyReads != nil):
 		s.source = &listSource{scanContext: base, limit: firstRoundRows, isOpenEnded: true}
 	default:
 		s.source = &suffixOrderSource{scanContext: base}

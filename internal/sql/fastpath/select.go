@@ -129,10 +129,15 @@ func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (er
 func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *query.BoundScan, offset int) (err error) {
 	e.writer.WriteColumns(s.columns)
 	reader, isValidatedByCommit := s.getReader(e)
+	runQuery := e.kv.RunQuery
 	if isValidatedByCommit {
-		return s.scanRanges(ctx, e, reader, bound, offset, nil)
+		transaction := e.session.GetTransaction()
+		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyQuery() {
+			return s.scanRanges(ctx, e, reader, bound, offset, nil)
+		}
+		runQuery = transaction.RunFirstQuery
 	}
-	e.isSnapshot, err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
+	e.isSnapshot, err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
 		return s.scanRanges(ctx, e, reader, bound, offset, reads)

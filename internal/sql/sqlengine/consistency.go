@@ -112,7 +112,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 			return errSnapshotChanged
 		}
 		return err
-	case isValidatedByCommit:
+	case isValidatedByCommit && (statement.IsLocking || !transaction.IsBeforeReadOnlyQuery()):
 		return consume(statement, relation)
 	case statement.IsLocking:
 		statement, relation, err := x.readSerializably(node)
@@ -131,11 +131,15 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
 	var heldRows [][]rowcodec.Value
 	statement, isRetry := first, false
-	isSnapshot, err := x.engine.kv.RunQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
+	runQuery := x.engine.kv.RunQuery
+	if !first.SkipsValidation {
+		runQuery = first.Transaction.RunFirstQuery
+	}
+	isSnapshot, err := runQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
 		if isRetry {
 			x.discardAttempt()
 			statement = x.newStatement()
-			statement.Parsed, statement.Transaction, statement.SkipsValidation = first.Parsed, first.Transaction, true
+			statement.Parsed, statement.Transaction, statement.SkipsValidation = first.Parsed, first.Transaction, first.SkipsValidation
 			if relation, err = statement.CompileSelect(node); err != nil {
 				return err
 			}
