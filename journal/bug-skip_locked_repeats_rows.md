@@ -9,5 +9,6 @@
 **Fix.** `unlockedRead` emits each key once, at the position of its locked value. A row that has moved before the last emitted one is omitted.
 
 **Failed attempt.** Dropping every row whose sort values had changed locked a job without returning it.
+The first fix read several keys or ranges in ascending order under `DESC`, which the model checker found.
 
-**Test.** `TestValidation/SkipLockedBesideMovedRow` in `internal/sql/sqlengine`.
+**Test.** `TestValidation/SkipLockedBesideMovedRow` and `SkipLockedDescending` in `internal/sql/sqlengine`.

@@ -20,6 +20,7 @@ import (
 func TestValidation(t *testing.T) {
 	f := startFixture(t)
 	t.Run("SkipLockedBesideMovedRow", func(t *testing.T) { testSkipLockedBesideMovedRow(t, f, f.connectToNewDatabase(t, "moved")) })
+	t.Run("SkipLockedDescending", func(t *testing.T) { testSkipLockedDescending(f.connectToNewDatabase(t, "descending")) })
 	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
 	t.Run("SmallStatements", func(t *testing.T) { testSmallStatements(t, f.connectToNewDatabase(t, "small")) })
 }
@@ -61,6 +62,16 @@ func testSkipLockedBesideMovedRow(t *testing.T, f *fixture, c *client) {
 		require.NoError(t, err)
 		require.True(t, slices.IsSorted(sink.lines), "rows are out of order: %q", sink.lines)
 		require.Len(t, sink.lines, 100)
+		c.mustRun("COMMIT")
+	}
+}
+
+func testSkipLockedDescending(c *client) {
+	c.mustRun("CREATE TABLE jobs (queue INT, id INT, PRIMARY KEY (queue, id)) PARTITION BY KEY (queue)")
+	c.mustRun("INSERT INTO jobs VALUES (1, 1), (1, 2), (1, 5), (1, 6)")
+	for _, condition := range []string{"id IN (1, 6)", "(id < 3 OR id > 4)"} {
+		c.mustRun("BEGIN")
+		c.expect("SELECT id FROM jobs WHERE queue = 1 AND "+condition+" ORDER BY id DESC LIMIT 1 FOR UPDATE SKIP LOCKED", "6")
 		c.mustRun("COMMIT")
 	}
 }

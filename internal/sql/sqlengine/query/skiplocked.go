@@ -46,6 +46,9 @@ func (t *table) skipsLockedRows() bool {
 func (t *table) readUnlockedRows(path *accessPath, emit func() error) (err error) {
 	r := &unlockedRead{table: t, path: path, emit: emit, reservation: t.NewReservation("SKIP LOCKED"), emittedKeys: map[string]bool{}}
 	defer r.reservation.Release()
+	if path.isDescending {
+		slices.Reverse(path.ranges)
+	}
 	if path.isLookup {
 		for index := 0; index < len(path.ranges) && err == nil; index++ {
 			err = r.addCandidate(candidate{key: path.ranges[index].rowKey})
