@@ -40,8 +40,11 @@ func (c *Controller) bootstrapMember(ctx context.Context) error {
 	lastLogTime := time.Now()
 	for {
 		identity := c.identity.Load()
-		if route, _ := c.getLeadership(); route != nil || identity != nil && identity.StoreId != founderID {
+		if identity != nil && identity.StoreId != founderID {
 			return nil
+		}
+		if route, _ := c.getLeadership(); route != nil {
+			return c.store.Load().RecordClusterCreation()
 		}
 		probes := c.probeControllers(ctx, c.config.InitialAddresses)
 		if clusterID := findClusterID(probes); clusterID != 0 {
@@ -87,6 +90,9 @@ func findClusterID(probes []*protocol.ProbeControllerResponse) uint64 {
 
 func (c *Controller) findReasonNotToCreate(probes []*protocol.ProbeControllerResponse) string {
 	addresses := c.config.InitialAddresses
+	if localStore := c.store.Load(); localStore != nil && localStore.HasCreatedCluster() {
+		return "this controller has created a cluster and lost its replica; only another controller or the undamaged files can restore it"
+	}
 	if addresses[0] != c.config.Address {
 		return fmt.Sprintf("no controller of %v has a cluster yet; the first one creates it", addresses)
 	}
@@ -129,7 +135,7 @@ func (c *Controller) createCluster(ctx context.Context) error {
 		return fmt.Errorf("create the controller's partition: %s", response.Failure.Message)
 	}
 	c.config.Logger.Info("created a cluster", "cluster_id", fmt.Sprintf("%016x", c.identity.Load().ClusterId))
-	return nil
+	return c.store.Load().RecordClusterCreation()
 }
 
 // joinGroup asks the leader to make this controller a voter. It runs at every

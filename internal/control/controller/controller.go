@@ -85,11 +85,6 @@ func Open(config Config) (*Controller, error) {
 	if err := completeConfig(&config); err != nil {
 		return nil, err
 	}
-	// An empty controller that lists only itself would create another cluster.
-	if slices.Equal(config.InitialAddresses, []string{config.Address}) && store.IsMarkedCorrupt(config.FS, config.Directory) {
-		return nil, fmt.Errorf("data directory %s is corrupt, and --join lists no other controller to rebuild it from: %w",
-			config.Directory, store.ErrSoleCopyDamaged)
-	}
 	identity, err := store.LoadIdentity(config.FS, config.Directory)
 	if err != nil {
 		return nil, err

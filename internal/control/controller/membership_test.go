@@ -14,7 +14,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
-	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
@@ -409,13 +408,4 @@ func TestSoleControllerAdmitsOnlyMembersThatItWouldAskAfterARestart(t *testing.T
 		c.startController(second)
 		c.waitForVoters(first, second)
 	})
-}
-
-func TestCorruptSoleControllerCreatesNoNewCluster(t *testing.T) {
-	disk := simdisk.New()
-	require.NoError(t, disk.MkdirAll(dataDirectory, 0o700))
-	_, err := disk.Create(dataDirectory+"/CORRUPT", "")
-	require.NoError(t, err)
-	_, err = controller.Open(controller.Config{FS: disk, Directory: dataDirectory, Address: "controller0:1"})
-	require.ErrorContains(t, err, "no other controller to rebuild it from")
 }

@@ -3,9 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
 )
@@ -15,10 +15,26 @@ import (
 var ErrSoleCopyDamaged = errors.New("the only copy has lost acknowledged writes and is not served; " +
 	"put back the undamaged files, or empty the directory and restore a backup unless other nodes have the data")
 
-// IsMarkedCorrupt reports whether the next LoadIdentity would set the files of directory aside.
-func IsMarkedCorrupt(fileSystem vfs.FS, directory string) bool {
-	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, corruptionFileName))
-	return err == nil
+// recordSoleVoter keeps a file that exists while a partition has no other voter. It shows
+// at a later start whether peers can replace tables that are too damaged to list the partitions.
+func (s *Store) recordSoleVoter() {
+	s.soleVoterMu.Lock()
+	defer s.soleVoterMu.Unlock()
+	isSoleVoter := slices.ContainsFunc(s.replicas.list(), func(r *replica) bool {
+		return !r.stopped.Load() && s.isSoleVoter(r.getPartition())
+	})
+	if s.ctx.Err() != nil || isSoleVoter == s.hasFile(soleVoterFileName) {
+		return // A store that closes stops its replicas.
+	}
+	var err error
+	if isSoleVoter {
+		err = writeFile(s.config.FS, s.config.Directory, soleVoterFileName, nil)
+	} else {
+		err = errors.Join(s.config.FS.Remove(s.getPath(soleVoterFileName)), osutil.SyncDirectory(s.config.FS, s.config.Directory))
+	}
+	if err != nil {
+		s.logger.Warn("cannot record whether a partition has no other voter", "error", err)
+	}
 }
 
 func (f *raftFiles) isSoleVoter(partition *protocol.Descriptor) bool {
@@ -53,6 +69,20 @@ func (f *raftFiles) openLog() (err error) {
 
 // checkNoSoleVoter fails if damage to the whole log affects a partition that has no other voter.
 func (f *raftFiles) checkNoSoleVoter(damage error) error {
+	var err error
+	if f.engine.db != nil {
+		err = f.checkRecords(damage)
+	}
+	switch {
+	case errors.Is(err, ErrSoleCopyDamaged), f.engine.db != nil && !isDamage(err):
+		return err
+	case f.engine.hasFile(soleVoterFileName):
+		return fmt.Errorf("%w, and the tables are unreadable; a partition has no other voter: %w", damage, ErrSoleCopyDamaged)
+	}
+	return nil
+}
+
+func (f *raftFiles) checkRecords(damage error) error {
 	return f.engine.visitRecords(func(partitionID uint64, kind byte) error {
 		if kind != kindState {
 			return nil

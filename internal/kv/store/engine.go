@@ -84,7 +84,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.fail(fmt.Errorf("table file %s is corrupt; the next start rebuilds the store from its peers: %w", info.Path, pebble.ErrCorruption))
+				s.fail(fmt.Errorf("table file %s is corrupt; the next start copies its replicas from their peers: %w", info.Path, pebble.ErrCorruption))
 			},
 		},
 	}

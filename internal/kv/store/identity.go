@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -22,10 +24,13 @@ import (
 const (
 	identityFileName      = "identity.json"
 	corruptionFileName    = "CORRUPT"
+	creationFileName      = "cluster-created"
+	soleVoterFileName     = "sole-voter"
+	salvagedDirectoryName = "salvaged"
 	tablesDirectoryName   = "tables"
 	logDirectoryName      = "log"
 	spoolDirectoryName    = "snapshots"
-	quarantineNamePattern = "corrupt-%d"
+	quarantineNamePrefix  = "corrupt-"
 	// The cluster version is an empty file. In the identity file it would make older releases
 	// report a syntax error instead of the format version.
 	versionNamePattern = "cluster-version-%d"
@@ -37,15 +42,10 @@ type Registrar interface {
 }
 
 // LoadIdentity returns the identity in directory, or nil if it holds no store.
-// A store that found its tables corrupt is moved to a subdirectory and counts as
-// absent, so that the node joins again and is rebuilt from its peers.
 func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity, error) {
 	names, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
-	}
-	if slices.Contains(names, corruptionFileName) {
-		return nil, quarantine(fileSystem, directory, identityFileName, tablesDirectoryName, logDirectoryName, corruptionFileName)
 	}
 	if !slices.Contains(names, identityFileName) {
 		if slices.Contains(names, tablesDirectoryName) {
@@ -130,6 +130,33 @@ func Join(ctx context.Context, fileSystem vfs.FS, directory, address string, con
 	return identity, SaveIdentity(fileSystem, directory, identity)
 }
 
+// RecordClusterCreation makes HasCreatedCluster true, even after the loss of the tables and the log.
+func (s *Store) RecordClusterCreation() error {
+	if s.HasCreatedCluster() {
+		return nil
+	}
+	return writeFile(s.config.FS, s.config.Directory, creationFileName, nil)
+}
+
+// HasCreatedCluster reports whether RecordClusterCreation was called for this data directory.
+func (s *Store) HasCreatedCluster() bool { return s.hasFile(creationFileName) }
+
+func (l *lifecycle) getPath(name string) string {
+	return l.config.FS.PathJoin(l.config.Directory, name)
+}
+
+// hasFile reports whether the data directory may contain name.
+func (l *lifecycle) hasFile(name string) bool {
+	_, err := l.config.FS.Stat(l.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// hasQuarantinedFiles reports whether the operator has yet to delete damaged files that the store set aside.
+func (l *lifecycle) hasQuarantinedFiles() bool {
+	names, err := l.config.FS.List(l.config.Directory)
+	return err != nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, quarantineNamePrefix) })
+}
+
 // quarantine moves the named files of directory, in order, to a new subdirectory.
 func quarantine(fileSystem vfs.FS, directory string, names ...string) error {
 	present, err := fileSystem.List(directory)
@@ -137,10 +164,10 @@ func quarantine(fileSystem vfs.FS, directory string, names ...string) error {
 		return err
 	}
 	number := 1
-	for slices.Contains(present, fmt.Sprintf(quarantineNamePattern, number)) {
+	for slices.Contains(present, quarantineNamePrefix+strconv.Itoa(number)) {
 		number++
 	}
-	target := fileSystem.PathJoin(directory, fmt.Sprintf(quarantineNamePattern, number))
+	target := fileSystem.PathJoin(directory, quarantineNamePrefix+strconv.Itoa(number))
 	if err := fileSystem.MkdirAll(target, 0o700); err != nil {
 		return err
 	}
@@ -151,7 +178,7 @@ func quarantine(fileSystem vfs.FS, directory string, names ...string) error {
 			}
 		}
 	}
-	return osutil.SyncDirectory(fileSystem, directory)
+	return errors.Join(osutil.SyncDirectory(fileSystem, target), osutil.SyncDirectory(fileSystem, directory))
 }
 
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {

@@ -92,10 +92,11 @@ func (l *lifecycle) fail(err error) {
 	}
 }
 
-// markIfCorrupt makes the next start discard the store if err reports corrupt tables.
+// markIfCorrupt makes the next start salvage the tables if err reports that they are corrupt.
 func (l *lifecycle) markIfCorrupt(err error) {
 	if pebble.IsCorruptionError(err) {
-		if err := writeFile(l.config.FS, l.config.Directory, corruptionFileName, []byte(err.Error()+"\n")); err != nil {
+		// The file is empty, so that a full disk has room for it.
+		if err := writeFile(l.config.FS, l.config.Directory, corruptionFileName, nil); err != nil {
 			l.logger.Error("cannot record the corruption", "error", err)
 		}
 	}

@@ -64,6 +64,7 @@ func (m *maintainer) tick() error {
 		return err
 	}
 	m.checkDiskSpace()
+	m.recordSoleVoter()
 	m.sources.closeIdle(snapshotIdleTimeout)
 	m.exports.closeIdle(exportIdleTimeout)
 
@@ -145,7 +146,8 @@ func (m *maintainer) truncateLogs() error {
 			since = time.Now()
 		}
 		orphanSince[partitionID] = since
-		if seek(getRecordKey(partitionID, kindTombstone)) || time.Since(since) > orphanLogTimeout {
+		// The log of a damaged replica may hold acknowledged writes that only an absent peer has too.
+		if seek(getRecordKey(partitionID, kindTombstone)) || (time.Since(since) > orphanLogTimeout && !m.hasQuarantinedFiles()) {
 			err = errors.Join(err, m.dropLog(partitionID))
 		}
 	}

@@ -23,12 +23,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
-	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
@@ -69,6 +67,7 @@ type Store struct {
 	destroyer destroyer
 	witnesses *witnessQueue
 
+	soleVoterMu sync.Mutex // Serializes recordSoleVoter.
 	catalogCopy catalogCopyFile
 	gates       gates
 	// largeReplies counts the bytes of the large replies that are being built.
@@ -157,33 +156,6 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) openFiles() (err error) {
-	fileSystem, directory := s.config.FS, s.config.Directory
-	if err := osutil.MakePrivateDirectory(fileSystem, fileSystem.PathJoin(directory, tablesDirectoryName)); err != nil {
-		return err
-	}
-	// Pebble goes first because it locks the directory.
-	pebbleOptions := s.buildPebbleOptions()
-	if s.db, err = pebble.Open(fileSystem.PathJoin(directory, tablesDirectoryName), pebbleOptions); err != nil {
-		s.markIfCorrupt(err)
-		return fmt.Errorf("%w (if the files are damaged, empty the directory and the store is rebuilt from its peers)", err)
-	}
-	s.writerOptions = pebbleOptions.MakeWriterOptions(len(pebbleOptions.Levels)-1, s.db.TableFormat())
-	s.openMarker()
-	if err := s.openLog(); err != nil {
-		return errors.Join(err, s.marker.Close(), s.db.Close())
-	}
-	spool := fileSystem.PathJoin(directory, spoolDirectoryName)
-	err = errors.Join(s.beginIncarnation(),
-		fileSystem.RemoveAll(spool), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory))
-	if err != nil {
-		return errors.Join(err, s.closeFiles())
-	}
-	return nil
-}
-
-func (s *Store) closeFiles() error { return errors.Join(s.log.Close(), s.marker.Close(), s.db.Close()) }
-
 func (s *Store) getCluster() transport.Cluster {
 	return transport.Cluster{ID: s.config.Identity.ClusterId, GetVersion: s.GetClusterVersion}
 }
@@ -231,6 +203,7 @@ func handleTask[Request any, P interface {
 // Close stops the store. Requests in progress are refused.
 func (s *Store) Close() error {
 	isHealthy := s.ctx.Err() == nil
+	s.recordSoleVoter()
 	s.cancel()
 	s.node.Close()
 	s.listRelay.Close()

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// errTablesMissing reports a directory without a database, which is normal at the first start.
+var errTablesMissing = errors.New("the tables are missing")
+
+// openFiles opens the restart marker, the Raft log and the tables.
+//
+// Invariant: the tables are opened for writing only after they have been compared with the log. Pebble
+// then deletes the files that its MANIFEST does not name, which may be the only copy of a partition.
+func (s *Store) openFiles() error {
+	fileSystem, directory := s.config.FS, s.config.Directory
+	if err := s.finishSalvage(); err != nil {
+		return err
+	}
+	if err := osutil.MakePrivateDirectory(fileSystem, s.getPath(tablesDirectoryName)); err != nil {
+		return err
+	}
+	// Pebble goes first because it locks the directory.
+	damage := s.openTablesReadOnly()
+	if damage != nil && !isDamage(damage) {
+		return damage
+	}
+	s.openMarker()
+	if err := s.openLog(); err != nil {
+		return errors.Join(err, s.marker.Close(), s.closeTables())
+	}
+	spool := s.getPath(spoolDirectoryName)
+	err := errors.Join(fileSystem.RemoveAll(spool), s.openTables(damage))
+	if err == nil {
+		err = errors.Join(s.beginIncarnation(), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory))
+	}
+	if err != nil {
+		return errors.Join(err, s.closeFiles())
+	}
+	return nil
+}
+
+func (s *Store) closeFiles() error {
+	return errors.Join(s.log.Close(), s.marker.Close(), s.closeTables())
+}
+
+// closeTables leaves s.db set, for the handlers that outlive the store.
+func (s *Store) closeTables() error {
+	if s.db == nil {
+		return nil
+	}
+	return s.db.Close()
+}
+
+// isDamage reports whether an error from reading the tables is caused by their content. Any other
+// failure of a system call, such as EIO, EMFILE or ENOSPC, says nothing about the files.
+func isDamage(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist))
+}
+
+// openTablesReadOnly returns the damage that it finds. It sets s.db if any of the tables may be readable.
+func (s *Store) openTablesReadOnly() error {
+	fileSystem, directory := s.config.FS, s.getPath(tablesDirectoryName)
+	options := &pebble.Options{
+		FS: fileSystem, ReadOnly: true, Logger: pebbleLogger{s},
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // The read fails.
+	}
+	db, damage := pebble.Open(directory, options)
+	if errors.Is(damage, pebble.ErrDBDoesNotExist) {
+		names, err := fileSystem.List(directory)
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+			return errTablesMissing
+		}
+	}
+	if isDamage(damage) {
+		options.FS, options.DisableConsistencyCheck = withoutOptionsFS{fileSystem}, true
+		var err error
+		if db, err = pebble.Open(directory, options); err != nil && !isDamage(err) {
+			return err
+		}
+	}
+	if db == nil {
+		return damage
+	}
+	if err := checkManifest(fileSystem, directory); err != nil {
+		return errors.Join(err, db.Close())
+	}
+	s.db = db
+	return damage
+}
+
+// withoutOptionsFS hides Pebble's OPTIONS files, which reading the tables does not need.
+type withoutOptionsFS struct{ vfs.FS }
+
+func (f withoutOptionsFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
+}
+
+// openTables replaces the read-only s.db with a writable one. It first salvages damaged tables.
+func (s *Store) openTables(damage error) (err error) {
+	if errors.Is(damage, errTablesMissing) && !s.hasFile(soleVoterFileName) {
+		damage = nil // The replicas of the remaining logs, if any, are copied from their peers.
+	} else if damage == nil {
+		damage = s.findDamage()
+	}
+	if err = damage; isDamage(damage) {
+		err = s.salvageTables(damage)
+	}
+	err, s.db = errors.Join(err, s.closeTables()), nil
+	if err != nil {
+		return err
+	}
+	if err := s.finishSalvage(); err != nil {
+		return err
+	}
+	options := s.buildPebbleOptions()
+	if s.db, err = pebble.Open(s.getPath(tablesDirectoryName), options); err != nil {
+		s.markIfCorrupt(err)
+		return err
+	}
+	s.writerOptions = options.MakeWriterOptions(len(options.Levels)-1, s.db.TableFormat())
+	return nil
+}
+
+// findDamage fails if an earlier process has found a corrupt file, or the tables have lost a flush.
+func (s *Store) findDamage() error {
+	if _, err := s.config.FS.Stat(s.getPath(corruptionFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, errors.New("an earlier process has found a corrupt table file"))
+	}
+	isRebuilding := s.hasQuarantinedFiles()
+	for _, partitionID := range s.log.ListGroups() {
+		var applied protocol.AppliedState
+		hasReplica, err := getRecord(s.db, partitionID, kindApplied, &applied)
+		if err == nil && hasReplica {
+			err = s.checkLogStart(partitionID, applied.Index)
+		} else if err == nil && !isRebuilding {
+			err = s.checkOrphanLog(partitionID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLogStart fails if the log of partitionID starts after appliedIndex. A log is truncated only up to a flushed entry.
+func (s *Store) checkLogStart(partitionID, appliedIndex uint64) error {
+	if stored, _ := s.log.GetState(partitionID); stored.BaseIndex > appliedIndex {
+		return fmt.Errorf("the tables of partition %d end at entry %d and its log starts after entry %d", partitionID, appliedIndex, stored.BaseIndex)
+	}
+	return nil
+}
+
+// checkOrphanLog fails if a log without a replica belongs to neither a destroyed nor a new one.
+func (s *Store) checkOrphanLog(partitionID uint64) error {
+	if isDestroyed, err := getRecord(s.db, partitionID, kindTombstone, &protocol.Descriptor{}); err != nil || isDestroyed {
+		return err
+	}
+	return s.checkLogStart(partitionID, initialIndex)
+}
