@@ -802,9 +802,11 @@ type TableGroup struct {
 	Layout               *KeyLayout    `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`
 	PartitionColumnTypes []*ColumnType `protobuf:"bytes,4,rep,name=partition_column_types,json=partitionColumnTypes,proto3" json:"partition_column_types,omitempty"`
 	// An implicit group belongs to one table and is dropped with it.
-	Implicit      bool `protobuf:"varint,5,opt,name=implicit,proto3" json:"implicit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Implicit bool `protobuf:"varint,5,opt,name=implicit,proto3" json:"implicit,omitempty"`
+	// The LAST_HASH_BITS of CREATE TABLEGROUP, or zero. It applies once the group has a layout.
+	RequestedLastHashBits uint32 `protobuf:"varint,6,opt,name=requested_last_hash_bits,json=requestedLastHashBits,proto3" json:"requested_last_hash_bits,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TableGroup) Reset() {
@@ -870,6 +872,13 @@ func (x *TableGroup) GetImplicit() bool {
 		return x.Implicit
 	}
 	return false
+}
+
+func (x *TableGroup) GetRequestedLastHashBits() uint32 {
+	if x != nil {
+		return x.RequestedLastHashBits
+	}
+	return 0
 }
 
 type Database struct {
@@ -1087,14 +1096,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\tcollation\x18\f \x01(\tR\tcollation\x12\x18\n" +
 	"\acomment\x18\r \x01(\tR\acomment\x120\n" +
 	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\x12.\n" +
-	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\"\xc5\x01\n" +
+	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06layout\x18\x03 \x01(\v2\x13.hotsplit.KeyLayoutR\x06layout\x12J\n" +
 	"\x16partition_column_types\x18\x04 \x03(\v2\x14.hotsplit.ColumnTypeR\x14partitionColumnTypes\x12\x1a\n" +
-	"\bimplicit\x18\x05 \x01(\bR\bimplicit\"<\n" +
+	"\bimplicit\x18\x05 \x01(\bR\bimplicit\x127\n" +
+	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xa4\x02\n" +

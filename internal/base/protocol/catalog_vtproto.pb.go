@@ -214,6 +214,7 @@ func (m *TableGroup) CloneVT() *TableGroup {
 	r.Name = m.Name
 	r.Layout = m.Layout.CloneVT()
 	r.Implicit = m.Implicit
+	r.RequestedLastHashBits = m.RequestedLastHashBits
 	if rhs := m.PartitionColumnTypes; rhs != nil {
 		tmpContainer := make([]*ColumnType, len(rhs))
 		for k, v := range rhs {
@@ -637,6 +638,9 @@ func (this *TableGroup) EqualVT(that *TableGroup) bool {
 		}
 	}
 	if this.Implicit != that.Implicit {
+		return false
+	}
+	if this.RequestedLastHashBits != that.RequestedLastHashBits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1397,6 +1401,11 @@ func (m *TableGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedLastHashBits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedLastHashBits))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Implicit {
 		i--
 		if m.Implicit {
@@ -1851,6 +1860,9 @@ func (m *TableGroup) SizeVT() (n int) {
 	}
 	if m.Implicit {
 		n += 2
+	}
+	if m.RequestedLastHashBits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedLastHashBits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3791,6 +3803,25 @@ func (m *TableGroup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Implicit = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedLastHashBits", wireType)
+			}
+			m.RequestedLastHashBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedLastHashBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6097,6 +6128,25 @@ func (m *TableGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Implicit = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedLastHashBits", wireType)
+			}
+			m.RequestedLastHashBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedLastHashBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

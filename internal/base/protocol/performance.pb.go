@@ -34,9 +34,13 @@ type PerformanceReport struct {
 	// The sender is slow and has led nothing for a second.
 	HasHandedOver bool `protobuf:"varint,6,opt,name=has_handed_over,json=hasHandedOver,proto3" json:"has_handed_over,omitempty"`
 	// The sender is slow only by a hold time that relapses have lengthened.
-	HasRecovered  bool `protobuf:"varint,7,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasRecovered bool `protobuf:"varint,7,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
+	// The sender refuses writes as a leader, and hands over its leaderships to voters that do not.
+	IsDiskFull bool `protobuf:"varint,8,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The sender is using the last of its disk, which it needs to delete data.
+	IsDiskExhausted bool `protobuf:"varint,9,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PerformanceReport) Reset() {
@@ -118,11 +122,25 @@ func (x *PerformanceReport) GetHasRecovered() bool {
 	return false
 }
 
+func (x *PerformanceReport) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *PerformanceReport) GetIsDiskExhausted() bool {
+	if x != nil {
+		return x.IsDiskExhausted
+	}
+	return false
+}
+
 var File_performance_proto protoreflect.FileDescriptor
 
 const file_performance_proto_rawDesc = "" +
 	"\n" +
-	"\x11performance.proto\x12\bhotsplit\"\xa7\x02\n" +
+	"\x11performance.proto\x12\bhotsplit\"\xf5\x02\n" +
 	"\x11PerformanceReport\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x122\n" +
 	"\x15log_write_nanoseconds\x18\x02 \x01(\x03R\x13logWriteNanoseconds\x12\x1b\n" +
@@ -130,7 +148,10 @@ const file_performance_proto_rawDesc = "" +
 	"\ais_slow\x18\x04 \x01(\bR\x06isSlow\x12%\n" +
 	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCount\x12&\n" +
 	"\x0fhas_handed_over\x18\x06 \x01(\bR\rhasHandedOver\x12#\n" +
-	"\rhas_recovered\x18\a \x01(\bR\fhasRecoveredB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\rhas_recovered\x18\a \x01(\bR\fhasRecovered\x12 \n" +
+	"\fis_disk_full\x18\b \x01(\bR\n" +
+	"isDiskFull\x12*\n" +
+	"\x11is_disk_exhausted\x18\t \x01(\bR\x0fisDiskExhaustedB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_performance_proto_rawDescOnce sync.Once

@@ -33,6 +33,8 @@ func (m *PerformanceReport) CloneVT() *PerformanceReport {
 	r.RedirectCount = m.RedirectCount
 	r.HasHandedOver = m.HasHandedOver
 	r.HasRecovered = m.HasRecovered
+	r.IsDiskFull = m.IsDiskFull
+	r.IsDiskExhausted = m.IsDiskExhausted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +71,12 @@ func (this *PerformanceReport) EqualVT(that *PerformanceReport) bool {
 		return false
 	}
 	if this.HasRecovered != that.HasRecovered {
+		return false
+	}
+	if this.IsDiskFull != that.IsDiskFull {
+		return false
+	}
+	if this.IsDiskExhausted != that.IsDiskExhausted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -110,6 +118,26 @@ func (m *PerformanceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskExhausted {
+		i--
+		if m.IsDiskExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasRecovered {
 		i--
@@ -190,6 +218,12 @@ func (m *PerformanceReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasRecovered {
+		n += 2
+	}
+	if m.IsDiskFull {
+		n += 2
+	}
+	if m.IsDiskExhausted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -353,6 +387,46 @@ func (m *PerformanceReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecovered = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -532,6 +606,46 @@ func (m *PerformanceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRecovered = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
