@@ -102,6 +102,7 @@ func Open(config Config) (*Controller, error) {
 			return nil, fmt.Errorf("data directory %s belongs to address %s, not %s; a controller keeps its address", config.Directory, identity.Address, config.Address)
 		}
 		if err := c.openStore(identity); err != nil {
+			c.pool.Close()
 			return nil, err
 		}
 	}

@@ -113,6 +113,7 @@ func Open(config Config) (*Store, error) {
 	s.copySlots = make(chan struct{}, config.CPUCount)
 	if err := s.openFiles(); err != nil {
 		s.cancel()
+		s.closeConnections()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.seeker = statemachine.NewSeeker(s.db)
@@ -206,9 +207,7 @@ func (s *Store) Close() error {
 	s.recordSoleVoter()
 	s.cancel()
 	s.node.Close()
-	s.listRelay.Close()
-	s.pool.Close()
-	s.pulls.pool.Close()
+	s.closeConnections()
 	for _, r := range s.replicas.list() {
 		r.stop()
 	}
@@ -226,6 +225,12 @@ func (s *Store) Close() error {
 		}
 	}
 	return s.closeFiles()
+}
+
+func (s *Store) closeConnections() {
+	s.listRelay.Close()
+	s.pool.Close()
+	s.pulls.pool.Close()
 }
 
 // IsReady reports whether every replica has finished waiting for its peers' reports, and every voter
