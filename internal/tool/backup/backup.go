@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +32,9 @@ const (
 )
 
 const (
-	controllerTimeout = 15 * time.Second
-	progressInterval  = time.Second
+	controllerTimeout       = 15 * time.Second
+	progressInterval        = time.Second
+	maxParallelCounterReads = 32
 )
 
 // Config configures a backup or a restore.
@@ -82,6 +84,8 @@ func Summarize(manifest *protocol.BackupManifest) Summary {
 type session struct {
 	Config
 	rows *kvclient.Client
+	// isOmitted holds the slow stores that the next pause leaves out. It is nil before the first attempt.
+	isOmitted map[uint64]bool
 }
 
 func newSession(config Config) *session {
@@ -104,10 +108,7 @@ func Create(ctx context.Context, config Config) (Summary, error) {
 		return Summary{}, err
 	}
 	defer s.notifyStores(context.WithoutCancel(ctx), pinned, true)
-	manifest := &protocol.BackupManifest{UnixNanoseconds: pinned.time.UnixNano(), Catalog: pinned.catalog}
-	if err := s.readAutoIncrements(ctx, manifest); err != nil {
-		return Summary{}, err
-	}
+	manifest := &protocol.BackupManifest{UnixNanoseconds: pinned.time.UnixNano(), Catalog: pinned.catalog, NextAutoIncrements: pinned.nextAutoIncrements}
 	if err := s.copyRows(ctx, pinned, manifest); err != nil {
 		return Summary{}, err
 	}
@@ -117,20 +118,25 @@ func Create(ctx context.Context, config Config) (Summary, error) {
 }
 
 // readAutoIncrements runs after the pause, so each value is above all of the backup's rows.
-func (s *session) readAutoIncrements(ctx context.Context, manifest *protocol.BackupManifest) error {
-	manifest.NextAutoIncrements = map[uint32]uint64{}
-	for _, table := range manifest.Catalog.Tables {
+// It fails if a table has been dropped or truncated since.
+func (s *session) readAutoIncrements(ctx context.Context, pinned *snapshot) error {
+	pinned.nextAutoIncrements = map[uint32]uint64{}
+	var mu sync.Mutex
+	return runInParallel(ctx, pinned.catalog.Tables, maxParallelCounterReads, func(ctx context.Context, table *protocol.Table) error {
 		if !slices.ContainsFunc(table.Columns, (*protocol.Column).GetAutoIncrement) {
-			continue
+			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+		defer cancel()
 		next, err := s.Controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
-		if cancel(); err != nil {
+		if err != nil {
 			return fmt.Errorf("read the AUTO_INCREMENT value of %s: %w", table.FormatName(), err)
 		}
-		manifest.NextAutoIncrements[table.Id] = next
-	}
-	return nil
+		mu.Lock()
+		defer mu.Unlock()
+		pinned.nextAutoIncrements[table.Id] = next
+		return nil
+	})
 }
 
 func (s *session) getCatalog(ctx context.Context) (*protocol.Catalog, error) {

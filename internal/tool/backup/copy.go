@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -29,13 +30,18 @@ type pieceCopy struct {
 	file         *protocol.BackupFile
 	rowCounts    map[uint32]uint64
 	replicaIndex int // The replica to ask first.
+	source       *catalog.Snapshot
 }
 
 // copyRows writes the data files and adds them to manifest.
 func (s *session) copyRows(ctx context.Context, pinned *snapshot, manifest *protocol.BackupManifest) error {
 	defer repeatUntilStopped(ctx, keepAliveInterval, func(ctx context.Context) { s.notifyStores(ctx, pinned, false) })()
-	copies := planCopies(pinned)
-	err := s.runPhase(ctx, "copying", len(copies), func(counter *progressCounter) error {
+	source, err := catalog.NewSnapshot(pinned.catalog, nil)
+	if err != nil {
+		return fmt.Errorf("compile the catalog: %w", err)
+	}
+	copies := planCopies(pinned, source)
+	err = s.runPhase(ctx, "copying", len(copies), func(counter *progressCounter) error {
 		return runInParallel(ctx, copies, s.Parallelism, func(ctx context.Context, c *pieceCopy) error { return s.copyPiece(ctx, c, counter) })
 	})
 	manifest.RowCounts = map[uint32]uint64{}
@@ -50,7 +56,7 @@ func (s *session) copyRows(ctx context.Context, pinned *snapshot, manifest *prot
 
 // planCopies decides each prepared transaction as the cluster will: it is in
 // the backup if, and only if, some partition had its commit record.
-func planCopies(pinned *snapshot) (copies []*pieceCopy) {
+func planCopies(pinned *snapshot, source *catalog.Snapshot) (copies []*pieceCopy) {
 	isCommitted, tableIDs := map[string]bool{}, map[uint32][]uint32{}
 	for _, piece := range pinned.pieces {
 		for _, id := range piece.Transactions.GetCommittedIds() {
@@ -73,14 +79,14 @@ func planCopies(pinned *snapshot) (copies []*pieceCopy) {
 		}
 		copies = append(copies, &pieceCopy{
 			piece: piece, request: request, file: &protocol.BackupFile{Name: fmt.Sprintf("%06d.rows", index), GroupId: groupID},
-			rowCounts: map[uint32]uint64{}, replicaIndex: rand.IntN(len(piece.stores)),
+			rowCounts: map[uint32]uint64{}, replicaIndex: rand.IntN(len(piece.stores)), source: source,
 		})
 	}
 	return copies
 }
 
 func (s *session) copyPiece(ctx context.Context, c *pieceCopy, counter *progressCounter) error {
-	w, err := createFile(filepath.Join(s.Directory, c.file.Name))
+	w, err := createFile(filepath.Join(s.Directory, c.file.Name), dataFormatVersion)
 	if err != nil {
 		return err
 	}
@@ -107,6 +113,9 @@ func (c *pieceCopy) writePage(w *fileWriter, response *protocol.ExportResponse, 
 			return err
 		}
 		tableID, _ := rowcodec.GetIndexID(c.piece.Partition.Layout, row.Key)
+		if row.Value, err = c.source.GetTableByID(tableID).EraseDroppedColumns(row.Value); err != nil {
+			return err
+		}
 		if err := w.writeRecord(tableID, row.Value); err != nil {
 			return err
 		}

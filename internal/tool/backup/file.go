@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -29,12 +30,16 @@ import (
 // A record is a tag and a length, both as uvarints, and that many bytes. In a
 // data file the tag is a table id and the bytes are an encoded row. The manifest
 // has one record, a BackupManifest, which lists the checksums of the data files.
+//
+// The manifest's format version is the cluster version of its catalog, so a release
+// refuses the definitions and accounts that it would misread.
 const (
-	magic            = "hotsplit backup\n"
-	headerBytes      = len(magic) + 4
-	manifestName     = "MANIFEST"
-	maxManifestBytes = 256 << 20
-	windowBytes      = 1 << 20
+	magic             = "hotsplit backup\n"
+	headerBytes       = len(magic) + 4
+	dataFormatVersion = clusterversion.V1
+	manifestName      = "MANIFEST"
+	maxManifestBytes  = 256 << 20
+	windowBytes       = 1 << 20
 )
 
 // fileWriter writes one file. The caller must call close.
@@ -46,14 +51,14 @@ type fileWriter struct {
 }
 
 // createFile refuses to overwrite. Only the owner may read a backup, which holds password hashes.
-func createFile(path string) (*fileWriter, error) {
+func createFile(path string, version clusterversion.Version) (*fileWriter, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	w := &fileWriter{file: file, hasher: sha256.New()}
 	output := io.MultiWriter(file, w.hasher)
-	if _, err = output.Write(binary.BigEndian.AppendUint32([]byte(magic), protocol.FormatVersion)); err == nil {
+	if _, err = output.Write(binary.BigEndian.AppendUint32([]byte(magic), uint32(version))); err == nil {
 		w.encoder, err = zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
 	}
 	if err != nil {
@@ -105,8 +110,8 @@ func verifyFile(file io.ReaderAt, size int64, expectedChecksum []byte) (io.Reade
 	if _, err := file.ReadAt(header, 0); err != nil || contentBytes < int64(headerBytes) || string(header[:len(magic)]) != magic {
 		return nil, errors.New("not a hotsplit backup file, or truncated")
 	}
-	if version := binary.BigEndian.Uint32(header[len(magic):]); version != protocol.FormatVersion {
-		return nil, fmt.Errorf("file has format version %d and this binary reads version %d", version, protocol.FormatVersion)
+	if version := binary.BigEndian.Uint32(header[len(magic):]); version == 0 || version > uint32(clusterversion.Latest) {
+		return nil, fmt.Errorf("file has format version %d and this binary reads versions 1 to %d", version, clusterversion.Latest)
 	}
 	hasher := sha256.New()
 	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, contentBytes)); err != nil {
@@ -167,7 +172,7 @@ func writeManifest(directory string, manifest *protocol.BackupManifest) error {
 	if err := osutil.SyncDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
-	w, err := createFile(filepath.Join(directory, manifestName))
+	w, err := createFile(filepath.Join(directory, manifestName), clusterversion.Decode(manifest.Catalog.ClusterVersion))
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 func writeTestBackup(t *testing.T, row string) (directory string) {
 	directory = t.TempDir()
-	w, err := createFile(filepath.Join(directory, "000000.rows"))
+	w, err := createFile(filepath.Join(directory, "000000.rows"), dataFormatVersion)
 	require.NoError(t, err)
 	require.NoError(t, w.writeRecord(20, []byte(row)))
 	checksum, err := w.close()

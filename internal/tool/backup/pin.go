@@ -30,6 +30,8 @@ type snapshot struct {
 	catalog  *protocol.Catalog
 	stores   []*pinnedStore // Those that are reachable, by ascending id.
 	pieces   []*piece       // In key order.
+	// nextAutoIncrements is indexed by table id.
+	nextAutoIncrements map[uint32]uint64
 }
 
 type pinnedStore struct {
@@ -38,6 +40,8 @@ type pinnedStore struct {
 	replicas []*protocol.PinnedReplica // In key order.
 	// isUnverified has the partitions that an unreachable leader may have written during the pause.
 	isUnverified map[uint64]bool
+	// responseTime is the sum over the steps so far.
+	responseTime time.Duration
 }
 
 func (s *pinnedStore) getTarget() transport.Target {
@@ -52,6 +56,9 @@ func (s *session) pinSnapshot(ctx context.Context) (*snapshot, error) {
 		err := s.tryPin(ctx, pinned)
 		if err == nil {
 			err = s.checkPrimaryGroups(ctx, pinned, deletedGroups)
+		}
+		if err == nil {
+			err = s.readAutoIncrements(ctx, pinned)
 		}
 		if err == nil {
 			return pinned, nil
@@ -96,6 +103,8 @@ func (s *session) tryPin(ctx context.Context, pinned *snapshot) (err error) {
 		return err
 	}
 	if err := s.pauseAndPin(ctx, pinned); err != nil {
+		compareTimes := func(left, right *pinnedStore) int { return cmp.Compare(left.responseTime, right.responseTime) }
+		s.isOmitted[slices.MaxFunc(pinned.stores, compareTimes).id] = true
 		return err
 	}
 	if current, err := s.getCatalog(ctx); err != nil || current.Version != pinned.catalog.Version {
@@ -108,16 +117,28 @@ func (s *session) tryPin(ctx context.Context, pinned *snapshot) (err error) {
 	for index, store := range pinned.stores {
 		store.replicas = responses[index].Replicas
 	}
-	return pinned.choosePieces()
+	if err = pinned.choosePieces(); err != nil {
+		clear(s.isOmitted) // A quorum may need them.
+	}
+	return err
 }
 
-// findStores also opens the connections, so that the pause does not include that.
+// findStores leaves out slow stores like unreachable ones. It also opens the connections, so that the pause does not include that.
 func (s *session) findStores(ctx context.Context, pinned *snapshot) error {
 	statusContext, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
 	status, err := s.Controller.GetStatus(statusContext)
-	for _, store := range status.GetStores() {
-		if store.State != protocol.StoreState_STORE_LOST {
+	if err != nil {
+		return err
+	}
+	if s.isOmitted == nil {
+		s.isOmitted = map[uint64]bool{}
+		for _, store := range status.Stores {
+			s.isOmitted[store.StoreId] = store.Statistics.GetSlowReason() != ""
+		}
+	}
+	for _, store := range status.Stores {
+		if store.State != protocol.StoreState_STORE_LOST && !s.isOmitted[store.StoreId] {
 			pinned.stores = append(pinned.stores, &pinnedStore{id: store.StoreId, address: store.Address})
 		}
 	}
@@ -128,7 +149,7 @@ func (s *session) findStores(ctx context.Context, pinned *snapshot) error {
 		}
 	}
 	slices.SortFunc(pinned.stores, func(left, right *pinnedStore) int { return cmp.Compare(left.id, right.id) })
-	return err
+	return nil
 }
 
 // pauseAndPin starts each step once all stores have finished the previous one.
@@ -175,6 +196,7 @@ func (s *session) sendStep(
 			MaxPauseNanoseconds: int64(s.MaxPause), PausedStoreIds: storeIDs,
 		}
 		responses[index] = &protocol.PinResponse{}
+		defer func(start time.Time) { pinned.stores[index].responseTime += time.Since(start) }(time.Now())
 		errs[index] = s.Pool.Call(ctx, pinned.stores[index].getTarget(), protocol.MethodPin, request, responses[index])
 	})
 	return responses, errs
