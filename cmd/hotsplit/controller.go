@@ -72,7 +72,7 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 	server := transport.NewServer(n.logger)
 	member, err := controller.Open(controller.Config{
 		FS: vfs.Default, Directory: f.dataDirectory, Network: n.network, Server: server,
-		Address: address, InitialAddresses: f.joinAddresses, MarkerLocation: markerLocation,
+		Address: address, InitialAddresses: f.joinAddresses, MarkerLocation: markerLocation, KeepsBallast: true,
 		Settings: f.applyTo(command, &protocol.ClusterSettings{}),
 		Now:      time.Now, Logger: n.logger, Metrics: n.metrics,
 	})

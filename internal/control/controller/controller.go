@@ -50,8 +50,9 @@ type Config struct {
 	// InitialAddresses lists the founding controllers, in the same order on
 	// each of them. A controller that is not listed joins their group.
 	InitialAddresses []string
-	// MarkerLocation is as in store.Config.
+	// MarkerLocation and KeepsBallast are as in store.Config.
 	MarkerLocation restartmarker.Location
+	KeepsBallast   bool
 	// Settings apply when the cluster is created. Zero fields take defaults.
 	Settings *protocol.ClusterSettings
 	Now      func() time.Time
@@ -134,8 +135,8 @@ func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
 	localStore, err := store.Open(store.Config{
 		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
 		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness,
-		MarkerLocation: c.config.MarkerLocation,
-		Now:            c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
+		MarkerLocation: c.config.MarkerLocation, KeepsBallast: c.config.KeepsBallast, WritesBelowReserve: true,
+		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
 	})
 	if err != nil {
 		return err

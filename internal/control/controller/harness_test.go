@@ -38,7 +38,7 @@ type testNode struct {
 	close         func() // Nil while the node is stopped.
 	controller    *controller.Controller
 	identity      *protocol.StoreIdentity // Stores only.
-	isDiskFull    atomic.Bool             // Makes a store's disk report no free space.
+	isDiskFull    atomic.Bool             // Makes the disk report no free space.
 }
 
 // testCluster runs real controllers and stores in virtual time, with one client.
@@ -119,7 +119,7 @@ func (c *testCluster) startServer(node *testNode) (*transport.Server, *slog.Logg
 func (c *testCluster) startController(node *testNode) {
 	server, logger := c.startServer(node)
 	member, err := controller.Open(controller.Config{
-		FS: node.disk, Directory: dataDirectory, Network: node.host, Server: server,
+		FS: fillableDisk{node.disk, &node.isDiskFull}, Directory: dataDirectory, Network: node.host, Server: server,
 		Address: node.address, InitialAddresses: c.addresses, Settings: c.settings, Logger: logger,
 	})
 	require.NoError(c.t, err)

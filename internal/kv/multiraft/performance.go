@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,12 +31,16 @@ type performanceMonitor struct {
 	workload    Workload      // At periodStart.
 	logWrite    time.Duration // The longest in this period.
 	timerDelay  time.Duration // Likewise. Owned by the ticker.
+
+	disk             DiskState
+	hasExhaustedPeer atomic.Bool
 }
 
 // peerPerformance holds the measurements of one peer. It is guarded by Node.mu.
 type peerPerformance struct {
 	slowness.Peer
 	isSlow, hasHandedOver, hasRecovered bool
+	disk                                DiskState
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -72,6 +77,7 @@ func (n *Node) measureBatch(p *peer, batch *protocol.RaftBatch, now time.Time) {
 			CPUCores: report.CpuCores,
 		}
 		state.isSlow, state.hasHandedOver, state.hasRecovered = report.IsSlow, report.HasHandedOver, report.HasRecovered
+		state.disk = DiskState{IsFull: report.IsDiskFull, IsExhausted: report.IsDiskExhausted}
 		state.receivedRedirects += report.RedirectCount
 	}
 }
@@ -103,7 +109,12 @@ func (n *Node) HasHandedOver(storeID uint64) bool {
 
 // endPerformancePeriod updates the detector, and adds its report to the next batch for each peer.
 func (n *Node) endPerformancePeriod(peers []*peer) {
+	n.reviewDisks(peers)
+	disk := n.performance.disk
 	if n.config.GetWorkload == nil {
+		for _, p := range peers {
+			p.output.Performance = &protocol.PerformanceReport{IsDiskFull: disk.IsFull, IsDiskExhausted: disk.IsExhausted}
+		}
 		return
 	}
 	now, detector := time.Now(), &n.performance.detector
@@ -129,6 +140,7 @@ func (n *Node) endPerformancePeriod(peers []*peer) {
 			IsSlow: reason != "" || n.draining, RedirectCount: p.performance.sentRedirects.Swap(0),
 			HasHandedOver: now.Sub(n.performance.leadingTime) >= time.Second,
 			HasRecovered:  detector.HasRecovered() && !n.draining,
+			IsDiskFull:    disk.IsFull, IsDiskExhausted: disk.IsExhausted,
 		}
 		if p.performance.isSlow {
 			n.reads.avoidPeer(p, now.Add(2*heartbeatInterval))
@@ -158,18 +170,25 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 	return observation
 }
 
-// handOverFromSlowStore makes a leader start a transfer to a voter that can serve at once.
-func (g *Group) handOverFromSlowStore() {
+// listSuccessors returns the voters that can serve at once, or none during a transfer.
+func (g *Group) listSuccessors() (candidates []*member) {
 	if g.raw.BasicStatus().LeadTransferee != raft.None {
-		return
+		return nil
 	}
-	var candidates []*member
 	for _, m := range g.members {
 		if m.peer != nil && m.peer.live && m.IsNewVoter() && !m.lag.needsSnapshot &&
 			m.applied >= g.announceIndex && g.node.config.Log.GetBytesAfter(g.id, m.applied) <= maxInflightBytes {
 			candidates = append(candidates, m)
 		}
 	}
+	return candidates
+}
+
+// handOverFromSlowStore makes a leader start a transfer, except to a full voter that would return the leadership.
+func (g *Group) handOverFromSlowStore() {
+	candidates := slices.DeleteFunc(g.listSuccessors(), func(m *member) bool {
+		return m.peer.performance.disk.IsFull && !g.node.performance.disk.IsFull
+	})
 	candidates = selectSuccessors(candidates, &g.node.performance.detector)
 	if len(candidates) > 0 { // A random choice spreads the leaderships, and passes over a voter that refuses.
 		g.startTransfer(candidates[rand.N(len(candidates))].ReplicaId)

@@ -77,6 +77,11 @@ type Config struct {
 	SnapshotBytesPerSecond int
 	// DiskReserveBytes is the free space below which writes are refused.
 	DiskReserveBytes uint64
+	// WritesBelowReserve lets a full store accept the writes of the partitions that it cannot hand over.
+	// A controller's records are small, and freeing space on the stores needs them.
+	WritesBelowReserve bool
+	// KeepsBallast allocates the space that the store needs to start and to delete data; see diskSpace.
+	KeepsBallast bool
 }
 
 func (c Config) withDefaults() Config {

@@ -165,7 +165,9 @@ func (d *destroyer) releaseSpans(destroyed []*replica) error {
 // local left neighbour has yet to absorb it.
 func (r *replica) isStillNeeded(request destroyRequest) bool {
 	s := r.store
-	if r.group.HasUnappliedEntries(r.appliedIndex.Load()) || s.replicas.isReserved(r.id) {
+	// Entries that a full log has yet to save are not acknowledged, and wait for the space that the deletion frees.
+	isWaitingForSpace := s.node.IsLogFull() && r.hasAppliedLog()
+	if (r.group.HasUnappliedEntries(r.appliedIndex.Load()) && !isWaitingForSpace) || s.replicas.isReserved(r.id) {
 		return true
 	}
 	left := r.findAbsorber()

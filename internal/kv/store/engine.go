@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -56,8 +54,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	memTableBytes := s.config.getMemTableBytes()
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
-		// Pebble retries a failed flush at once, which would spin on a full disk.
-		FS:                          vfs.OnDiskFull(pacedFS{observedFS{s.config.FS, s}, s}, func() { _ = wait.Sleep(s.ctx, diskFullRetryInterval) }),
+		FS:                          pacedFS{observedFS{fullDiskFS{s.config.FS, s}, s}, s},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.getBlockCacheBytes(),
@@ -77,7 +74,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 			WriteStallEnd:   s.metrics.engine.endStall,
 			FlushEnd:        func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },
 			BackgroundError: func(err error) {
-				if errors.Is(err, syscall.ENOSPC) {
+				if isDiskFullError(err) {
 					diskFullLog.Do(func() { s.logger.Error("the disk is full", "error", err) })
 				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					s.fail(err)
@@ -157,11 +154,12 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 // engine is the store's Pebble database. It shares flushes between callers, and paces scans.
 type engine struct {
 	*lifecycle
-	excises exciseGuard
-	db      *pebble.DB
-	flusher flusher
-	bursts  burstSizer
-	pacer   scanPacer
+	diskSpace diskSpace
+	excises   exciseGuard
+	db        *pebble.DB
+	flusher   flusher
+	bursts    burstSizer
+	pacer     scanPacer
 }
 
 // waitForShallowLevel0 precedes a flush that can be put off. Each flush adds a sublevel that every seek visits.

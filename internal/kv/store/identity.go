@@ -25,6 +25,8 @@ const (
 	identityFileName      = "identity.json"
 	corruptionFileName    = "CORRUPT"
 	creationFileName      = "cluster-created"
+	ballastFileName       = "ballast"
+	startBallastFileName  = "ballast-start"
 	soleVoterFileName     = "sole-voter"
 	salvagedDirectoryName = "salvaged"
 	tablesDirectoryName   = "tables"

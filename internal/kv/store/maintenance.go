@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
 
 const (
@@ -33,10 +35,12 @@ type maintainer struct {
 	orphanSince     map[uint64]time.Time
 	availableBytes  uint64 // The free space of the log's disk at the last tick.
 	retention       retentionPolicy
+	ballastWarnings rate.Sometimes
 }
 
 func (s *Store) runMaintenance() {
 	m := maintainer{Store: s, lastFlush: time.Now(), retention: retentionPolicy{config: &s.config}}
+	m.ballastWarnings.Interval = time.Hour
 	m.checkDiskSpace()
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
@@ -99,14 +103,28 @@ func (m *maintainer) checkDiskSpace() {
 	}
 	m.availableBytes = logUsage.AvailBytes
 	availableBytes := min(tableUsage.AvailBytes, m.availableBytes)
-	if isFull := availableBytes < m.config.DiskReserveBytes || m.node.IsLogFull(); m.diskFull.Swap(isFull) != isFull {
+	if m.isLogOutOfSpace() {
+		m.diskSpace.recordFailedWrite()
+	}
+	isExhausted, err := m.diskSpace.update(tableUsage.AvailBytes)
+	if err != nil {
+		m.ballastWarnings.Do(func() { m.logger.Warn("cannot keep disk space for deletions", "error", err) })
+	}
+	isFull := availableBytes < m.config.DiskReserveBytes || m.node.IsLogFull() || isExhausted
+	m.node.SetDiskState(multiraft.DiskState{IsFull: isFull, IsExhausted: isExhausted})
+	if m.diskFull.Swap(isFull) != isFull {
 		m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", availableBytes)
 	}
 }
 
+// isLogOutOfSpace reports whether the log waits for a file, and not for diskSpace to admit its entries.
+func (m *maintainer) isLogOutOfSpace() bool {
+	return m.node.IsLogFull() && !m.diskSpace.isRefusingEntries.Load()
+}
+
 // releaseSpareLogFiles gives the space of truncated entries back, unless the log waits for it.
 func (m *maintainer) releaseSpareLogFiles() {
-	if m.node.IsLogFull() {
+	if m.isLogOutOfSpace() {
 		return
 	}
 	if err := m.log.RemoveSpareFiles(); err != nil {

@@ -36,12 +36,15 @@ func (s *Store) openFiles() error {
 	if damage != nil && !isDamage(damage) {
 		return damage
 	}
+	spool := s.getPath(spoolDirectoryName)
+	if err := errors.Join(s.diskSpace.releaseBallasts(), fileSystem.RemoveAll(spool)); err != nil {
+		return errors.Join(err, s.closeTables())
+	}
 	s.openMarker()
 	if err := s.openLog(); err != nil {
 		return errors.Join(err, s.marker.Close(), s.closeTables())
 	}
-	spool := s.getPath(spoolDirectoryName)
-	err := errors.Join(fileSystem.RemoveAll(spool), s.openTables(damage))
+	err := s.openTables(damage)
 	if err == nil {
 		err = errors.Join(s.beginIncarnation(), fileSystem.MkdirAll(spool, 0o700), osutil.SyncDirectory(fileSystem, directory))
 	}
@@ -133,6 +136,7 @@ func (s *Store) openTables(damage error) (err error) {
 		s.markIfCorrupt(err)
 		return err
 	}
+	s.isOpen.Store(true)
 	s.writerOptions = options.MakeWriterOptions(len(options.Levels)-1, s.db.TableFormat())
 	return nil
 }

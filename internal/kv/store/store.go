@@ -81,6 +81,7 @@ type Store struct {
 	maintenanceWakeup chan struct{}
 	isPebbleBehind    atomic.Bool
 	diskFull          atomic.Bool
+	isOpen            atomic.Bool // Set once Pebble has written what a start needs.
 	stopping          atomic.Bool
 	requestCount      atomic.Uint64 // Requests of any kind that named a key.
 }
@@ -99,6 +100,7 @@ func Open(config Config) (*Store, error) {
 	s.setServerIdentity(config.Server)
 	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine = &s.engine
+	s.diskSpace.initialize(s.lifecycle)
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.pool = transport.NewClusterPool(config.Network, s.getCluster())
 	s.listRelay = kvclient.NewListRelay(s.pool, config.Now, config.getLargeRepliesBytes())

@@ -81,8 +81,11 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 		r.recordWrite(&w.request, len(payload))
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
-	if s.diskFull.Load() && !isAllowedOnFullDisk(&w.request) {
+	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
+	}
+	if r.group.NeedsExhaustedDisk() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
+		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "partition %d has no majority with free disk space", r.id)
 	}
 	return nil
 }

@@ -1,0 +1,52 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// DiskState is what a store tells its peers about its free space.
+type DiskState struct {
+	// IsFull makes the store hand over its leaderships to voters that are not full.
+	IsFull bool
+	// IsExhausted asks the leaders to add no rows that cannot be committed without the store.
+	IsExhausted bool
+}
+
+// SetDiskState takes effect with the next heartbeat.
+func (n *Node) SetDiskState(state DiskState) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.performance.disk = state
+}
+
+// reviewDisks runs before each heartbeat. It needs no controller, whose own disk may be the full one.
+func (n *Node) reviewDisks(peers []*peer) {
+	n.performance.hasExhaustedPeer.Store(slices.ContainsFunc(peers, func(p *peer) bool { return p.live && p.performance.disk.IsExhausted }))
+	if !n.performance.disk.IsFull {
+		return
+	}
+	for _, g := range n.listGroups() {
+		if g.state != raft.StateLeader {
+			continue
+		}
+		candidates := slices.DeleteFunc(g.listSuccessors(), func(m *member) bool { return m.peer.performance.disk.IsFull })
+		if len(candidates) > 0 {
+			g.startTransfer(candidates[rand.N(len(candidates))].ReplicaId)
+		}
+	}
+}
+
+// NeedsExhaustedDisk reports whether every live quorum includes a peer with DiskState.IsExhausted.
+// It locks only while the store has such a peer.
+func (g *Group) NeedsExhaustedDisk() bool {
+	if !g.node.performance.hasExhaustedPeer.Load() {
+		return false
+	}
+	g.node.mu.Lock()
+	defer g.node.mu.Unlock()
+	hasSpace := func(m *member) bool { return m.peer == nil || (m.peer.live && !m.peer.performance.disk.IsExhausted) }
+	return hasQuorum(g.members, (*member).isLive) && !hasQuorum(g.members, hasSpace)
+}

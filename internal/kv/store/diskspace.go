@@ -1,0 +1,143 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// flushSlackBytes covers a segment of the Raft log and the MANIFEST.
+	flushSlackBytes = 16 << 20
+	// startBallastBytes covers the MANIFEST, the OPTIONS file and the log records of a start.
+	startBallastBytes = 4 << 20
+	// entryAllowanceBytes is what the log still accepts below the floor, for elections, schema changes and drops.
+	entryAllowanceBytes = 1 << 20
+	// failedWriteTimeout is how long a disk counts as exhausted after it has refused a write. Free space does not show a quota.
+	failedWriteTimeout = 5 * time.Second
+)
+
+// diskSpace keeps the space that the store needs to delete data: every deletion, and every
+// truncation of the log, is preceded by a flush. It is safe for concurrent use.
+//
+// With a floor of one flush, the free space is used in this order:
+//
+//   - Below Config.DiskReserveBytes the store is full, and refuses writes as a leader.
+//   - Below four floors it is exhausted. It deletes its ballast of two floors, which no other
+//     program could take, and leaders refuse the writes that they cannot commit without it.
+//   - Below one floor its log refuses entries, so that it falls behind as a follower.
+type diskSpace struct {
+	lifecycle  *lifecycle
+	floorBytes uint64 // Zero without Config.KeepsBallast.
+
+	isExhausted, isRefusingEntries atomic.Bool
+	// admittedBytes counts the entries since the free space fell below the floor. Owned by the log's writer.
+	admittedBytes int64
+	// failedUntil is the end of failedWriteTimeout, since lifecycle.start.
+	failedUntil atomic.Int64
+
+	mu                    sync.Mutex
+	ballast, startBallast ballast // Guarded by mu.
+}
+
+// ballast is a file that only occupies space.
+type ballast struct {
+	fileSystem vfs.FS
+	path       string
+	// sizeBytes is zero unless this process has allocated the file. A copy of the directory loses the allocation.
+	sizeBytes uint64
+}
+
+func (b *ballast) allocate(sizeBytes uint64) error {
+	file, err := b.fileSystem.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Preallocate(0, int64(sizeBytes)), file.Close()); err != nil {
+		return errors.Join(err, b.release())
+	}
+	b.sizeBytes = sizeBytes
+	return nil
+}
+
+func (b *ballast) release() error {
+	if err := b.fileSystem.Remove(b.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	b.sizeBytes = 0
+	return nil
+}
+
+func (d *diskSpace) initialize(l *lifecycle) {
+	d.lifecycle = l
+	d.ballast = ballast{fileSystem: l.config.FS, path: l.getPath(ballastFileName)}
+	d.startBallast = ballast{fileSystem: l.config.FS, path: l.getPath(startBallastFileName)}
+	if l.config.KeepsBallast {
+		d.floorBytes = uint64(l.config.getMemTableBytes()) + flushSlackBytes
+	}
+}
+
+// releaseBallasts precedes the writes of a start.
+func (d *diskSpace) releaseBallasts() error {
+	if d.floorBytes == 0 {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return errors.Join(d.ballast.release(), d.startBallast.release())
+}
+
+// recordFailedWrite makes the next update release the ballast.
+func (d *diskSpace) recordFailedWrite() {
+	d.failedUntil.Store(int64(time.Since(d.lifecycle.start) + failedWriteTimeout))
+}
+
+func (d *diskSpace) hasFailedWrite() bool {
+	return time.Since(d.lifecycle.start) < time.Duration(d.failedUntil.Load())
+}
+
+// update adapts the ballasts to the free space of the tables' disk, and reports whether that is exhausted.
+func (d *diskSpace) update(availableBytes uint64) (isExhausted bool, err error) {
+	if d.floorBytes == 0 {
+		return false, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// A part of the start ballast is better than none, since another program may fill the disk again.
+	if sizeBytes := min(startBallastBytes, availableBytes/2); sizeBytes > d.startBallast.sizeBytes {
+		err = d.startBallast.allocate(sizeBytes)
+	}
+	totalBytes := availableBytes + d.ballast.sizeBytes
+	isExhausted = totalBytes < 4*d.floorBytes || d.hasFailedWrite()
+	if isExhausted && d.ballast.sizeBytes > 0 {
+		err = errors.Join(err, d.ballast.release())
+	} else if !isExhausted && d.ballast.sizeBytes == 0 && totalBytes >= 5*d.floorBytes {
+		err = errors.Join(err, d.ballast.allocate(2*d.floorBytes))
+	}
+	if isDiskFullError(err) {
+		d.recordFailedWrite()
+		isExhausted = true
+	}
+	d.isExhausted.Store(isExhausted)
+	return isExhausted, err
+}
+
+// admitEntries implements raftlog.Options.AdmitEntries.
+func (d *diskSpace) admitEntries(recordBytes int64) bool {
+	usedBytes := int64(0)
+	if d.isExhausted.Load() { // The floor can be passed between two updates.
+		config := &d.lifecycle.config
+		if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < d.floorBytes {
+			usedBytes = d.admittedBytes + recordBytes
+		}
+	}
+	isAdmitted := usedBytes <= entryAllowanceBytes
+	if d.isRefusingEntries.Store(!isAdmitted); isAdmitted {
+		d.admittedBytes = usedBytes
+	}
+	return isAdmitted
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"crypto/rand"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+)
+
+// limitedDisk gives a directory a capacity. Writes that extend a file fail once that is reached.
+type limitedDisk struct {
+	vfs.FS
+	directory     string
+	capacityBytes atomic.Int64
+	allocations   sync.Map // From the path of a ballast to its size.
+}
+
+func (d *limitedDisk) getUsedBytes() (usedBytes int64) {
+	_ = filepath.WalkDir(d.directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil //nolint:nilerr // Files disappear during the walk.
+		}
+		if sizeBytes, isAllocated := d.allocations.Load(path); isAllocated {
+			usedBytes += sizeBytes.(int64)
+		} else if information, err := entry.Info(); err == nil {
+			usedBytes += information.Size()
+		}
+		return nil
+	})
+	return usedBytes
+}
+
+func (d *limitedDisk) getFreeBytes() int64 { return max(0, d.capacityBytes.Load()-d.getUsedBytes()) }
+
+func (d *limitedDisk) setFreeBytes(freeBytes int64) {
+	d.capacityBytes.Store(d.getUsedBytes() + freeBytes)
+}
+
+func (d *limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: uint64(d.capacityBytes.Load()), AvailBytes: uint64(d.getFreeBytes())}, nil
+}
+
+func (d *limitedDisk) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(path, category, options...)
+	if err == nil && strings.HasPrefix(filepath.Base(path), ballastFileName) {
+		file = ballastFile{file, d, path}
+	}
+	return file, err
+}
+
+type ballastFile struct {
+	vfs.File
+	disk *limitedDisk
+	path string
+}
+
+func (f ballastFile) Preallocate(_, sizeBytes int64) error {
+	f.disk.allocations.Store(f.path, sizeBytes)
+	return nil
+}
+
+func newLimitedDisk(directory string) *limitedDisk {
+	disk := &limitedDisk{directory: directory}
+	disk.capacityBytes.Store(math.MaxInt64 / 2)
+	disk.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isExtension := operation.Kind == errorfs.OpFileWrite || (operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".tmp"))
+		if isExtension && disk.getFreeBytes() == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return disk
+}
+
+// startLimitedCluster returns once partition 1 is on the first three stores, and all have their ballasts.
+func startLimitedCluster(t *testing.T, storeCount int) (*testCluster, []*limitedDisk) {
+	disks := make([]*limitedDisk, storeCount)
+	c := startTestCluster(t, storeCount, 3, func(config *Config) {
+		index := config.Identity.StoreId - 1
+		if disks[index] == nil {
+			disks[index] = newLimitedDisk(config.Directory)
+		}
+		config.FS, config.KeepsBallast, config.LogSegmentBytes = disks[index], true, 1<<20
+	})
+	c.put(makeKey(0), "first")
+	c.move(makeKey(0), 0, 1, 2)
+	for _, s := range c.stores {
+		c.waitUntil("the ballast exists", func() bool { return s.hasFile(ballastFileName) })
+	}
+	return c, disks
+}
+
+func (c *testCluster) waitForRefusal(description string) {
+	c.waitUntil(description, func() bool {
+		s, _ := c.findLeader(makeKey(0))
+		request := statemachine.NewRawWrite([]statemachine.RawPair{{Key: makeKey(1)}})
+		return s != nil && s.Write(c.t.Context(), request).Failure.GetCode() == protocol.FailureCode_DISK_FULL
+	})
+}
+
+func TestFullLeaderHandsOverBesideAStoppedVoter(t *testing.T) {
+	c, disks := startLimitedCluster(t, 3)
+	c.stop(2)
+	disks[0].setFreeBytes(400 << 20)
+	c.waitUntil("the store is full", c.stores[0].diskFull.Load)
+	c.put(makeKey(0), "second")
+}
+
+func TestFollowerKeepsTheSpaceToDeleteItsReplica(t *testing.T) {
+	const valueBytes, valueCount = 256 << 10, 64
+	c, disks := startLimitedCluster(t, 4)
+	follower, floorBytes := c.stores[2], int64(c.stores[2].diskSpace.floorBytes)
+	disks[2].setFreeBytes(0)
+	c.waitUntil("the ballast is released", follower.diskSpace.isExhausted.Load)
+	disks[2].setFreeBytes(floorBytes + valueBytes*valueCount/2)
+	for number := range valueCount {
+		value := make([]byte, valueBytes)
+		_, _ = rand.Read(value) // Never fails.
+		c.put(makeKey(number), string(value))
+	}
+	c.waitUntil("the follower refuses entries", follower.diskSpace.isRefusingEntries.Load)
+	require.Greater(t, disks[2].getFreeBytes(), floorBytes/2)
+
+	c.move(makeKey(0), 0, 1, 3)
+	_, partition := c.findLeader(makeKey(0))
+	follower.destroyer.learnDescriptor(partition.PartitionId, partition, false) // As a controller would.
+	tables := limitedDisk{directory: follower.getPath(tablesDirectoryName)}
+	c.waitUntil("the rows are deleted", func() bool { return tables.getUsedBytes() < valueBytes && !follower.node.IsLogFull() })
+}
+
+func TestMajorityWithoutAFreeByteRestartsAndServesReads(t *testing.T) {
+	c, disks := startLimitedCluster(t, 3)
+	for index := 1; index < 3; index++ {
+		disks[index].setFreeBytes(0)
+		c.waitUntil("the ballast is released", c.stores[index].diskSpace.isExhausted.Load)
+	}
+	c.waitForRefusal("the leader with space refuses writes")
+	for range 2 {
+		for index := 1; index < 3; index++ {
+			c.stop(index)
+			disks[index].setFreeBytes(0)
+			c.start(index)
+			c.waitUntil("the store is ready", func() bool { return c.stores[index].IsReady() && c.stores[index].diskFull.Load() })
+		}
+		c.expectValue(makeKey(0), "first")
+	}
+	disks[1].setFreeBytes(1 << 30)
+	c.put(makeKey(0), "second")
+}
+
+func TestExceededQuotaStopsNoStore(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
+		t.Run(pattern, func(t *testing.T) {
+			var isExceeded atomic.Bool
+			c := startTestCluster(t, 1, 1, func(config *Config) {
+				config.KeepsBallast = true
+				config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if isMatch, _ := filepath.Match(pattern, filepath.Base(operation.Path)); isMatch && operation.Kind == errorfs.OpFileWrite && isExceeded.Load() {
+						return syscall.EDQUOT
+					}
+					return nil
+				}))
+			})
+			c.put(makeKey(0), "first")
+			isExceeded.Store(true)
+			flushed := make(chan error, 1)
+			go func() { flushed <- c.stores[0].flush(t.Context()) }()
+			c.waitForRefusal("the store refuses writes")
+			c.expectValue(makeKey(0), "first")
+			isExceeded.Store(false)
+			require.NoError(t, <-flushed)
+			c.put(makeKey(0), "second")
+		})
+	}
+}
