@@ -1,0 +1,14 @@
+# Comparing the structure of writes with MySQL
+
+The value sweep missed bugs in names, subqueries and collations, because they lie in the structure of a statement.
+`TestWriteStructuresMatchMySQL` generates those structures inside writes, and compares the outcome and the tables after each statement.
+
+The first 1,500 statements found one kind: a quotient was rounded before the conversion of a recursive step, and likewise in a `UNION`.
+They and the next 6,000 also met wrong results of MySQL 8.4 itself, which the grammar's comment lists and avoids. After that, 100,000 statements on fresh seeds
+found no difference:
+
+```console
+$ go test ./test/conformance -run WriteStructures -first-seed 2000 -seeds 20 -writes 5000
+```
+
+The grammar has no `LOAD DATA` and no volatile function; the scripts in `test/conformance/testdata` cover those.
