@@ -100,9 +100,11 @@ type RelayListResponse struct {
 	// Packed rows, in order. The index key of the last one is its suffix.
 	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	// For each piece, its end and a ChangeCursor from before the list's instant.
-	PieceEnds     [][]byte `protobuf:"bytes,4,rep,name=piece_ends,json=pieceEnds,proto3" json:"piece_ends,omitempty"`
-	LogIds        []uint64 `protobuf:"fixed64,5,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
-	Positions     []uint64 `protobuf:"varint,6,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	PieceEnds [][]byte `protobuf:"bytes,4,rep,name=piece_ends,json=pieceEnds,proto3" json:"piece_ends,omitempty"`
+	LogIds    []uint64 `protobuf:"fixed64,5,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	Positions []uint64 `protobuf:"varint,6,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// For each piece, a later position in the same log at which the rows were still current, or the same one.
+	LastPositions []uint64 `protobuf:"varint,7,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *RelayListResponse) GetPositions() []uint64 {
 	return nil
 }
 
+func (x *RelayListResponse) GetLastPositions() []uint64 {
+	if x != nil {
+		return x.LastPositions
+	}
+	return nil
+}
+
 var File_listrelay_proto protoreflect.FileDescriptor
 
 const file_listrelay_proto_rawDesc = "" +
@@ -188,7 +197,7 @@ const file_listrelay_proto_rawDesc = "" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12%\n" +
 	"\x05table\x18\x03 \x01(\v2\x0f.hotsplit.TableR\x05table\x12'\n" +
-	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\"\xbd\x01\n" +
+	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\"\xe4\x01\n" +
 	"\x11RelayListResponse\x12!\n" +
 	"\fneeds_routes\x18\x01 \x01(\bR\vneedsRoutes\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x12\n" +
@@ -196,7 +205,8 @@ const file_listrelay_proto_rawDesc = "" +
 	"\n" +
 	"piece_ends\x18\x04 \x03(\fR\tpieceEnds\x12\x17\n" +
 	"\alog_ids\x18\x05 \x03(\x06R\x06logIds\x12\x1c\n" +
-	"\tpositions\x18\x06 \x03(\x04R\tpositionsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\tpositions\x18\x06 \x03(\x04R\tpositions\x12%\n" +
+	"\x0elast_positions\x18\a \x03(\x04R\rlastPositionsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_listrelay_proto_rawDescOnce sync.Once

@@ -140,18 +140,27 @@ func (l *list) watchRows(table *rowTable, rows []scannedRow, count int) []scanne
 	return rows
 }
 
-func (l *list) watchPhantoms(table *rowTable, phantoms []phantom) {
-	rows := make([]scannedRow, len(phantoms))
-	for index, entered := range phantoms {
-		rows[index].Key = entered.key
+// watchPhantoms watches l.phantoms. Of a large transaction a list needs only the first rows,
+// so the others become spare ones, unless the list must see its whole range.
+func (l *list) watchPhantoms(table *rowTable) {
+	rows := make([]scannedRow, len(l.phantoms))
+	for index, entered := range l.phantoms {
+		rows[index] = scannedRow{Row: Row{Key: entered.key}, sortKey: entered.sortKey}
 	}
-	l.watchRows(table, rows, len(rows))
+	count := len(rows)
+	if !l.checksPhantoms {
+		sortRows(rows, Descending)
+		count = l.getWatchLimit()
+	}
+	if rest := l.watchRows(table, rows, count); len(rest) > 0 {
+		l.spare = slices.Concat(rest, l.spare)
+	}
 }
 
 // evaluate takes the outcome of a round in which the list watched rows. It reports whether l.rows is the result.
 func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 	l.writers.addCheck(l.check)
-	missing := l.writers.findMissingRows(table, l.watched)
+	missing := l.writers.findMissingRows(table, l.watched, l.spare)
 	if l.mayLackMovedRows, l.phantoms = false, missing; l.checksPhantoms {
 		l.phantoms = append(l.phantoms, l.check.phantoms...)
 	}
@@ -160,7 +169,7 @@ func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 		return true, nil
 	}
 	if l.changingPiece = nil; len(missing) > 0 || !changes.hasAllValues {
-		if l.watchPhantoms(table, l.phantoms); len(missing) > 0 {
+		if l.watchPhantoms(table); len(missing) > 0 {
 			l.recordChangedKeys()
 		}
 		return false, l.checkSize()
@@ -179,7 +188,7 @@ func (l *list) evaluate(table *rowTable) (isDone bool, err error) {
 		l.startScan()
 		changes.isIncomplete = true
 	case len(l.phantoms) > 0:
-		l.watchPhantoms(table, l.phantoms)
+		l.watchPhantoms(table)
 	}
 	if changes.piece == nil && !changes.isIncomplete {
 		return true, l.checkSize()

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -138,6 +139,12 @@ func (s *listSource) takeRelayedList(l *list, response *protocol.RelayListRespon
 		pieces[index], start = pieceCursor{start: start, end: end, cursor: &cursors[index]}, end
 	}
 	l.firstPieces, l.lastPieces, l.rows = pieces, pieces, make([]scannedRow, 0, min(s.limit, len(response.Rows)))
+	if len(response.LastPositions) == len(pieces) {
+		l.lastPieces = slices.Clone(pieces)
+		for index, position := range response.LastPositions {
+			l.lastPieces[index].cursor = &protocol.ChangeCursor{LogId: response.LogIds[index], Position: position}
+		}
+	}
 	return protocol.VisitPackedRows(response.Rows, func(row protocol.PackedRow) {
 		l.rows = append(l.rows, scannedRow{Row: Row{Key: row.Key, Value: row.Value}, sortKey: row.IndexKey})
 	}) == nil

@@ -79,7 +79,7 @@ func (d *descendingList) findOmittedWriters(ctx context.Context) (writerIDs []ui
 	if err != nil {
 		return nil, false, err
 	}
-	var check phantomCheck
+	check := phantomCheck{selection: d.result.selection}
 	for index, response := range responses {
 		if len(response.List.GetPhantoms()) != len(checks) || pieces[index].lacksChanges(requests[index], response) {
 			return nil, false, nil

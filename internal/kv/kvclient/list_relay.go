@@ -134,7 +134,12 @@ func encodeRelayedList(l *list) *protocol.RelayListResponse {
 		}
 		response.Rows = protocol.AppendPackedRow(response.Rows, packed)
 	}
-	for _, piece := range l.firstPieces {
+	for index, piece := range l.firstPieces {
+		last := piece.cursor
+		if index < len(l.lastPieces) && l.lastPieces[index].cursor.GetLogId() == last.GetLogId() {
+			last = l.lastPieces[index].cursor
+		}
+		response.LastPositions = append(response.LastPositions, last.GetPosition())
 		response.PieceEnds, response.LogIds = append(
 			response.PieceEnds,
 			piece.end,

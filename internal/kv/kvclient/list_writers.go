@@ -10,14 +10,16 @@ import (
 
 // phantom is a row that may have entered a list's range.
 type phantom struct {
-	key    []byte
-	piece  *listPiece
-	writer protocol.WriterID
+	key     []byte
+	sortKey []byte // As written, or the highest of the range if the store does not know it.
+	piece   *listPiece
+	writer  protocol.WriterID
 }
 
 // phantomCheck finds the rows that enter one range in one round, for all lists of that range.
 type phantomCheck struct {
 	listRange *protocol.ListRange
+	selection *protocol.Selection // Of one of its lists.
 	// The lists share these, and do not modify them.
 	phantoms []phantom
 	byWriter map[protocol.WriterID][]phantom
@@ -71,8 +73,9 @@ func (t *writerTracker) addShownWriter(id protocol.WriterID) {
 	t.shownWriters[id] = true
 }
 
-// findMissingRows returns the rows of shown transactions that are not watched. It may repeat one.
-func (t *writerTracker) findMissingRows(table *rowTable, watched []listEntry) (missing []phantom) {
+// findMissingRows returns the rows of shown transactions that are not watched, and precede
+// the spare ones. It may repeat one.
+func (t *writerTracker) findMissingRows(table *rowTable, watched []listEntry, spare []scannedRow) (missing []phantom) {
 	if len(t.checks) == 0 {
 		return nil
 	}
@@ -86,6 +89,9 @@ func (t *writerTracker) findMissingRows(table *rowTable, watched []listEntry) (m
 	for id := range t.shownWriters {
 		for _, check := range t.checks {
 			for _, entered := range check.byWriter[id] {
+				if len(spare) > 0 && bytes.Compare(entered.sortKey, spare[0].sortKey) <= 0 {
+					continue
+				}
 				if row := table.rows[string(entered.key)]; row == nil || row.mark != table.markCount {
 					missing = append(missing, entered)
 				}
@@ -116,7 +122,7 @@ func (g *listGroup) planChecks() {
 		listRange.OmitsSingleWrites = !l.checksPhantoms && !l.mayLackMovedRows && !holdsAllWrites
 		id := checkID{string(listRange.Lower), string(listRange.Upper), string(listRange.Filter), listRange.OmitsSingleWrites}
 		if l.check = checks[id]; l.check == nil {
-			l.check = &phantomCheck{listRange: listRange}
+			l.check = &phantomCheck{listRange: listRange, selection: l.selection}
 			checks[id], g.checks = l.check, append(g.checks, l.check)
 		}
 	}
@@ -127,7 +133,10 @@ func (g *listGroup) planChecks() {
 func (c *phantomCheck) addPhantoms(piece *listPiece, answer *protocol.ListKeys, round int) error {
 	return protocol.VisitPackedRows(answer.GetRows(), func(row protocol.PackedRow) {
 		writer, _ := protocol.ReadWriterID(row.Value)
-		entered := phantom{row.Key, piece, cmp.Or(writer, protocol.NewLocalWriterID(0, uint64(round)))}
+		entered := phantom{
+			key: row.Key, sortKey: newScannedRow(c.selection, Descending, row).sortKey, piece: piece,
+			writer: cmp.Or(writer, protocol.NewLocalWriterID(0, uint64(round))),
+		}
 		if c.byWriter == nil {
 			c.byWriter = map[protocol.WriterID][]phantom{}
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -264,27 +263,54 @@ func TestQueryShowsNoWriteOfTransactionThatItsListOmits(t *testing.T) {
 		store.split(append(getSellerPrefix(1), 255, 255))
 		must(client.Mutate(t.Context(), listedTable.newMutation(Insert, order{1, 1}), listedTable.newMutation(Insert, order{1, 2})))
 		waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
-		writtenID, lastID, writeCount := map[bool]int64{true: 1, false: 2}[writesReadRow], int64(99), store.writeCount.Load()
+		writtenID, lastID, attemptCount := map[bool]int64{true: 1, false: 2}[writesReadRow], int64(99), 0
 		var newest, counter order
-		_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
-			newest = must(listedTable.collectOrders(client.Scan(ctx, newList(listedTable.Primary, 5))))[0]
-			if store.mu.Lock(); !writesReadRow || lastID < 101 {
-				lastID++
-				store.commitLocked(uint64(lastID),
-					listedTable.newMutation(Insert, order{0, lastID}), listedTable.newMutation(Update, order{1, writtenID, 0, 0, 1}))
-			}
-			store.mu.Unlock()
-			rows, err := client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 1})})
-			counter = listedTable.decodeOrder(rows[0])
-			return err
-		})
-		require.NoError(t, err)
-		if writesReadRow {
+		runQuery := func() {
+			attemptCount = 0
+			must(client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+				scanner := client.Scan(ctx, newList(listedTable.Primary, 5))
+				defer scanner.Close()
+				newest, attemptCount = must(listedTable.collectOrders(scanner))[0], attemptCount+1
+				if store.mu.Lock(); attemptCount == 1 {
+					lastID++
+					store.commitLocked(uint64(lastID),
+						listedTable.newMutation(Insert, order{0, lastID}), listedTable.newMutation(Update, order{1, writtenID, 0, 0, 1}))
+				}
+				store.mu.Unlock()
+				rows, err := client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 1})})
+				counter = listedTable.decodeOrder(rows[0])
+				return err
+			}))
+		}
+		runQuery() // Gives the client an earlier cursor of the counter's partition.
+		if runQuery(); writesReadRow {
 			require.Equal(t, newest[columnID]-99, counter[columnAmount], "orders in the list and in the counter")
 		} else {
-			require.Equal(t, writeCount, store.writeCount.Load(), fmt.Sprint("write requests after ", lastID-99, " attempts"))
+			require.Equal(t, 1, attemptCount)
 		}
 	}
+}
+
+// A bulk insert commits while the pieces answer the first round.
+func TestListWatchesOnlyFirstRowsOfLargeTransaction(t *testing.T) {
+	t.Parallel()
+	const limit, insertCount = 10, 400
+	store, client := newListFixture(t, 100, 4)
+	runList(t, client, newList(listedTable.Primary, limit)) // Loads the routes.
+	var inserts []Mutation
+	for id := range int64(insertCount) {
+		inserts = append(inserts, listedTable.newMutation(Insert, order{0, 100 + id}))
+	}
+	requestCount, maxKeyCount := 0, 0
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if requestCount, maxKeyCount = requestCount+1, max(maxKeyCount, len(request.List.GetKeys())); requestCount == 2 {
+			store.commitLocked(1, inserts...)
+		}
+	})
+	listed := runList(t, client, newList(listedTable.Primary, limit))
+	store.setReadHook(nil)
+	require.Equal(t, runList(t, client, newList(listedTable.Primary, limit)), listed)
+	require.LessOrEqual(t, maxKeyCount, 3*limit)
 }
 
 // A transaction inserts an order and updates another seller's row between the first attempt's list and its read of that row.

@@ -95,7 +95,8 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		if set.anchor.list.isTruncated() && time.Since(start) < starvationTime {
 			continue // The rows that a list is joined with.
 		}
-		if len(set.listTruncatedLists()) > 0 { // A commit cannot tell which transactions a list may leave out.
+		hasLists := len(set.listTruncatedLists()) > 0
+		if hasLists { // A commit cannot tell which transactions a list may leave out.
 			reads = set.listRangeReads()
 			if changed, unchanged, err = c.findChangedReads(ctx, reads); err != nil || len(changed) == 0 {
 				return true, err
@@ -104,17 +105,25 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		if err := c.validateChangedReads(ctx, changed, unchanged); !errors.Is(err, errConflict) {
 			return true, err
 		}
-		if err := op.checkDeadline("other transactions kept changing the rows"); err != nil {
-			return false, err
+		if err = op.checkDeadline("other transactions kept changing the rows"); err == nil {
+			var added []*commitAttempt
+			added, err = c.lockRanges(&op, reads)
+			locks = append(locks, added...)
 		}
-		added, err := c.lockRanges(&op, reads)
-		if locks = append(locks, added...); err != nil {
+		if hasLists && set.requiresSnapshot && sqlerror.HasCode(err, sqlerror.Retryable) { // A list does not fail because rows change.
+			releaseLocks()
+			return true, c.runOnSnapshot(ctx, set, body)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
 }
 
-func (l *descendingList) isTruncated() bool { return l != nil && !l.isExhausted }
+// isTruncated reports whether the scan has stopped early, or began with a full list, which may omit rows.
+func (l *descendingList) isTruncated() bool {
+	return l != nil && (!l.isExhausted || l.result != nil && len(l.result.rows) == l.result.limit)
+}
 
 // sharesRow reports whether l, which takeRows has sorted, has a key of other. other may be nil.
 func (l *descendingList) sharesRow(other *descendingList) bool {

@@ -219,12 +219,9 @@ func getCommonVersion(left, right partitionVersion) partitionVersion {
 // recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
 func (s *listSource) recordList(l *list, readCount int) {
 	s.list.result, s.list.readCount = l, readCount
-	pieces, needsDigests := l.lastPieces, len(l.rows) < l.limit || s.isOpenEnded
-	if s.isOpenEnded && len(l.rows) == l.limit { // A row that has entered the range since is missing.
-		pieces = l.firstPieces
-	}
+	pages := s.list.newPages(l.lastPieces, len(l.rows) < l.limit) // Those of a full list are not validated as ranges.
 	s.list.reads.setAnchor(listAnchor{list: s.list, pieces: l.firstPieces, readCount: readCount})
-	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), s.list.newPages(pieces, needsDigests)...)
+	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), pages...)
 }
 
 // getListedRange returns the part of the selection that the result of l covers, without a span.
