@@ -67,3 +67,46 @@ func (c *comparison) alterTable(statement string) (isApplied bool) {
 	c.requireEqual(outcomes)
 	return isApplied
 }
+
+const clauseSetup = `CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, UNIQUE KEY i (a), UNIQUE KEY j (b, c), KEY k (c, a))`
+
+var clauseGrammar = grammar{
+	"statement": {"$clause", "$clause, $clause", "$clause, $clause", "$clause, $clause, $clause"},
+	"clause": {
+		"DROP COLUMN $column", "ADD COLUMN $column INT$attribute$position", "ADD COLUMN d INT$attribute$position",
+		"MODIFY $column BIGINT$attribute$position", "CHANGE $column $column INT$position", "RENAME COLUMN $column TO $column",
+		"RENAME COLUMN a TO b, RENAME COLUMN b TO a", "DROP COLUMN c, ADD COLUMN c INT$attribute", "ALTER COLUMN $column SET DEFAULT 5",
+		"DROP INDEX $index", "DROP CONSTRAINT $index", "DROP FOREIGN KEY $index", "DROP CHECK $index", "RENAME INDEX $index TO $index",
+		"ADD KEY ($column)", "ADD UNIQUE KEY $index ($column)", "ADD UNIQUE KEY ($column, id)", "COMMENT 'changed'",
+	},
+	"attribute": {"", "", " NOT NULL", " DEFAULT 7", " UNIQUE"},
+	"position":  {"", "", " FIRST", " AFTER $column"},
+	"column":    {"a", "b", "c", "d"},
+	"index":     {"i", "j", "k", "l"},
+}
+
+// The servers may report different ones of a statement's errors, so only its success and its effects are compared.
+func TestClausesAreResolvedTogetherAsInMySQL(t *testing.T) {
+	const statementCount = 15
+	f := startFixture(t)
+	runSeeds(t, func(t *testing.T, g generator) {
+		c := f.startComparison(t, strconv.Itoa(g.seed), "CREATE DATABASE ~; USE ~")
+		for range statementCount {
+			c.run("DROP TABLE IF EXISTS t", false)
+			c.requireEqual(c.run(clauseSetup, false))
+			c.requireEqual(c.run("INSERT INTO t VALUES (1, 1, 1, 1), (2, 2, 1, 2), (3, NULL, 3, 3)", false))
+			outcomes := c.run("ALTER TABLE t "+g.expand(clauseGrammar, "statement"), false)
+			for index, outcome := range outcomes {
+				outcomes[index], _, _ = strings.Cut(outcome, " ")
+			}
+			c.requireEqual(outcomes)
+			const filter = " WHERE table_schema = DATABASE() ORDER BY 1, 2"
+			c.requireEqual(c.run("SELECT ordinal_position, column_name, column_type, is_nullable, column_default FROM information_schema.columns"+filter, false))
+			c.requireEqual(c.run("SELECT index_name, seq_in_index, column_name, non_unique FROM information_schema.statistics"+filter, false))
+			c.requireEqual(c.run("SELECT * FROM t ORDER BY id", false))
+			for _, column := range clauseGrammar["column"] {
+				c.requireEqual(c.run("SELECT id FROM t WHERE "+column+" IN (0, 1, 7) ORDER BY id", false))
+			}
+		}
+	})
+}

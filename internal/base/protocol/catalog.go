@@ -7,8 +7,51 @@ func (t *Table) HasRowID() bool {
 
 // CountVisibleColumns returns the number of leading columns that SQL can refer to.
 func (t *Table) CountVisibleColumns() int {
-	if t.HasRowID() {
-		return len(t.Columns) - 1
+	count := len(t.Columns)
+	for count > 0 && (t.Columns[count-1].IsRowId || t.Columns[count-1].IsPending) {
+		count--
 	}
-	return len(t.Columns)
+	return count
 }
+
+// FindColumnByID returns nil if the table has no column with id.
+func (t *Table) FindColumnByID(id uint32) *Column {
+	for _, column := range t.Columns {
+		if column.Id == id {
+			return column
+		}
+	}
+	return nil
+}
+
+// FindIndexByID returns nil if the table has no secondary index with id.
+func (t *Table) FindIndexByID(id uint32) *Index {
+	for _, index := range t.Indexes {
+		if index.Id == id {
+			return index
+		}
+	}
+	return nil
+}
+
+// IsDefined reports whether the index is part of the table's definition as SQL shows it.
+func (i *Index) IsDefined() bool { return i.Public || i.IsRetiring }
+
+// HasNullMarker reports whether index keys can encode NULL for the column.
+func (c *Column) HasNullMarker() bool { return c.Nullable || c.KeepsNullMarker }
+
+// HasGuard reports whether an ALTER TABLE restricts the writes of the column.
+func (c *Column) HasGuard() bool { return c.RejectsNewNulls || c.RejectsNewValues }
+
+// FindJSONCheck returns the constraint json_valid of a text column, or nil.
+func (c *Column) FindJSONCheck() *ColumnCheck {
+	for _, check := range c.GetChecks() {
+		if check.Kind == ColumnCheck_VALID_JSON && c.Type.Kind != TypeKind_TYPE_JSON {
+			return check
+		}
+	}
+	return nil
+}
+
+// RequiresValidJSON reports whether a constraint limits a text column to JSON documents.
+func (c *Column) RequiresValidJSON() bool { return c.FindJSONCheck() != nil }

@@ -155,6 +155,11 @@ const (
 	CannotRenameRole          Code = 3532
 	InvalidWindowFunction     Code = 3593
 	RecursionTooDeep          Code = 3636
+	CheckViolated             Code = 3819
+	UnknownCheck              Code = 3821
+	DuplicateCheckName        Code = 3822
+	AmbiguousConstraint       Code = 3939
+	UnknownConstraint         Code = 3940
 	LocalFilesDisabled        Code = 3948
 	RoleCycle                 Code = 4027
 )

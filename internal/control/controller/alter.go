@@ -133,17 +133,20 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 	return u.alterTable(record, requested.Id, func(table *protocol.Table) error {
 		requested := requested.CloneVT()
 		if requested.Version++; requested.Version != table.Version {
-			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition of %s has changed, please retry", table.FormatName())
+			return newDefinitionChangedError(table)
 		}
 		if err := catalog.ValidateRedefinition(table, requested); err != nil {
 			return err
 		}
-		isRestricted := func(column *protocol.Column) bool { return column.RejectsNewNulls || column.RejectsNewValues }
-		if u.state.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, isRestricted) {
+		if u.state.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, (*protocol.Column).HasGuard) {
 			return sqlerror.New(sqlerror.NotSupported, "Can't narrow a column or make it NOT NULL until every node is upgraded")
 		}
 		table.Comment, table.Columns, table.Indexes = requested.Comment, requested.Columns, requested.Indexes
 		record.Description = "alter table " + table.FormatName()
 		return nil
 	})
+}
+
+func newDefinitionChangedError(table *protocol.Table) error {
+	return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition of %s has changed, please retry", table.FormatName())
 }

@@ -11,32 +11,38 @@ import (
 
 // allocateAutoIncrement is not deduplicated: a repeated request leaves a gap.
 func (s *clusterState) allocateAutoIncrement(ctx context.Context, request *protocol.AllocateAutoIncrementRequest) (*protocol.AllocateAutoIncrementResponse, error) {
-	response := &protocol.AllocateAutoIncrementResponse{}
-	return response, s.commitUpdate(ctx, func(u *update) error {
+	var response *protocol.AllocateAutoIncrementResponse
+	err := s.commitUpdate(ctx, func(u *update) error {
 		if _, err := s.findTable(request.TableId); err != nil {
 			return err
 		}
-		previous := s.autoIncrements[request.TableId]
-		first := max(1, previous.GetNextValue(), request.Minimum)
-		if request.Count > math.MaxUint64-first {
+		if request.Count > math.MaxUint64-max(1, s.autoIncrements[request.TableId].GetNextValue(), request.Minimum) {
 			return sqlerror.New(sqlerror.AutoIncrementExhausted, "Failed to read auto-increment value from storage engine")
 		}
-		blocksStart, blocksEnd := previous.GetBlocksStart(), previous.GetNextValue()-previous.GetSkippedCount()
-		// Until the job that raised the floor ends, some partitions accept the old version.
-		if table, err := s.findIdleTable(request.TableId); err == nil {
-			blocksStart = max(blocksStart, table.AutoIncrementFloor)
-		}
-		if blocksStart >= blocksEnd {
-			blocksStart, blocksEnd = first, first
-		}
-		response.First, response.BlocksStart, response.SkippedCount = first, blocksStart, first-blocksEnd
-		record := &protocol.AutoIncrementRecord{TableId: request.TableId, NextValue: first + request.Count, BlocksStart: blocksStart}
-		if request.Count == 0 {
-			record.SkippedCount = response.SkippedCount
-		}
-		u.putAutoIncrement(record)
+		response = u.reserveAutoIncrement(request.TableId, request.Minimum, request.Count)
 		return nil
 	})
+	return response, err
+}
+
+// reserveAutoIncrement raises a table's next value to minimum, and then takes count values, which must not overflow it.
+func (u *update) reserveAutoIncrement(tableID uint32, minimum, count uint64) *protocol.AllocateAutoIncrementResponse {
+	previous := u.state.autoIncrements[tableID]
+	first := max(1, previous.GetNextValue(), minimum)
+	blocksStart, blocksEnd := previous.GetBlocksStart(), previous.GetNextValue()-previous.GetSkippedCount()
+	// Until the job that raised the floor ends, some partitions accept the old version.
+	if table, err := u.state.findIdleTable(tableID); err == nil {
+		blocksStart = max(blocksStart, table.AutoIncrementFloor)
+	}
+	if blocksStart >= blocksEnd {
+		blocksStart, blocksEnd = first, first
+	}
+	record := &protocol.AutoIncrementRecord{TableId: tableID, NextValue: first + count, BlocksStart: blocksStart}
+	if count == 0 {
+		record.SkippedCount = first - blocksEnd
+	}
+	u.putAutoIncrement(record)
+	return &protocol.AllocateAutoIncrementResponse{First: first, BlocksStart: blocksStart, SkippedCount: first - blocksEnd}
 }
 
 // revokeBlocks ends all blocks of a table with a new version. A router that has

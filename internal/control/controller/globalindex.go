@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -67,17 +66,17 @@ func (j *schemaJob) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
 	return groupIDs
 }
 
-// backfillIndex fills the job's local or global index.
-func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table) error {
+// backfillIndex fills a local or global index.
+func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table, indexID uint32) error {
 	schema, err := rowcodec.NewSchema(table)
 	if err != nil {
 		return err
 	}
 	record, progress := j.state.getJobRecord(j.job), j.newProgressSaver()
-	if index := schema.FindIndex(record.BackfillIndexId); index.Global != nil {
+	if index := schema.FindIndex(indexID); index.Global != nil {
 		return j.state.rows.BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
 	}
-	return j.state.rows.BackfillIndex(ctx, table, record.BackfillIndexId, record.ResumeKey, progress)
+	return j.state.rows.BackfillIndex(ctx, table, indexID, record.ResumeKey, progress)
 }
 
 // retireGlobalIndex removes an index that is no longer public.
@@ -86,19 +85,10 @@ func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table) er
 // public, and the prepared transactions that read it are decided. Otherwise a router with an old
 // catalog would read entries that lack the newest rows, and a lock on entries would not stop their writers.
 func (j *schemaJob) retireGlobalIndex() error {
-	record := j.state.getJobRecord(j.job)
-	if err := j.pushSchema(record.TableId); err != nil {
+	if err := j.fenceIndexEntries(j.state.getJobRecord(j.job).RetiredIndexId); err != nil {
 		return err
 	}
-	err := j.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
-		tables := listEntryTables(table)
-		position := slices.IndexFunc(tables, func(entries *protocol.Table) bool { return entries.Id == record.RetiredIndexId })
-		return j.state.rows.FenceTable(ctx, tables[position])
-	})
-	if err != nil {
-		return err
-	}
-	err = j.state.updateJob(j.job, func(u *update, record *protocol.JobRecord) {
+	err := j.state.updateJob(j.job, func(u *update, record *protocol.JobRecord) {
 		if j.state.catalog.GetTableByID(record.TableId) != nil {
 			u.removeIndex(record, u.editTable(record.TableId), record.RetiredIndexId)
 		}
@@ -108,4 +98,15 @@ func (j *schemaJob) retireGlobalIndex() error {
 		return err
 	}
 	return j.fenceTables()
+}
+
+// fenceIndexEntries returns once no transaction can read a global index that is no longer public.
+func (j *schemaJob) fenceIndexEntries(indexID uint32) error {
+	tableID := j.state.getJobRecord(j.job).TableId
+	if err := j.pushSchema(tableID); err != nil {
+		return err
+	}
+	return j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
+		return j.state.rows.FenceTable(ctx, rowcodec.NewEntryTable(table, table.FindIndexByID(indexID)))
+	})
 }

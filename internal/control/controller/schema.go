@@ -44,6 +44,8 @@ func (u *update) applyChange(record *protocol.JobRecord, request *protocol.Chang
 		return u.dropIndex(record, operation.DropIndex)
 	case *protocol.ChangeSchemaRequest_UpdateTable:
 		return u.updateTable(record, operation.UpdateTable)
+	case *protocol.ChangeSchemaRequest_AlterTable:
+		return u.beginAlter(record, operation.AlterTable)
 	case *protocol.ChangeSchemaRequest_RevokeBlocks:
 		return u.revokeBlocks(record, operation.RevokeBlocks)
 	default:

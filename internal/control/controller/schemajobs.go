@@ -58,6 +58,11 @@ func (j *schemaJob) run() error {
 			return err
 		}
 	}
+	if record.PendingAlter != nil {
+		if err := j.runAlter(); err != nil {
+			return err
+		}
+	}
 	if record.BackfillIndexId != 0 {
 		if err := j.buildIndex(); err != nil {
 			return err
@@ -180,22 +185,26 @@ func (j *schemaJob) pushSchema(tableID uint32) error {
 	})
 }
 
-// buildIndex fills an index that every partition maintains and makes it public.
-// If the rows violate it, the index is removed instead.
-func (j *schemaJob) buildIndex() error {
-	record := j.state.getJobRecord(j.job)
-	if err := j.pushSchema(record.TableId); err != nil {
-		return err
+// fillIndex makes every partition maintain an index, and adds the entries of the existing rows.
+func (j *schemaJob) fillIndex(indexID uint32) (violation *sqlerror.Error, err error) {
+	tableID := j.state.getJobRecord(j.job).TableId
+	if err := j.pushSchema(tableID); err != nil {
+		return nil, err
 	}
-	var violation *sqlerror.Error
-	err := j.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
-		err := j.backfillIndex(ctx, table)
+	err = j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
+		err := j.backfillIndex(ctx, table, indexID)
 		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
 			violation = refusal
 			return nil
 		}
 		return err
 	})
+	return violation, err
+}
+
+// buildIndex fills an index and makes it public. If the rows violate it, the index is removed instead.
+func (j *schemaJob) buildIndex() error {
+	violation, err := j.fillIndex(j.state.getJobRecord(j.job).BackfillIndexId)
 	if err != nil {
 		return err
 	}

@@ -220,5 +220,5 @@ func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error
 	u.removeTable(record, table, true)
 	u.replacesGroups = true
 	record.Description = "truncate table " + table.FormatName()
-	return u.addTable(record, table.CloneVT())
+	return u.addTable(record, catalog.RevertTransition(table))
 }

@@ -82,6 +82,9 @@ func (g *upgrader) tryUpgrade() {
 			blockers = append(blockers, "a router")
 		}
 		if g.blockers = blockers; len(blockers) == 0 && time.Since(g.state.stores.observingSince) > routerAbsenceTimeout {
+			if err := u.clearColumnGuards(); err != nil {
+				return err
+			}
 			u.editCatalog().ClusterVersion = uint32(clusterversion.Latest)
 			description := fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)
 			u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: description})

@@ -22,23 +22,28 @@ func ValidateRedefinition(current, changed *protocol.Table) error {
 	}
 	for _, column := range changed.Columns {
 		if reason := findObstacle(current, column); reason != "" {
-			return sqlerror.New(sqlerror.NotSupported,
-				"hotsplit does not support this change of column '%s': %s", column.Name, reason)
+			return newObstacleError(column, reason)
 		}
 	}
 	return nil
 }
 
+const nullMarkerObstacle = "its indexes cannot hold NULL; drop them first and add them again afterwards"
+
+func newObstacleError(column *protocol.Column, reason string) error {
+	return sqlerror.New(sqlerror.NotSupported, "hotsplit does not support this change of column '%s': %s", column.Name, reason)
+}
+
+func isIndexed(table *protocol.Table, columnID uint32) bool {
+	return slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool { return slices.Contains(index.ColumnIds, columnID) })
+}
+
 // findObstacle returns why the column of table cannot become changed, or "".
 func findObstacle(table *protocol.Table, changed *protocol.Column) string {
-	index := slices.IndexFunc(table.Columns, func(column *protocol.Column) bool { return column.Id == changed.Id })
-	if index < 0 {
+	current := table.FindColumnByID(changed.Id)
+	if current == nil {
 		return "the table has no column with its id"
 	}
-	current := table.Columns[index]
-	isIndexed := slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool {
-		return slices.Contains(index.ColumnIds, changed.Id)
-	})
 	switch isRetyped := !IsWidening(current.Type, changed.Type); {
 	case isRetyped && (current.AutoIncrement || slices.Contains(table.PartitionColumnIds, changed.Id)):
 		return "a partition or AUTO_INCREMENT column can only be widened, with the same sign, scale and collation"
@@ -47,8 +52,8 @@ func findObstacle(table *protocol.Table, changed *protocol.Column) string {
 	case len(current.Type.EnumValues) != len(changed.Type.EnumValues) &&
 		slices.Contains(table.PartitionColumnIds, changed.Id):
 		return "the ENUM values of a partition column are fixed"
-	case isIndexed && (current.Nullable || current.KeepsNullMarker) != (changed.Nullable || changed.KeepsNullMarker):
-		return "its indexes cannot hold NULL; drop them first and add them again afterwards"
+	case isIndexed(table, changed.Id) && current.HasNullMarker() != changed.HasNullMarker():
+		return nullMarkerObstacle
 	case current.Nullable && !changed.Nullable && !current.RejectsNewNulls:
 		return "its rows were not checked for NULL"
 	case current.AutoIncrement != changed.AutoIncrement ||

@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"encoding/json"
 	"math"
 	"strconv"
 	"strings"
@@ -31,6 +32,9 @@ func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 			value = NewInt(0) // The message is replicated too, and has no sign for -0.
 		}
 		return Value{}, c.newConversionError(code, value, rowNumber)
+	}
+	if check := c.Definition.FindJSONCheck(); check != nil && !json.Valid([]byte(converted.text)) {
+		return Value{}, sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", check.Name)
 	}
 	return converted, nil
 }

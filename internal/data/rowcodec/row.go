@@ -118,6 +118,9 @@ func (s *Schema) AppendRow(buffer []byte, row []Value) ([]byte, error) {
 	start, nextID := len(buffer), uint32(1)
 	for _, columnIndex := range s.storageOrder {
 		column, value := s.Columns[columnIndex], row[columnIndex]
+		if column.isPending { // Every row has its missing value until the column is added.
+			continue
+		}
 		if value.kind != column.ValueKind && (!value.IsNull() || !column.Nullable) {
 			return nil, sqlerror.New(sqlerror.Unknown, "encode a row of table %s: value '%s' was not converted for column %s",
 				s.Table.Name, formatForMessage(value), column.Name)

@@ -21,6 +21,7 @@ type Column struct {
 	id            uint32
 	hasNullMarker bool
 	rejectsValues bool
+	isPending     bool
 	missingValue  Value
 }
 
@@ -97,8 +98,8 @@ func newColumn(definition *protocol.Column) (*Column, error) {
 		return nil, err
 	}
 	column := &Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable, id: definition.Id}
-	column.hasNullMarker = definition.Nullable || definition.KeepsNullMarker
-	column.rejectsValues = definition.RejectsNewValues
+	column.hasNullMarker = definition.HasNullMarker()
+	column.rejectsValues, column.isPending = definition.RejectsNewValues, definition.IsPending
 	if len(definition.MissingValue) > 0 {
 		if _, ok := column.readValue(&column.missingValue, definition.MissingValue); !ok {
 			return nil, fmt.Errorf("missing value %x of column %s is not of type %s", definition.MissingValue, column.Name, column.GetName())
@@ -147,7 +148,7 @@ func (s *Schema) resolveColumnIDs(ids []uint32) ([]int, error) {
 	return columnIndexes, nil
 }
 
-// GetVisibleColumns returns Columns without the row id of a table that has no declared primary key.
+// GetVisibleColumns returns Columns without the pending ones, and without the row id of a table that has no declared primary key.
 func (s *Schema) GetVisibleColumns() []*Column {
 	return s.Columns[:s.Table.CountVisibleColumns()]
 }
@@ -168,6 +169,11 @@ func (s *Schema) FindIndex(id uint32) *Index {
 		}
 	}
 	return nil
+}
+
+// IsDefined reports whether index is part of the table's definition as SQL shows it.
+func (s *Schema) IsDefined(index *Index) bool {
+	return index == s.Primary || s.Table.FindIndexByID(index.ID).IsDefined()
 }
 
 // NewDuplicateError returns error 1062 for row in index.

@@ -1,13 +1,14 @@
 package sqlengine
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -15,109 +16,102 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// alterTable checks all clauses on a copy of the table, then applies them one by one.
+// alterTable derives the table's final definition, which the controller installs atomically.
+// It derives it again if another change of the table came first.
 func (x *execution) alterTable(node *syntax.AlterTable) error {
-	schema, err := x.ResolveTable(node.Table, accounts.PrivilegeAlter)
-	if err != nil && !slices.ContainsFunc(node.Clauses, requiresAlterPrivilege) {
-		schema, err = x.ResolveTable(node.Table, accounts.PrivilegeIndex)
-	}
-	if err != nil {
-		return err
-	}
-	trial := schema.Table.CloneVT()
-	clauses, err := x.planClauses(trial, node.Clauses)
-	if err != nil {
-		return err
-	}
-	// A statement that the present rows prevent fails before it applies a clause or restricts any write.
-	_, checks := ddl.RestrictWrites(schema.Table, trial)
-	if err := x.checkRows(schema.Table, checks); err != nil {
-		return err
-	}
-	for appliedCount, clause := range clauses {
-		current := x.snapshot.GetTableByID(schema.Table.Id)
-		if current == nil {
-			return x.newUnknownTableError(node.Table)
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		schema, err := x.ResolveTable(node.Table, accounts.PrivilegeAlter)
+		if err != nil && !slices.ContainsFunc(node.Clauses, requiresAlterPrivilege) {
+			schema, err = x.ResolveTable(node.Table, accounts.PrivilegeIndex)
 		}
-		if err := convertChangeError(x.applyClause(current.Table.CloneVT(), clause)); err != nil && appliedCount > 0 {
-			return &sqlerror.Error{Code: sqlerror.From(err).Code, Message: fmt.Sprintf("%v; the first %d clauses are applied", err, appliedCount)}
-		} else if err != nil {
+		if err != nil {
+			return err
+		}
+		current := catalog.RevertTransition(schema.Table)
+		request, err := x.planAlter(current, node)
+		if err == nil && isFirstAttempt { // A statement that the present rows prevent restricts no write.
+			err = x.checkRows(current, catalog.ListRowChecks(current, request.Table))
+		}
+		if err == nil {
+			err = x.applyAlter(schema.Table, request)
+		}
+		latest := x.snapshot.GetTable(x.qualifyName(node.Table))
+		isChanged := latest == nil || latest.Table.Id != current.Id || latest.Table.Version != current.Version
+		if !isChanged || !isDefinitionConflict(err) {
 			return err
 		}
 	}
-	return nil
+}
+
+// isDefinitionConflict reports whether err can come from another change of the table, and means that nothing was applied.
+func isDefinitionConflict(err error) bool {
+	return sqlerror.HasCode(err, sqlerror.TableDefinitionChanged) || sqlerror.HasCode(err, sqlerror.UnknownTable)
 }
 
 func requiresAlterPrivilege(clause any) bool {
-	switch clause.(type) {
-	case *syntax.IndexDefinition, *syntax.DropIndex, *syntax.RenameIndex:
+	switch clause := clause.(type) {
+	case *syntax.IndexDefinition, *syntax.RenameIndex:
 		return false
+	case *syntax.DropIndex:
+		return clause.Kind != syntax.AnyIndex
 	}
 	return true
 }
 
-// planClauses applies clauses to trial, and returns them together with those that they imply.
-func (x *execution) planClauses(trial *protocol.Table, clauses []any) (steps []any, err error) {
-	for _, clause := range clauses {
-		for _, step := range ddl.ExpandClause(trial, clause) {
-			if _, err := ddl.ApplyClause(trial, step, x.evaluateForColumn, x.isClusterUpgraded()); err != nil {
-				return nil, err
-			}
-			steps = append(steps, step)
+func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {
+	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn, x.engine.kv.GetClusterVersion())
+	if err != nil {
+		return nil, err
+	}
+	request := &protocol.AlterTable{Table: final}
+	for _, options := range ddl.ListClauses[*syntax.ObjectOptions](node.Clauses) {
+		if options.AutoIncrement != nil && getMaxAutoIncrement(final) != 0 {
+			request.MinAutoIncrement = *options.AutoIncrement
 		}
 	}
-	return steps, nil
-}
-
-func (x *execution) applyClause(table *protocol.Table, clause any) error {
-	switch clause := clause.(type) {
-	case *syntax.RenameTable:
-		return x.renameTable(ast.TableName{Database: table.Database, Name: table.Name}, clause.To)
-	case *syntax.ObjectOptions:
-		if clause.AutoIncrement != nil && getMaxAutoIncrement(table) != 0 {
-			return x.engine.setMinAutoIncrement(x.ctx, table, *clause.AutoIncrement)
+	for _, clause := range ddl.ListClauses[*syntax.RenameTable](node.Clauses) {
+		if err := x.checkRenamePrivileges(node.Table, clause.To); err != nil {
+			return nil, err
 		}
+		final.Database, final.Name = x.qualifyName(clause.To)
 	}
-	original := table.CloneVT()
-	request, err := ddl.ApplyClause(table, clause, x.evaluateForColumn, x.isClusterUpgraded())
-	if err != nil || request == nil {
-		return err
+	if strings.EqualFold(final.Database, current.Database) && strings.EqualFold(final.Name, current.Name) {
+		final.Database, final.Name = current.Database, current.Name
 	}
-	if restricted, checks := ddl.RestrictWrites(original, table); checks != nil {
-		return x.updateAfterChecks(original, restricted, table, checks)
-	}
-	return x.changeSchema(request, false, 0)
+	return request, nil
 }
 
-// updateAfterChecks installs restricted, checks the rows, and then installs final or restores original.
-// The controller refuses both if the table has changed meanwhile.
-func (x *execution) updateAfterChecks(original, restricted, final *protocol.Table, checks []ddl.RowCheck) error {
-	updateTable := func(ctx context.Context, table *protocol.Table) error {
-		operation := &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: table}
-		return x.engine.watcher.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: operation})
+func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTable) (err error) {
+	isRedefined := !stored.EqualVT(request.Table)
+	switch {
+	case !isRedefined:
+	case x.engine.kv.GetClusterVersion() < clusterversion.V3:
+		err = x.alterInSteps(stored, request.Table)
+	default:
+		err = x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AlterTable{AlterTable: request}}, false, 0)
 	}
-	defer func() { x.snapshot = x.engine.watcher.Get() }()
-	if err := updateTable(x.ctx, restricted); err != nil {
+	if err != nil || request.MinAutoIncrement == 0 {
 		return err
 	}
-	original.Version++
-	final.Version++
-	err := x.checkRows(original, checks)
-	if err == nil {
-		return updateTable(x.ctx, final)
+	// Routers may still hold blocks of lower values.
+	if err = x.engine.setMinAutoIncrement(x.ctx, request.Table, request.MinAutoIncrement); err != nil && isRedefined {
+		return sqlerror.New(sqlerror.OutcomeUnknown, "the table is altered, but lower AUTO_INCREMENT values may remain in use: %v", err)
 	}
-	for _, column := range original.Columns {
-		column.RejectsNewNulls, column.RejectsNewValues = false, false // Left by an interrupted ALTER.
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(x.ctx), controllerTimeout)
-	defer cancel()
-	return cmp.Or(updateTable(ctx, original), err)
+	return err
 }
 
-func (x *execution) checkRows(table *protocol.Table, checks []ddl.RowCheck) error {
+func (x *execution) checkRows(table *protocol.Table, checks []catalog.RowCheck) error {
 	for _, check := range checks {
+		condition := "IS NOT NULL"
+		if check.RejectsNull {
+			condition = "IS NULL"
+		}
+		column := table.FindColumnByID(check.ColumnID)
+		if condition = ast.QuoteName(column.Name) + " " + condition; column.IsRowId {
+			condition = "TRUE"
+		}
 		parsed, err := syntax.Parse(fmt.Sprintf("SELECT 1 FROM %s.%s WHERE %s LIMIT 1",
-			ast.QuoteName(table.Database), ast.QuoteName(table.Name), check.Condition), syntax.Options{})
+			ast.QuoteName(table.Database), ast.QuoteName(table.Name), condition), syntax.Options{})
 		if err != nil {
 			return err
 		}

@@ -33,6 +33,12 @@ type RowSink interface {
 	WriteRow(values []rowcodec.Value) error
 }
 
+// discardingSink is a RowSink that buffers its output.
+type discardingSink interface {
+	// Discard removes the result set so far, or returns false if part of it has been sent.
+	Discard() bool
+}
+
 // Result describes a successful statement.
 type Result struct {
 	HasRows                    bool
@@ -283,9 +289,12 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 		x.refreshCatalog()
 		isNewer := x.snapshot.GetVersion() > plannedVersion
 		isRefused := errors.Is(err, kvclient.ErrStaleSchema)
+		if sink, ok := x.sink.(discardingSink); ok && x.result.HasRows && isRefused && sink.Discard() {
+			x.result.HasRows, x.foundRowCount = false, 0
+		}
 		switch {
 		case x.result.HasRows && isRefused:
-			return sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition has changed during the query, please retry")
+			return sqlerror.New(sqlerror.Retryable, "a table was altered during the query; retry")
 		case x.result.HasRows || attemptCount == maxPlanAttempts || !isNewer && !isRefused:
 			return err
 		case isNewer:

@@ -46,6 +46,7 @@ func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
 	c.mustRun("INSERT INTO a VALUES (1)")
 	for statement, code := range map[string]sqlerror.Code{
 		"DROP TABLE a": sqlerror.DropUnknownTable, "TRUNCATE a": sqlerror.UnknownTable, "RENAME TABLE a TO c": sqlerror.UnknownTable,
+		"ALTER TABLE a ADD COLUMN m INT": sqlerror.UnknownTable,
 	} {
 		err := runAfter(statement, "RENAME TABLE a TO b")
 		require.True(t, sqlerror.HasCode(err, code), "%s: %v", statement, err)
@@ -56,6 +57,8 @@ func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
 	c.expect("SELECT * FROM a", "no rows")
 	require.NoError(t, runAfter("ALTER TABLE a ADD COLUMN n INT", "TRUNCATE a"))
 	c.expect("SELECT n FROM a", "no rows")
+	require.NoError(t, runAfter("ALTER TABLE a ADD COLUMN m INT, ADD KEY (m), DROP COLUMN n", "TRUNCATE a", "ALTER TABLE a ADD o INT"))
+	c.expect("SELECT m, o FROM a", "no rows")
 	require.NoError(t, runAfter("DROP TABLE IF EXISTS a", "TRUNCATE a"))
 	c.expect("SHOW TABLES", "no rows")
 }

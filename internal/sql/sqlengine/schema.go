@@ -28,10 +28,7 @@ func (x *execution) findSchemaChange(statement any) func() error {
 	case *syntax.AlterPartitions:
 		return func() error { return x.alterPartitions(node) }
 	case *syntax.AlterTable:
-		if len(node.Clauses) > 1 { // Its first clauses must not be applied twice.
-			return func() error { return x.alterTable(node) }
-		}
-		return func() error { return x.retryIfReplaced(node.Table, func() error { return x.alterTable(node) }) }
+		return func() error { return x.alterTable(node) }
 	case *syntax.CreateDatabase:
 		return func() error { return x.createDatabase(node) }
 	case *syntax.DropDatabase:
@@ -198,7 +195,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Like.IsEmpty() {
-		return ddl.NewTable(node, database, x.evaluateForColumn, x.isClusterUpgraded())
+		return ddl.NewTable(node, database, x.evaluateForColumn, x.engine.kv.GetClusterVersion())
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
@@ -247,15 +244,20 @@ func (x *execution) truncateTable(name ast.TableName) error {
 	})
 }
 
+const renamePrivileges = accounts.PrivilegeAlter | accounts.PrivilegeDrop
+
+func (x *execution) checkRenamePrivileges(from, to ast.TableName) error {
+	if _, err := x.ResolveTable(from, renamePrivileges); err != nil {
+		return err
+	}
+	return x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert)
+}
+
 func (x *execution) renameTable(from, to ast.TableName) error {
-	const privileges = accounts.PrivilegeAlter | accounts.PrivilegeDrop
-	if _, err := x.ResolveTable(from, privileges); err != nil {
+	if err := x.checkRenamePrivileges(from, to); err != nil {
 		return err
 	}
-	if err := x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert); err != nil {
-		return err
-	}
-	return x.changeNamedTable(from, privileges, func(tableID uint32) *protocol.ChangeSchemaRequest {
+	return x.changeNamedTable(from, renamePrivileges, func(tableID uint32) *protocol.ChangeSchemaRequest {
 		rename := &protocol.RenameTable{TableId: tableID}
 		rename.Database, rename.Name = x.qualifyName(to)
 		return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_RenameTable{RenameTable: rename}}

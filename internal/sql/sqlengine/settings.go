@@ -17,10 +17,11 @@ import (
 
 const defaultSQLMode = "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
 
-// acceptedSQLModes are implemented, or only choose between an error and a result.
+// acceptedSQLModes are implemented, or only choose between an error and a result. The NO_*_OPTIONS
+// modes, which mariadb-dump --skip-opt sets, ask for a shorter SHOW CREATE TABLE; it stays complete.
 var acceptedSQLModes = strings.Fields(`ANSI ANSI_QUOTES PIPES_AS_CONCAT NO_AUTO_VALUE_ON_ZERO ALLOW_INVALID_DATES ERROR_FOR_DIVISION_BY_ZERO
 	IGNORE_SPACE NO_AUTO_CREATE_USER NO_DIR_IN_CREATE NO_ENGINE_SUBSTITUTION NO_ZERO_DATE NO_ZERO_IN_DATE ONLY_FULL_GROUP_BY
-	STRICT_ALL_TABLES STRICT_TRANS_TABLES TRADITIONAL`)
+	STRICT_ALL_TABLES STRICT_TRANS_TABLES TRADITIONAL NO_FIELD_OPTIONS NO_KEY_OPTIONS NO_TABLE_OPTIONS`)
 
 // settings holds the system variables that statements consult, in parsed form.
 type settings struct {

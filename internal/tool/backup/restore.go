@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -27,6 +26,9 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 	manifest, err := Verify(ctx, config.Directory)
 	if err != nil {
 		return Summary{}, err
+	}
+	for position, table := range manifest.Catalog.Tables { // The rows may violate what a running ALTER TABLE was adding.
+		manifest.Catalog.Tables[position] = catalog.RevertTransition(table)
 	}
 	source, err := catalog.NewSnapshot(manifest.Catalog, nil)
 	if err != nil {
@@ -112,8 +114,6 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 	}
 	for _, table := range manifest.Catalog.Tables {
 		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: manifest.NextAutoIncrements[table.Id]}
-		// An index that was still being built may be violated by the rows.
-		request.Table.Indexes = slices.DeleteFunc(request.Table.Indexes, func(index *protocol.Index) bool { return !index.Public })
 		if group := source.GetGroupByID(table.GroupId); !group.GetImplicit() {
 			request.GroupName = group.GetName()
 		}

@@ -1,160 +1,169 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// ApplyClause applies one clause of ALTER TABLE to table, which the caller must
-// own, and returns the request that makes the same change in the cluster. The
-// request is nil if the clause changes nothing. Renames of the table and
-// AUTO_INCREMENT are left to the caller.
-func ApplyClause(
-	table *protocol.Table, clause any, evaluate Evaluator, isUpgraded bool,
-) (request *protocol.ChangeSchemaRequest, err error) {
-	request = &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: table}}
-	switch clause := clause.(type) {
-	case *syntax.AddColumn:
-		request, err = addColumn(table, clause, evaluate, isUpgraded)
-	case *syntax.ChangeColumn:
-		err = changeColumn(table, clause.Name, func(column *protocol.Column) error {
-			return redefineColumn(table, column, clause, evaluate)
-		})
-	case *syntax.RenameColumn:
-		err = changeColumn(table, clause.From, func(column *protocol.Column) error {
-			column.Name = clause.To
-			return nil
-		})
-	case *syntax.SetDefault:
-		err = changeColumn(table, clause.Column, func(column *protocol.Column) error {
-			return setDefault(column, clause.Value, evaluate)
-		})
-	case *syntax.DropColumn:
-		err = dropColumn(table, clause.Name)
-	case *syntax.IndexDefinition:
-		request, err = createIndex(table, clause, isUpgraded)
-	case *syntax.DropIndex:
-		request, err = dropIndex(table, clause.Name, clause.IfExists)
-	case *syntax.RenameIndex:
-		position := findIndex(table, clause.From)
-		if position < 0 {
-			return nil, sqlerror.New(sqlerror.UnknownIndex, "Key '%s' doesn't exist in table '%s'", clause.From, table.Name)
-		}
-		table.Indexes[position].Name = clause.To
-	case *syntax.Check:
-		original := table.CloneVT()
-		err = cmp.Or(applyChecks(table, clause.Condition), catalog.ValidateRedefinition(original, table))
-	case *syntax.ObjectOptions:
-		if clause.Comment == nil {
-			return nil, nil
-		}
-		table.Comment = *clause.Comment
-	case *syntax.RenameTable:
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return request, catalog.ValidateTable(table)
+// alteration derives the final definition of a table from its current one.
+type alteration struct {
+	current, final *protocol.Table
+	clauses        []any
+	evaluate       Evaluator
+	version        clusterversion.Version
 }
 
-func changeColumn(table *protocol.Table, name string, change func(*protocol.Column) error) error {
-	if column := findColumn(table, name); column != nil {
-		return change(column)
+// AlterTable returns the definition that clauses give current. Its new indexes have no id. The name of
+// the table and its AUTO_INCREMENT value are left to the caller.
+//
+// As in MySQL, the clauses are resolved together: what they drop, change or rename has its name in
+// current, while positions, new indexes and new constraints use the final names.
+func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, version clusterversion.Version) (*protocol.Table, error) {
+	a := &alteration{current, current.CloneVT(), clauses, evaluate, version}
+	for _, step := range []func() error{a.dropConstraints, a.alterColumns, a.alterIndexes, a.addChecks} {
+		if err := step(); err != nil {
+			return nil, err
+		}
 	}
-	return newUnknownColumnError(table, name)
+	for _, options := range ListClauses[*syntax.ObjectOptions](clauses) {
+		if options.Comment != nil {
+			a.final.Comment = *options.Comment
+		}
+	}
+	return a.final, catalog.ValidateAlteration(current, a.final)
 }
 
-func newUnknownColumnError(table *protocol.Table, name string) error {
-	return sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", name, table.Name)
+// ListClauses returns the clauses of one type.
+func ListClauses[Clause any](clauses []any) (matches []Clause) {
+	for _, clause := range clauses {
+		if match, ok := clause.(Clause); ok {
+			matches = append(matches, match)
+		}
+	}
+	return matches
 }
 
-func addColumn(
-	table *protocol.Table, clause *syntax.AddColumn, evaluate Evaluator, isUpgraded bool,
-) (*protocol.ChangeSchemaRequest, error) {
-	node := clause.Column
-	if node.IsAutoIncrement || node.IsPrimary {
-		return nil, syntax.NewUnsupportedError("adding a primary key or AUTO_INCREMENT column")
-	}
-	column, err := newColumn(node, table.Collation, evaluate)
-	if err != nil {
-		return nil, err
-	}
-	appendColumn(table, column)
-	if isUpgraded {
-		reserveNullMarkers(table, column)
-	}
-	if err = applyChecks(&protocol.Table{Columns: []*protocol.Column{column}}, node.Checks...); err == nil {
-		err = setMissingValue(column, node.Default, evaluate)
-	}
-	operation := &protocol.AddColumn{TableId: table.Id, Column: column, First: clause.Position.IsFirst}
-	if name := clause.Position.After; name != "" {
-		previous := findColumn(table, name)
-		if previous == nil || previous == column {
-			return nil, newUnknownColumnError(table, name)
-		}
-		operation.AfterColumnId = &previous.Id
-	}
-	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AddColumn{AddColumn: operation}}, err
-}
-
-// setMissingValue sets the value that an added column has in the existing rows.
-func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Evaluator) (err error) {
-	var value rowcodec.Value
-	switch {
-	case strings.HasPrefix(column.DefaultSql, "("):
-		return syntax.NewUnsupportedError("adding a column with an expression as default; add it, then ALTER COLUMN ... SET DEFAULT")
-	case column.DefaultSql != "":
-		if value, err = evaluateDefault(column, defaultNode, evaluate); err != nil {
-			return err
-		}
-	case !column.Nullable:
-		columnType, err := rowcodec.NewType(column.Type)
-		if err != nil {
-			return err
-		}
-		var hasZero bool
-		if value, hasZero = columnType.GetZeroValue(); !hasZero {
-			return newMissingDefaultError(column)
+func (a *alteration) dropConstraints() error {
+	for _, clause := range ListClauses[*syntax.DropIndex](a.clauses) {
+		position, owner := findIndex(a.final, clause.Name), findCheckOwner(a.final, clause.Name)
+		namesIndex := clause.Kind == syntax.AnyIndex || clause.Kind == syntax.AnyConstraint
+		isIndex := namesIndex && position >= 0 && (clause.Kind == syntax.AnyIndex || a.final.Indexes[position].Unique)
+		isCheck := owner != nil && (clause.Kind == syntax.CheckConstraint || clause.Kind == syntax.AnyConstraint)
+		switch {
+		case namesIndex && strings.EqualFold(clause.Name, "primary") && !a.final.HasRowID():
+			return syntax.NewUnsupportedError("dropping the primary key")
+		case isIndex && isCheck:
+			return sqlerror.New(sqlerror.AmbiguousConstraint,
+				"Table has multiple constraints with the name '%s'. Use constraint specific 'DROP' clause.", clause.Name)
+		case isIndex:
+			a.final.Indexes = slices.Delete(a.final.Indexes, position, position+1)
+		case isCheck:
+			owner.Checks = slices.DeleteFunc(owner.Checks, newCheckMatcher(clause.Name))
+		case clause.IfExists:
+		case clause.Kind == syntax.CheckConstraint:
+			return sqlerror.New(sqlerror.UnknownCheck, "Check constraint '%s' is not found in the table.", clause.Name)
+		case clause.Kind == syntax.AnyConstraint:
+			return sqlerror.New(sqlerror.UnknownConstraint, "Constraint '%s' does not exist.", clause.Name)
+		default:
+			return newCannotDropError(clause.Name)
 		}
 	}
-	column.MissingValue = rowcodec.EncodeMissingValue(value)
 	return nil
 }
 
-func createIndex(
-	table *protocol.Table, definition *syntax.IndexDefinition, isUpgraded bool,
-) (*protocol.ChangeSchemaRequest, error) {
-	if definition.IfNotExists && findIndex(table, definition.Name) >= 0 {
-		return nil, nil
-	}
-	if err := addIndexDefinition(table, definition); err != nil {
-		return nil, err
-	}
-	operation := &protocol.CreateIndex{TableId: table.Id, Index: table.Indexes[len(table.Indexes)-1]}
-	err := setIndexScope(table, operation.Index, definition, isUpgraded)
-	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateIndex{CreateIndex: operation}}, err
+func newCannotDropError(name string) error {
+	return sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP '%s'; check that column/key exists", name)
 }
 
-func dropIndex(table *protocol.Table, name string, ifExists bool) (*protocol.ChangeSchemaRequest, error) {
-	position := findIndex(table, name)
-	switch {
-	case strings.EqualFold(name, "primary"):
-		return nil, syntax.NewUnsupportedError("dropping the primary key")
-	case position < 0 && ifExists:
-		return nil, nil
-	case position < 0:
-		return nil, sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP INDEX '%s'; check that it exists", name)
+func (a *alteration) alterIndexes() error {
+	unrenamed := &protocol.Table{Indexes: slices.Clone(a.final.Indexes)}
+	for _, clause := range ListClauses[*syntax.RenameIndex](a.clauses) {
+		position := findIndex(unrenamed, clause.From)
+		if strings.EqualFold(clause.From, "primary") || strings.EqualFold(clause.To, "primary") {
+			return sqlerror.New(sqlerror.WrongIndexName, "Incorrect index name 'PRIMARY'")
+		} else if position < 0 {
+			return newUnknownIndexError(a.current, clause.From)
+		}
+		unrenamed.Indexes[position].Name = clause.To
+		unrenamed.Indexes = slices.Delete(unrenamed.Indexes, position, position+1)
 	}
-	operation := &protocol.DropIndex{TableId: table.Id, Name: table.Indexes[position].Name}
-	table.Indexes = slices.Delete(table.Indexes, position, position+1)
-	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropIndex{DropIndex: operation}}, nil
+	for _, clause := range ListClauses[*syntax.AlterIndex](a.clauses) {
+		if findIndex(a.current, clause.Name) < 0 && !strings.EqualFold(clause.Name, "primary") {
+			return newUnknownIndexError(a.current, clause.Name)
+		}
+	}
+	for _, index := range a.final.Indexes {
+		a.replaceDroppedColumns(index)
+	}
+	a.final.Indexes = slices.DeleteFunc(a.final.Indexes, func(index *protocol.Index) bool { return len(index.ColumnIds) == 0 })
+	for _, clause := range a.clauses {
+		definition, _ := clause.(*syntax.IndexDefinition)
+		if column := getColumnDefinition(clause); column != nil && column.IsUnique {
+			definition = column.GetIndex()
+		}
+		if definition == nil || definition.IfNotExists && findIndex(a.final, definition.Name) >= 0 {
+			continue
+		}
+		if err := addIndexDefinition(a.final, definition); err != nil {
+			return err
+		}
+		if err := setIndexScope(a.final, a.final.Indexes[len(a.final.Indexes)-1], definition, a.version >= clusterversion.V2); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newUnknownIndexError(table *protocol.Table, name string) error {
+	return sqlerror.New(sqlerror.UnknownIndex, "Key '%s' doesn't exist in table '%s'", name, table.Name)
+}
+
+// replaceDroppedColumns makes index a new one if it has a dropped column. An added column
+// of the same name takes that column's position in it.
+func (a *alteration) replaceDroppedColumns(index *protocol.Index) {
+	replace := func(ids []uint32) (finalIDs []uint32) {
+		for _, id := range ids {
+			if a.final.FindColumnByID(id) != nil {
+				finalIDs = append(finalIDs, id)
+				continue
+			}
+			index.Id = 0
+			if added := findColumn(a.final, a.current.FindColumnByID(id).Name); added.GetId() >= a.current.NextColumnId {
+				finalIDs = append(finalIDs, added.Id)
+			}
+		}
+		return finalIDs
+	}
+	if index.ColumnIds = replace(index.ColumnIds); index.Global != nil {
+		index.Global.CoveringColumnIds = replace(index.Global.CoveringColumnIds)
+	}
+}
+
+// getColumnDefinition returns nil unless clause adds or redefines a column.
+func getColumnDefinition(clause any) *syntax.ColumnDefinition {
+	switch clause := clause.(type) {
+	case *syntax.AddColumn:
+		return clause.Column
+	case *syntax.ChangeColumn:
+		return clause.Column
+	}
+	return nil
+}
+
+func (a *alteration) addChecks() error {
+	var checks []*syntax.Check
+	for _, clause := range a.clauses {
+		if check, isCheck := clause.(*syntax.Check); isCheck {
+			checks = append(checks, check)
+		} else if column := getColumnDefinition(clause); column != nil {
+			checks = append(checks, column.Checks...)
+		}
+	}
+	return addChecks(a.final, checks, a.version)
 }

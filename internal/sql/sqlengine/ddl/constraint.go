@@ -1,43 +1,74 @@
 package ddl
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// applyChecks accepts only the constraints that a column's type enforces: CHECK (json_valid(c)), which
-// is how MariaDB writes a JSON column, and CHECK (c >= 0), which Django adds to an unsigned integer.
-func applyChecks(table *protocol.Table, conditions ...ast.Expr) error {
-	for _, condition := range conditions {
-		if !enforceByType(table, condition) {
+// addChecks accepts CHECK (json_valid(c)), which is how MariaDB writes a JSON column, and CHECK (c >= 0),
+// which Django adds to an unsigned integer. It also checks that table can keep its present constraints.
+func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterversion.Version) error {
+	for _, node := range checks {
+		column, kind := classifyCheck(table, node.Condition)
+		if column == nil || !canEnforce(column, kind) {
 			return syntax.NewUnsupportedError("CHECK constraints, which it cannot enforce; remove the CHECK clause")
+		}
+		if version < clusterversion.V3 { // Older nodes know no constraints, so only a type can enforce one.
+			if kind == protocol.ColumnCheck_VALID_JSON {
+				column.Type = &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_JSON}
+			}
+			continue
+		}
+		check := &protocol.ColumnCheck{Name: node.Name, Kind: kind}
+		if node.Name == "" {
+			check.Name = chooseCheckName(table)
+		} else if err := catalog.ValidateName(node.Name, sqlerror.WrongIndexName); err != nil {
+			return err
+		} else if findCheckOwner(table, node.Name) != nil {
+			return sqlerror.New(sqlerror.DuplicateCheckName, "Duplicate check constraint name '%s'.", node.Name)
+		}
+		column.Checks = append(column.Checks, check)
+	}
+	for _, column := range table.Columns {
+		for _, check := range column.Checks {
+			if !canEnforce(column, check.Kind) {
+				return syntax.NewUnsupportedError("CHECK '%s' with this type of column '%s'; add DROP CHECK", check.Name, column.Name)
+			}
 		}
 	}
 	return nil
 }
 
-// enforceByType reports whether the type of a column, which it may change to JSON, implies condition.
-func enforceByType(table *protocol.Table, condition ast.Expr) bool {
+// classifyCheck returns a nil column unless condition has one of the supported forms.
+func classifyCheck(table *protocol.Table, condition ast.Expr) (*protocol.Column, protocol.ColumnCheck_Kind) {
 	switch node := ast.StripParentheses(condition).(type) {
 	case *ast.Comparison:
-		if column := findOperandColumn(table, node.Left); column != nil {
-			columnType, err := rowcodec.NewType(column.Type)
-			return err == nil && columnType.ValueKind == rowcodec.KindUint &&
-				node.Operator == ">=" && ast.Format(node.Right) == "0"
+		if node.Operator == ">=" && ast.Format(node.Right) == "0" {
+			return findOperandColumn(table, node.Left), protocol.ColumnCheck_NOT_NEGATIVE
 		}
 	case *ast.Call:
-		if node.Name != "json_valid" || len(node.Arguments) != 1 {
-			return false
-		}
-		column := findOperandColumn(table, node.Arguments[0])
-		if kind := column.GetType().GetKind(); kind == protocol.TypeKind_TYPE_TEXT || kind == protocol.TypeKind_TYPE_JSON {
-			column.Type = &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_JSON}
-			return true
+		if node.Name == "json_valid" && len(node.Arguments) == 1 {
+			return findOperandColumn(table, node.Arguments[0]), protocol.ColumnCheck_VALID_JSON
 		}
 	}
-	return false
+	return nil, 0
+}
+
+func canEnforce(column *protocol.Column, kind protocol.ColumnCheck_Kind) bool {
+	if kind == protocol.ColumnCheck_VALID_JSON {
+		return column.Type.Kind == protocol.TypeKind_TYPE_TEXT || column.Type.Kind == protocol.TypeKind_TYPE_JSON
+	}
+	columnType, err := rowcodec.NewType(column.Type)
+	return err == nil && columnType.ValueKind == rowcodec.KindUint
 }
 
 // findOperandColumn returns nil unless operand names a column of table.
@@ -46,4 +77,34 @@ func findOperandColumn(table *protocol.Table, operand ast.Expr) *protocol.Column
 		return findColumn(table, name.Name)
 	}
 	return nil
+}
+
+func newCheckMatcher(name string) func(*protocol.ColumnCheck) bool {
+	return func(check *protocol.ColumnCheck) bool { return strings.EqualFold(check.Name, name) }
+}
+
+// findCheckOwner returns the column that has the constraint name, or nil.
+func findCheckOwner(table *protocol.Table, name string) *protocol.Column {
+	for _, column := range table.Columns {
+		if slices.ContainsFunc(column.Checks, newCheckMatcher(name)) {
+			return column
+		}
+	}
+	return nil
+}
+
+func chooseCheckName(table *protocol.Table) string {
+	for number := 1; ; number++ {
+		if name := fmt.Sprintf("%.54s_chk_%d", table.Name, number); findCheckOwner(table, name) == nil {
+			return name
+		}
+	}
+}
+
+// FormatCheckCondition returns the condition of a constraint of column.
+func FormatCheckCondition(column *protocol.Column, check *protocol.ColumnCheck) string {
+	if check.Kind == protocol.ColumnCheck_VALID_JSON {
+		return "json_valid(" + ast.QuoteName(column.Name) + ")"
+	}
+	return "(" + ast.QuoteName(column.Name) + " >= 0)"
 }

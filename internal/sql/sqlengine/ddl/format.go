@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,8 +78,13 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 		lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
 	}
 	for position, index := range schema.AllIndexes {
-		if index.Public {
+		if schema.IsDefined(index) {
 			lines = append(lines, formatIndex(schema, position))
+		}
+	}
+	for _, column := range table.Columns {
+		for _, check := range column.Checks {
+			lines = append(lines, "CONSTRAINT "+ast.QuoteName(check.Name)+" CHECK ("+FormatCheckCondition(column, check)+")")
 		}
 	}
 	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", ast.QuoteName(table.Name), strings.Join(lines, ",\n  "))
@@ -89,10 +95,16 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	if table.Comment != "" {
 		text += " COMMENT=" + ast.QuoteString(table.Comment)
 	}
-	if !schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
-		text += "\n PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
-	}
 	extensions := ""
+	if !schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
+		clause := " PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
+		// A name with "*/" would end the comment.
+		if hasPortablePartitioning(schema) || strings.Contains(clause, "*/") {
+			text += "\n" + clause
+		} else {
+			extensions = clause
+		}
+	}
 	if !group.Implicit {
 		extensions += " TABLEGROUP = " + ast.QuoteName(group.Name) + " AUTO_CREATE"
 	}
@@ -103,6 +115,14 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 		text += "\n" + lexer.ExtensionCommentPrefix + extensions + " */"
 	}
 	return text
+}
+
+// hasPortablePartitioning reports whether each unique index has all partition columns, as MySQL and MariaDB require.
+func hasPortablePartitioning(schema *rowcodec.Schema) bool {
+	return !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
+		isMissing := func(columnIndex int) bool { return !slices.Contains(index.Columns, columnIndex) }
+		return index.Unique && schema.IsDefined(index) && slices.ContainsFunc(schema.PartitionColumns, isMissing)
+	})
 }
 
 func formatColumnList(schema *rowcodec.Schema, columnIndexes []int) string {

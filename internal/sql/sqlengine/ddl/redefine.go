@@ -2,37 +2,155 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// redefineColumn accepts the changes that leave the stored values as they are. Some need a check
-// of the rows first; see RestrictWrites.
-func redefineColumn(
-	table *protocol.Table, column *protocol.Column, clause *syntax.ChangeColumn, evaluate Evaluator,
-) error {
-	node := clause.Column
-	if node.IsPrimary || node.Checks != nil {
-		return syntax.NewUnsupportedError("adding a key or constraint while changing column '%s'", column.Name)
+// alterColumns lets one clause at most drop or change each current column, and then positions the added and moved ones.
+func (a *alteration) alterColumns() error {
+	unclaimed := &protocol.Table{Columns: slices.Clone(a.final.Columns)}
+	claim := func(name string) *protocol.Column {
+		column := findColumn(unclaimed, name)
+		unclaimed.Columns = removeColumn(unclaimed.Columns, column)
+		return column
 	}
-	changed, err := newColumn(node, table.Collation, evaluate)
+	for _, clause := range ListClauses[*syntax.DropColumn](a.clauses) {
+		switch column := claim(clause.Name); {
+		case column == nil:
+			return newCannotDropError(clause.Name)
+		case slices.Contains(a.final.PrimaryKeyColumnIds, column.Id) || column.AutoIncrement:
+			return syntax.NewUnsupportedError("dropping the primary key or AUTO_INCREMENT column '%s'", clause.Name)
+		default:
+			a.final.Columns = removeColumn(a.final.Columns, column)
+		}
+	}
+	redefined := map[*syntax.ChangeColumn]*protocol.Column{}
+	for _, clause := range a.clauses {
+		name := getChangedColumnName(clause)
+		if name == nil {
+			continue
+		}
+		column := claim(*name)
+		if column == nil {
+			return newUnknownColumnError(a.current, *name)
+		}
+		var err error
+		switch clause := clause.(type) {
+		case *syntax.ChangeColumn:
+			redefined[clause], err = a.redefineColumn(column, clause.Column)
+		case *syntax.RenameColumn:
+			column.Name = clause.To
+		case *syntax.SetDefault:
+			err = setDefault(column, clause.Value, a.evaluate)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, clause := range a.clauses {
+		var err error
+		switch clause := clause.(type) {
+		case *syntax.ChangeColumn:
+			err = moveColumn(a.final, redefined[clause], clause.Position)
+		case *syntax.AddColumn:
+			err = a.addColumn(clause)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getChangedColumnName returns nil unless clause changes an existing column.
+func getChangedColumnName(clause any) *string {
+	switch clause := clause.(type) {
+	case *syntax.ChangeColumn:
+		return &clause.Name
+	case *syntax.RenameColumn:
+		return &clause.From
+	case *syntax.SetDefault:
+		return &clause.Column
+	}
+	return nil
+}
+
+func removeColumn(columns []*protocol.Column, column *protocol.Column) []*protocol.Column {
+	return slices.DeleteFunc(columns, func(other *protocol.Column) bool { return other == column })
+}
+
+func newUnknownColumnError(table *protocol.Table, name string) error {
+	return sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", name, table.Name)
+}
+
+// redefineColumn replaces column in the final definition, and returns its replacement.
+func (a *alteration) redefineColumn(column *protocol.Column, node *syntax.ColumnDefinition) (*protocol.Column, error) {
+	isInPrimaryKey := slices.Contains(a.final.PrimaryKeyColumnIds, column.Id)
+	if node.IsPrimary {
+		return nil, syntax.NewUnsupportedError("adding a primary key while changing column '%s'", column.Name)
+	} else if isInPrimaryKey && node.IsExplicitlyNullable {
+		return nil, syntax.NewUnsupportedError("NULL in column '%s', which is part of the primary key or serves as it", column.Name)
+	}
+	changed, err := newColumn(node, a.final.Collation, a.evaluate)
+	if err != nil {
+		return nil, err
+	}
+	if changed.Id, changed.Checks = column.Id, column.Checks; catalog.IsWidening(column.Type, changed.Type) {
+		changed.MissingValue = column.MissingValue
+	}
+	changed.Nullable = changed.Nullable && !isInPrimaryKey
+	changed.KeepsNullMarker = !changed.Nullable && column.HasNullMarker()
+	a.final.Columns[slices.Index(a.final.Columns, column)] = changed
+	return changed, nil
+}
+
+func (a *alteration) addColumn(clause *syntax.AddColumn) error {
+	node := clause.Column
+	if node.IsAutoIncrement || node.IsPrimary {
+		return syntax.NewUnsupportedError("adding a primary key or AUTO_INCREMENT column")
+	}
+	column, err := newColumn(node, a.final.Collation, a.evaluate)
 	if err != nil {
 		return err
 	}
-	if changed.Id = column.Id; catalog.IsWidening(column.Type, changed.Type) {
-		changed.MissingValue = column.MissingValue
+	if appendColumn(a.final, column); a.version >= clusterversion.V2 {
+		reserveNullMarkers(a.final, column)
 	}
-	changed.Nullable = changed.Nullable && !slices.Contains(table.PrimaryKeyColumnIds, column.Id)
-	changed.KeepsNullMarker = !changed.Nullable && (column.Nullable || column.KeepsNullMarker)
-	original := table.CloneVT()
-	if err := replaceColumn(table, column, changed, clause.Position); err != nil {
+	if err := setMissingValue(column, node.Default, a.evaluate); err != nil {
 		return err
 	}
-	restricted, _ := RestrictWrites(original, table)
-	return catalog.ValidateRedefinition(restricted, table)
+	return moveColumn(a.final, column, clause.Position)
+}
+
+// setMissingValue sets the value that an added column has in the existing rows. There is no zero
+// date, so that of a NOT NULL date is NULL, which catalog.ListRowChecks allows only in an empty table.
+func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Evaluator) (err error) {
+	var value rowcodec.Value
+	switch {
+	case strings.HasPrefix(column.DefaultSql, "("):
+		return syntax.NewUnsupportedError("adding a column with an expression as default; add it, then ALTER COLUMN ... SET DEFAULT")
+	case column.DefaultSql != "":
+		if value, err = evaluateDefault(column, defaultNode, evaluate); err != nil {
+			return err
+		}
+	case !column.Nullable:
+		columnType, err := rowcodec.NewType(column.Type)
+		if err != nil {
+			return err
+		}
+		if zero, hasZero := columnType.GetZeroValue(); hasZero {
+			value = zero
+		}
+	}
+	column.MissingValue = rowcodec.EncodeMissingValue(value)
+	return nil
 }
 
 // reserveNullMarkers spends one byte of each index key on each of the new columns, so that they can
@@ -43,33 +161,17 @@ func reserveNullMarkers(table *protocol.Table, columns ...*protocol.Column) {
 	}
 }
 
-func replaceColumn(table *protocol.Table, column, changed *protocol.Column, order syntax.ColumnPosition) error {
-	position := slices.Index(table.Columns, column)
-	table.Columns = slices.Delete(table.Columns, position, position+1)
-	if order.IsFirst {
-		position = 0
-	} else if order.After != "" {
+func moveColumn(table *protocol.Table, column *protocol.Column, order syntax.ColumnPosition) error {
+	if !order.IsFirst && order.After == "" {
+		return nil
+	}
+	table.Columns = removeColumn(table.Columns, column)
+	position := 0
+	if !order.IsFirst {
 		if position = 1 + slices.Index(table.Columns, findColumn(table, order.After)); position == 0 {
 			return newUnknownColumnError(table, order.After)
 		}
 	}
-	table.Columns = slices.Insert(table.Columns, position, changed)
-	return nil
-}
-
-func dropColumn(table *protocol.Table, name string) error {
-	column := findColumn(table, name)
-	if column == nil {
-		return sqlerror.New(sqlerror.CannotDropColumnOrIndex, "Can't DROP COLUMN '%s'; check that it exists", name)
-	}
-	if slices.Contains(table.PrimaryKeyColumnIds, column.Id) || column.AutoIncrement {
-		return syntax.NewUnsupportedError("dropping the primary key or AUTO_INCREMENT column '%s'", name)
-	}
-	for _, index := range table.Indexes {
-		if slices.Contains(index.ColumnIds, column.Id) || slices.Contains(index.Global.GetCoveringColumnIds(), column.Id) {
-			return syntax.NewUnsupportedError("dropping a column of index '%s'; drop the index first", index.Name)
-		}
-	}
-	table.Columns = slices.DeleteFunc(table.Columns, func(other *protocol.Column) bool { return other == column })
+	table.Columns = slices.Insert(table.Columns, position, column)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -18,10 +19,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// NewTable translates CREATE TABLE with a column list. Until the cluster isUpgraded to
+// NewTable translates CREATE TABLE with a column list. Below cluster
 // version 2, indexes are local by default and a primary key is required.
 func NewTable(
-	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, isUpgraded bool,
+	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, version clusterversion.Version,
 ) (*protocol.CreateTable, error) {
 	options := statement.Options
 	collation, err := ResolveCollation(options.CharacterSet, options.Collation, database.Collation)
@@ -43,13 +44,28 @@ func NewTable(
 		}
 		appendColumn(table, column)
 	}
-	if err := applyChecks(table, statement.Checks...); err != nil {
+	if err := addChecks(table, statement.Checks, version); err != nil {
 		return nil, err
 	}
-	if err := defineKeys(table, statement, isUpgraded); err != nil {
+	if err := checkPrimaryKeyNullability(statement); err != nil {
+		return nil, err
+	}
+	if err := defineKeys(table, statement, version >= clusterversion.V2); err != nil {
 		return nil, err
 	}
 	return request, catalog.ValidateTable(table)
+}
+
+func checkPrimaryKeyNullability(statement *syntax.CreateTable) error {
+	for _, index := range statement.Indexes {
+		for _, column := range statement.Columns {
+			hasName := func(part syntax.KeyPart) bool { return strings.EqualFold(part.Column, column.Name) }
+			if index.IsPrimary && column.IsExplicitlyNullable && slices.ContainsFunc(index.Parts, hasName) {
+				return sqlerror.New(sqlerror.NullablePrimaryKey, "All parts of a PRIMARY KEY must be NOT NULL, but '%s' is declared NULL", column.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // defineKeys sets the primary key, the partitioning and the indexes of a new table.
@@ -84,8 +100,13 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded
 // CopyTable translates CREATE TABLE ... LIKE. The copy joins the explicit table
 // group of the original.
 func CopyTable(original *protocol.Table, group *protocol.TableGroup, database, name string) *protocol.CreateTable {
-	request := &protocol.CreateTable{Table: original.CloneVT()}
+	request := &protocol.CreateTable{Table: catalog.RevertTransition(original)}
 	request.Table.Database, request.Table.Name = database, name
+	for _, column := range request.Table.Columns {
+		for _, check := range column.Checks {
+			check.Name = chooseCheckName(request.Table)
+		}
+	}
 	if !group.Implicit {
 		request.GroupName = group.Name
 	}
@@ -111,7 +132,6 @@ func findIndex(table *protocol.Table, name string) int {
 	return slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool { return strings.EqualFold(index.Name, name) })
 }
 
-// getColumnIndexDefinition returns the key that is part of a column definition.
 func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) error {
 	index := &protocol.Index{Name: node.Name, Unique: node.IsUnique || node.IsPrimary, Public: true}
 	for _, field := range node.Parts {
@@ -144,7 +164,7 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 // chooseIndexName returns baseName, with a numeric suffix if table has an index of that name.
 func chooseIndexName(table *protocol.Table, baseName string) string {
 	name := baseName
-	for suffix := 2; findIndex(table, name) >= 0; suffix++ {
+	for suffix := 2; findIndex(table, name) >= 0 || strings.EqualFold(name, "primary"); suffix++ {
 		name = fmt.Sprintf("%s_%d", baseName, suffix)
 	}
 	return name

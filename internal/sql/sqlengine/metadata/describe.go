@@ -23,14 +23,33 @@ func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row 
 		return v.describeColumns
 	case "statistics":
 		return describeIndexColumns
-	case "key_column_usage", "table_constraints":
+	case "key_column_usage":
+		return describeKeyColumns
+	case "check_constraints":
+		return describeChecks
+	case "table_constraints":
 		return func(schema *rowcodec.Schema) []Row {
-			return slices.DeleteFunc(describeIndexColumns(schema), func(row Row) bool {
-				return row["NON_UNIQUE"] == true || tableName == "table_constraints" && row["SEQ_IN_INDEX"] != 1
-			})
+			keys := slices.DeleteFunc(describeKeyColumns(schema), func(row Row) bool { return row["SEQ_IN_INDEX"] != 1 })
+			return append(keys, describeChecks(schema)...)
 		}
 	}
 	return nil
+}
+
+func describeKeyColumns(schema *rowcodec.Schema) []Row {
+	return slices.DeleteFunc(describeIndexColumns(schema), func(row Row) bool { return row["NON_UNIQUE"] == true })
+}
+
+func describeChecks(schema *rowcodec.Schema) (rows []Row) {
+	for _, column := range schema.Table.Columns {
+		for _, check := range column.Checks {
+			rows = append(rows, Row{
+				"CONSTRAINT_NAME": check.Name, "CONSTRAINT_TYPE": "CHECK", "ENFORCED": "YES",
+				"CHECK_CLAUSE": ddl.FormatCheckCondition(column, check),
+			})
+		}
+	}
+	return rows
 }
 
 func describeTable(schema *rowcodec.Schema) []Row {
@@ -124,7 +143,7 @@ func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
 	}
 	key := ""
 	for _, index := range schema.AllIndexes {
-		if index.Public && index.Columns[0] == columnIndex {
+		if schema.IsDefined(index) && index.Columns[0] == columnIndex {
 			key = max(key, chooseText(index.Unique && len(index.Columns) == 1, "UNI", "MUL"))
 		}
 	}
@@ -134,7 +153,7 @@ func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
 func describeIndexColumns(schema *rowcodec.Schema) []Row {
 	var rows []Row
 	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.AllIndexes...) {
-		if !index.Public || index == schema.Primary && schema.Table.HasRowID() {
+		if !schema.IsDefined(index) || index == schema.Primary && schema.Table.HasRowID() {
 			continue
 		}
 		for position, columnIndex := range index.Columns {

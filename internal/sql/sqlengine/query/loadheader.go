@@ -27,7 +27,7 @@ func normalizeHeading(heading string) string {
 // findHeadingColumns returns the index of the column that each field names, or -1.
 func (l *Load) findHeadingColumns(fields []loaddata.Field) []int {
 	exact, normalized := map[string]int{}, map[string]int{}
-	for index, column := range l.schema.Columns {
+	for index, column := range l.schema.GetVisibleColumns() {
 		exact[strings.ToLower(column.Name)], normalized[normalizeHeading(column.Name)] = index+1, index+1
 	}
 	delete(normalized, "")

@@ -20,7 +20,9 @@ type ColumnDefinition struct {
 	IsNotNull, IsAutoIncrement, IsPrimary, IsUnique bool
 	Default, OnUpdate                               ast.Expr
 	Comment                                         string
-	Checks                                          []ast.Expr
+	Checks                                          []*Check
+	// IsExplicitlyNullable is the attribute NULL.
+	IsExplicitlyNullable bool
 }
 
 // GetIndex returns the index that the attribute PRIMARY KEY or UNIQUE declares.
@@ -42,8 +44,11 @@ type KeyPart struct {
 	PrefixLength uint64
 }
 
-// Check is a CHECK constraint.
-type Check struct{ Condition ast.Expr }
+// Check is a CHECK constraint. Name may be empty.
+type Check struct {
+	Name      string
+	Condition ast.Expr
+}
 
 // ObjectOptions holds the options of a table or database. The physical ones, such as ENGINE, are dropped.
 type ObjectOptions struct {
@@ -62,7 +67,7 @@ func (p *parser) readTableElement() any {
 	}
 	p.refuse("foreign keys, which it cannot enforce; remove the FOREIGN KEY clause", "FOREIGN")
 	if p.accept("CHECK") {
-		return &Check{p.readCheck()}
+		return &Check{constraintName, p.readCheck()}
 	}
 	index := p.readIndexKind()
 	if index == nil {
@@ -184,9 +189,9 @@ func (p *parser) readTypeAttribute(column *ColumnDefinition) (isFound bool) {
 func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 	switch {
 	case p.accept("NOT NULL"):
-		column.IsNotNull = true
+		column.IsNotNull, column.IsExplicitlyNullable = true, false
 	case p.accept("NULL"):
-		column.IsNotNull = false
+		column.IsNotNull, column.IsExplicitlyNullable = false, true
 	case p.accept("DEFAULT"):
 		if sign := p.readChoice("-", "+"); sign != "" {
 			column.Default = &ast.Unary{Operator: sign, Operand: p.readLiteral()}
@@ -205,7 +210,7 @@ func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 		column.Comment = p.readString()
 	case p.Is("CONSTRAINT") || p.Is("CHECK"):
 		if check, isCheck := p.readTableElement().(*Check); isCheck {
-			column.Checks = append(column.Checks, check.Condition)
+			column.Checks = append(column.Checks, check)
 		} else {
 			p.failAtToken("a comma before the key")
 		}

@@ -21,7 +21,7 @@ type CreateTable struct {
 	IfNotExists bool
 	Columns     []*ColumnDefinition
 	Indexes     []*IndexDefinition
-	Checks      []ast.Expr
+	Checks      []*Check
 	Options     ObjectOptions
 	Partitioning
 }
@@ -79,8 +79,23 @@ type SetDefault struct {
 // RenameIndex is RENAME INDEX.
 type RenameIndex struct{ From, To string }
 
-// DropIndex is DROP INDEX or DROP CONSTRAINT.
+// AlterIndex is ALTER INDEX. Visibility affects only plans, and is ignored.
+type AlterIndex struct{ Name string }
+
+// DropKind is the kind of object that a DropIndex names.
+type DropKind int
+
+// The kinds. AnyConstraint is a unique index or a CHECK.
+const (
+	AnyIndex DropKind = iota
+	AnyConstraint
+	CheckConstraint
+	ForeignKey
+)
+
+// DropIndex drops an index or a constraint.
 type DropIndex struct {
+	Kind     DropKind
 	Name     string
 	IfExists bool
 }
@@ -138,7 +153,7 @@ func parseCreateTable(p *parser) any {
 			case *IndexDefinition:
 				statement.Indexes = append(statement.Indexes, element)
 			case *Check:
-				statement.Checks = append(statement.Checks, element.Condition)
+				statement.Checks = append(statement.Checks, element)
 			}
 		}
 	}
@@ -163,13 +178,13 @@ func parseDrop(p *parser) any {
 		return &DropTables{IfExists: p.accept("IF EXISTS"), Tables: readList(p, p.readTableName)}
 	case p.accept("INDEX"):
 		defer p.skipPhysicalOptions()
-		return p.readIndexTable(p.readDropIndex())
+		return p.readIndexTable(p.readDropIndex(AnyIndex))
 	}
 	return nil
 }
 
-func (p *parser) readDropIndex() *DropIndex {
-	return &DropIndex{IfExists: p.accept("IF EXISTS"), Name: p.readName()}
+func (p *parser) readDropIndex(kind DropKind) *DropIndex {
+	return &DropIndex{Kind: kind, IfExists: p.accept("IF EXISTS"), Name: p.readName()}
 }
 
 func parseTruncate(p *parser) any {
@@ -239,17 +254,24 @@ func (p *parser) readAlterClause() any {
 		return &ChangeColumn{column.Name, AddColumn{column, p.readColumnPosition()}}
 	case p.acceptAny("CHANGE COLUMN", "CHANGE"):
 		return &ChangeColumn{p.readIdentifier(), AddColumn{p.readColumnDefinition(), p.readColumnPosition()}}
-	case p.accept("ALTER INDEX"): // Visibility affects only plans, and is ignored.
-		if p.readIdentifier(); !p.accept("INVISIBLE") {
+	case p.accept("ALTER INDEX"):
+		clause := &AlterIndex{p.readIdentifier()}
+		if !p.accept("INVISIBLE") {
 			p.expect("VISIBLE")
 		}
-		return &ObjectOptions{}
+		return clause
 	case p.acceptAny("ALTER COLUMN", "ALTER"):
 		return p.readSetDefault()
 	case p.accept("DROP PRIMARY KEY"):
 		return &DropIndex{Name: "primary"}
-	case p.acceptAny("DROP INDEX", "DROP KEY", "DROP CONSTRAINT", "DROP CHECK", "DROP FOREIGN KEY"):
-		return p.readDropIndex()
+	case p.acceptAny("DROP INDEX", "DROP KEY"):
+		return p.readDropIndex(AnyIndex)
+	case p.accept("DROP CONSTRAINT"):
+		return p.readDropIndex(AnyConstraint)
+	case p.accept("DROP CHECK"):
+		return p.readDropIndex(CheckConstraint)
+	case p.accept("DROP FOREIGN KEY"):
+		return p.readDropIndex(ForeignKey)
 	case p.acceptAny("DROP COLUMN", "DROP"):
 		defer p.acceptAny("RESTRICT", "CASCADE")
 		return &DropColumn{p.readIdentifier()}

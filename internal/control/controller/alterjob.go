@@ -1,0 +1,264 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// Invariant: in every version of the catalog, catalog.RevertTransition of an altered table is its
+// definition from before or after the statement. The job runs every step that can fail under the
+// transitional definition, and then one update installs the final one or reverts.
+
+// beginAlter installs the final definition, or the transitional one if work must precede it.
+func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterTable) error {
+	if request.Table == nil || u.state.getClusterVersion() < clusterversion.V3 {
+		return sqlerror.New(sqlerror.WrongArguments, "alter table: expected a table definition and cluster version 3")
+	}
+	stored, err := u.state.findIdleTable(request.Table.Id)
+	if err != nil {
+		return err
+	} else if stored.Version != request.Table.Version {
+		return newDefinitionChangedError(stored)
+	}
+	request = proto.CloneOf(request)
+	current, final := catalog.RevertTransition(stored), request.Table
+	if err := catalog.ValidateAlteration(current, final); err != nil {
+		return err
+	}
+	if isRenamed(current, final) {
+		if err := u.state.claimTableName(final); err != nil {
+			return err
+		}
+	}
+	for _, index := range final.Indexes {
+		if index.Id == 0 {
+			index.Id, index.Public = u.allocateTableID(), true
+			record.UnbuiltIndexIds = append(record.UnbuiltIndexIds, index.Id)
+			if err := u.placeGlobalIndexes(final, index); err != nil {
+				return err
+			}
+		}
+	}
+	record.GroupId, record.TableId, record.Description = current.GroupId, current.Id, describeAlter(current, final)
+	record.PendingAlter, record.ChecksRows = request, catalog.ListRowChecks(current, final) != nil
+	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !isRenamed(current, final) && listRetiredIndexes(current, final) == nil {
+		u.commitAlter(record)
+	} else {
+		u.replaceTable(record, catalog.NewTransitionalTable(current, final))
+	}
+	return nil
+}
+
+func isRenamed(current, final *protocol.Table) bool {
+	return !strings.EqualFold(current.Database, final.Database) || !strings.EqualFold(current.Name, final.Name)
+}
+
+// listMissingIndexes returns the indexes of table that other lacks.
+func listMissingIndexes(table, other *protocol.Table) (indexes []*protocol.Index) {
+	for _, index := range table.Indexes {
+		if other.FindIndexByID(index.Id) == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// listRetiredIndexes returns the global indexes of current that final lacks.
+func listRetiredIndexes(current, final *protocol.Table) (indexes []*protocol.Index) {
+	for _, index := range listMissingIndexes(current, final) {
+		if index.Global != nil {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func describeAlter(current, final *protocol.Table) string {
+	created, dropped := listMissingIndexes(final, current), listMissingIndexes(current, final)
+	switch {
+	case len(created)+len(dropped) != 1 || !slices.EqualFunc(current.Columns, final.Columns, (*protocol.Column).EqualVT):
+		return "alter table " + current.FormatName()
+	case created != nil:
+		return fmt.Sprintf("create index %s on %s", created[0].Name, current.FormatName())
+	}
+	return fmt.Sprintf("drop index %s on %s", dropped[0].Name, current.FormatName())
+}
+
+// replaceTable makes definition the next version of its table, and has the job delete the entries of the indexes that it lacks.
+func (u *update) replaceTable(record *protocol.JobRecord, definition *protocol.Table) {
+	table := u.editTable(definition.Id)
+	for _, index := range listMissingIndexes(table, definition) {
+		u.removeIndex(record, table.CloneVT(), index.Id)
+	}
+	definition = definition.CloneVT()
+	definition.Version = table.Version
+	u.catalog.Tables[slices.Index(u.catalog.Tables, table)] = definition
+}
+
+func (u *update) commitAlter(record *protocol.JobRecord) {
+	request := record.PendingAlter
+	u.replaceTable(record, request.Table)
+	if request.MinAutoIncrement != 0 {
+		u.reserveAutoIncrement(request.Table.Id, request.MinAutoIncrement, 0)
+	}
+	record.PendingAlter, record.RenamedTables = nil, nil
+}
+
+// runAlter ends with the final definition in the catalog, or with the previous one and an error in the job's record.
+func (j *schemaJob) runAlter() error {
+	var refusal *sqlerror.Error
+	// RenamedTables is set when nothing can refuse the change any more, and the stores no longer serve the table.
+	if j.state.getJobRecord(j.job).RenamedTables == nil {
+		for _, step := range []func() (*sqlerror.Error, error){j.checkRows, j.buildIndexes, j.retireIndexes, j.fenceOldName} {
+			var err error
+			if refusal, err = step(); err != nil {
+				return err
+			} else if refusal != nil {
+				break
+			}
+		}
+	}
+	err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+		if refusal == nil {
+			u.commitAlter(record)
+			return nil
+		}
+		record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
+		record.PendingAlter, record.ResumeKey = nil, nil
+		u.replaceTable(record, catalog.RevertTransition(table))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return j.fenceTables()
+}
+
+// editAlteredTable commits what edit does to a copy of the job's record. It waits while edit returns errBusy.
+func (j *schemaJob) editAlteredTable(edit func(*update, *protocol.JobRecord, *protocol.Table) error) error {
+	return j.runTableStep(j.state.getJobRecord(j.job).TableId, func(ctx context.Context, _ *protocol.Table) error {
+		return j.state.commitUpdate(ctx, func(u *update) error {
+			record := proto.CloneOf(j.job.record)
+			table, err := j.state.findTable(record.TableId)
+			if err == nil {
+				err = edit(u, record, table)
+			}
+			u.putJob(record)
+			return err
+		})
+	})
+}
+
+// checkRows searches for a row that the final definition forbids. The fence precedes the search,
+// so that no write without the transitional definition's restrictions can commit behind it.
+func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
+	record := j.state.getJobRecord(j.job)
+	if !record.ChecksRows {
+		return nil, nil
+	}
+	err = j.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
+		schema, err := rowcodec.NewSchema(table)
+		if err != nil {
+			return err
+		}
+		if err := j.state.rows.FenceTable(ctx, table); err != nil {
+			return err
+		}
+		for _, check := range catalog.ListRowChecks(catalog.RevertTransition(table), record.PendingAlter.Table) {
+			columnIndex := slices.Index(table.Columns, table.FindColumnByID(check.ColumnID))
+			if isFound, err := j.state.rows.HasRowWithNullness(ctx, schema, columnIndex, check.RejectsNull); err != nil {
+				return err
+			} else if isFound {
+				refusal = check.Err
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil || refusal != nil {
+		return refusal, err
+	}
+	return nil, j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) { record.ChecksRows = false })
+}
+
+func (j *schemaJob) buildIndexes() (refusal *sqlerror.Error, err error) {
+	for _, indexID := range j.state.getJobRecord(j.job).UnbuiltIndexIds {
+		if refusal, err = j.fillIndex(indexID); refusal != nil || err != nil {
+			return refusal, err
+		}
+		err := j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) {
+			record.UnbuiltIndexIds, record.ResumeKey = record.UnbuiltIndexIds[1:], nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// retireIndexes ends the reads of the global indexes that the change drops; see retireGlobalIndex.
+func (j *schemaJob) retireIndexes() (*sqlerror.Error, error) {
+	var retired []*protocol.Index
+	err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+		if retired = listRetiredIndexes(table, record.PendingAlter.Table); retired != nil {
+			for _, index := range listRetiredIndexes(u.editTable(table.Id), record.PendingAlter.Table) {
+				index.Public, index.IsRetiring = false, true
+			}
+		}
+		return nil
+	})
+	for position := 0; position < len(retired) && err == nil; position++ {
+		err = j.fenceIndexEntries(retired[position].Id)
+	}
+	return nil, err
+}
+
+// fenceOldName reserves the new name of a renamed table, and fences the table as RENAME TABLE does.
+func (j *schemaJob) fenceOldName() (refusal *sqlerror.Error, err error) {
+	err = j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+		final := record.PendingAlter.Table
+		if !isRenamed(table, final) {
+			return nil
+		}
+		final.Version = table.Version + 1
+		for _, other := range j.state.jobs.running {
+			if !other.record.Done && (isReservedBy(other.record, final) || isReservedBy(other.record, table)) {
+				return errBusy
+			}
+		}
+		if refusal = sqlerror.From(j.state.claimTableName(final)); refusal == nil {
+			record.RenamedTables = append([]*protocol.Table{final}, listEntryTables(final)...)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return refusal, j.fenceTables()
+}
+
+// clearColumnGuards removes the restrictions of writes that an interrupted ALTER TABLE of a cluster
+// version below 3 has left. It returns errBusy if a job is changing such a table.
+func (u *update) clearColumnGuards() error {
+	for _, table := range u.state.catalog.Catalog.Tables {
+		if !slices.ContainsFunc(table.Columns, (*protocol.Column).HasGuard) {
+			continue
+		}
+		if _, err := u.state.findIdleTable(table.Id); err != nil {
+			return err
+		}
+		edited := u.editTable(table.Id)
+		edited.Columns = catalog.RevertTransition(edited).Columns
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// An ALTER TABLE that depends on the rows first installs a transitional definition. SQL sees the
+// current one in it, but writes already keep the rows and new indexes valid for the final one.
+
+// RowCheck is a search for a row that prevents a change of a column.
+type RowCheck struct {
+	ColumnID uint32
+	// RejectsNull selects the rows in which the column is NULL. Otherwise those with a value are selected.
+	RejectsNull bool
+	Err         *sqlerror.Error
+}
+
+// emptyText is the missing value of a NOT NULL text column without a default. It is not valid JSON.
+var emptyText = rowcodec.EncodeMissingValue(rowcodec.NewString(""))
+
+// ListRowChecks returns the checks that the rows of current must pass before final replaces it.
+func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
+	for _, changed := range final.Columns {
+		column := current.FindColumnByID(changed.Id)
+		if column == nil {
+			if LacksMissingValue(changed) || changed.RequiresValidJSON() && bytes.Equal(changed.MissingValue, emptyText) {
+				// Every row has a value in its primary key.
+				checks = append(checks, RowCheck{current.PrimaryKeyColumnIds[0], false, sqlerror.New(sqlerror.InvalidDefault,
+					"Column '%s' needs a DEFAULT or NULL for the existing rows", changed.Name)})
+			}
+			continue
+		}
+		if !IsWidening(column.Type, changed.Type) {
+			checks = append(checks, RowCheck{column.Id, false, sqlerror.New(sqlerror.NotSupported,
+				"hotsplit does not support this change of column '%s': it has values, so its type can only be widened, "+
+					"with the same sign, scale and collation; add a column and copy the values", column.Name)})
+		} else if changed.RequiresValidJSON() && !column.RequiresValidJSON() {
+			checks = append(checks, RowCheck{column.Id, false, sqlerror.New(sqlerror.NotSupported,
+				"hotsplit does not support adding a CHECK to column '%s', which has values; add a column and copy the values",
+				column.Name)})
+		}
+		if column.Nullable && !changed.Nullable {
+			checks = append(checks, RowCheck{column.Id, true,
+				sqlerror.New(sqlerror.InvalidNull, "Invalid use of NULL value: column '%s' has one", column.Name)})
+		}
+	}
+	return checks
+}
+
+// LacksMissingValue reports whether an added column has no valid value for the existing rows.
+func LacksMissingValue(column *protocol.Column) bool {
+	return !column.Nullable && bytes.Equal(column.MissingValue, rowcodec.EncodeMissingValue(rowcodec.Value{}))
+}
+
+// RestrictWrites returns a copy of current under which no write can add a row that fails one of checks.
+func RestrictWrites(current *protocol.Table, checks []RowCheck) *protocol.Table {
+	restricted := current.CloneVT()
+	for _, check := range checks {
+		if column := restricted.FindColumnByID(check.ColumnID); check.RejectsNull {
+			column.RejectsNewNulls = true
+		} else {
+			column.RejectsNewValues = true
+		}
+	}
+	return restricted
+}
+
+// NewTransitionalTable returns the definition under which the rows of current are checked, and the
+// new indexes of final are built. Those must have ids.
+func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
+	table := RestrictWrites(current, ListRowChecks(current, final))
+	table.NextColumnId = final.NextColumnId
+	for _, index := range final.Indexes {
+		if current.FindIndexByID(index.Id) != nil {
+			continue
+		}
+		unbuilt := index.CloneVT()
+		unbuilt.Public = false
+		table.Indexes = append(table.Indexes, unbuilt)
+		for _, id := range slices.Concat(index.ColumnIds, index.Global.GetCoveringColumnIds()) {
+			changed, column := final.FindColumnByID(id), table.FindColumnByID(id)
+			if column == nil {
+				table.Columns = slices.Insert(table.Columns, table.CountVisibleColumns(), &protocol.Column{
+					Id: id, Name: changed.Name, Type: changed.Type, MissingValue: changed.MissingValue, Nullable: true, IsPending: true,
+				})
+			} else if slices.Contains(index.ColumnIds, id) && !column.HasNullMarker() {
+				column.KeepsNullMarker = changed.HasNullMarker()
+			}
+		}
+	}
+	return table
+}
+
+// RevertTransition returns a copy of table without the effects of an unfinished schema change.
+func RevertTransition(table *protocol.Table) *protocol.Table {
+	table = table.CloneVT()
+	table.Columns = slices.DeleteFunc(table.Columns, (*protocol.Column).GetIsPending)
+	for _, column := range table.Columns {
+		column.RejectsNewNulls, column.RejectsNewValues = false, false
+	}
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *protocol.Index) bool { return !index.IsDefined() })
+	for _, index := range table.Indexes {
+		index.Public, index.IsRetiring = true, false
+	}
+	return table
+}
+
+// ValidateAlteration checks that final can replace current once the rows pass ListRowChecks, and
+// the indexes without an id are built.
+func ValidateAlteration(current, final *protocol.Table) error {
+	if err := ValidateTable(final); err != nil {
+		return err
+	}
+	// ValidateRedefinition compares the columns and indexes that both definitions have.
+	before, after := RestrictWrites(current, ListRowChecks(current, final)), final.CloneVT()
+	after.Database, after.Name, after.NextColumnId = current.Database, current.Name, current.NextColumnId
+	after.Columns = slices.DeleteFunc(after.Columns, func(column *protocol.Column) bool {
+		return column.Id >= current.NextColumnId && column.Id < final.NextColumnId && !column.AutoIncrement
+	})
+	after.Indexes = slices.DeleteFunc(after.Indexes, func(index *protocol.Index) bool { return index.Id == 0 })
+	before.Indexes = slices.DeleteFunc(before.Indexes, func(index *protocol.Index) bool { return after.FindIndexByID(index.Id) == nil })
+	if err := ValidateRedefinition(before, after); err != nil {
+		return err
+	}
+	// The dropped and the new indexes of a column coexist, and share its key encoding.
+	for _, changed := range after.Columns {
+		if isIndexed(current, changed.Id) && isIndexed(final, changed.Id) &&
+			current.FindColumnByID(changed.Id).HasNullMarker() != changed.HasNullMarker() {
+			return newObstacleError(changed, nullMarkerObstacle)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package sqlengine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+func TestAlter(t *testing.T) {
+	f := startFixture(t)
+	t.Run("QueryIsPlannedAgain", func(t *testing.T) { testQueryIsPlannedAgain(t, f, f.connectToNewDatabase(t, "replanning")) })
+	t.Run("StepsReachTheSameDefinition", func(t *testing.T) { testStepsReachTheSameDefinition(t, f, f.connectToNewDatabase(t, "steps")) })
+	t.Run("PendingColumnIsHidden", func(t *testing.T) { testPendingColumnIsHidden(t, f, f.connectToNewDatabase(t, "pending")) })
+}
+
+// alteringSink calls alter at the first row.
+type alteringSink struct {
+	textSink
+	alter      func()
+	isBuffered bool
+}
+
+func (s *alteringSink) WriteRow(values []rowcodec.Value) error {
+	s.alter()
+	s.alter = func() {}
+	return s.textSink.WriteRow(values)
+}
+
+func (s *alteringSink) Discard() bool {
+	s.lines = nil
+	return s.isBuffered
+}
+
+func testQueryIsPlannedAgain(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
+	c.mustRun("INSERT INTO t VALUES (1)")
+	migrator := f.connect(t, 1, "root")
+	for column, isBuffered := range map[string]bool{"a": true, "b": false} {
+		sink := &alteringSink{isBuffered: isBuffered, alter: func() { migrator.mustRun("ALTER TABLE replanning.t ADD " + column + " INT") }}
+		c.mustRun("BEGIN")
+		_, err := c.Execute(c.StartStatement(t.Context(), time.Now()), "SELECT 0 UNION ALL SELECT id FROM t", nil, sink)
+		if isBuffered {
+			require.NoError(t, err)
+			require.Equal(t, []string{"0", "1"}, sink.lines)
+		} else {
+			require.True(t, sqlerror.HasCode(err, sqlerror.Retryable), "%v", err)
+		}
+		c.mustRun("ROLLBACK")
+	}
+}
+
+// deriveTable returns the stored definition of the table t, and the one that clauses give it.
+func (c *client) deriveTable(clauses string) (x *execution, stored, final *protocol.Table) {
+	parsed, err := syntax.Parse("ALTER TABLE t "+clauses, syntax.Options{})
+	require.NoError(c.t, err)
+	x = &execution{Session: c.Session, ctx: c.t.Context(), snapshot: c.engine.watcher.Get(), parsed: parsed}
+	stored = x.snapshot.GetTable(c.database, "t").Table
+	final, err = ddl.AlterTable(stored, parsed.Node.(*syntax.AlterTable).Clauses, x.evaluateForColumn, clusterversion.V2)
+	require.NoError(c.t, err)
+	return x, stored, final
+}
+
+func testStepsReachTheSameDefinition(t *testing.T, _ *fixture, c *client) {
+	reset := func() {
+		c.mustRun("DROP TABLE IF EXISTS t")
+		c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, UNIQUE u (a, b), LOCAL KEY l (c)) PARTITION BY KEY (id) PARTITIONS 1")
+	}
+	for _, clauses := range []string{
+		"DROP COLUMN b, MODIFY a INT NOT NULL FIRST, RENAME INDEX l TO m",
+		"DROP COLUMN c, ADD c CHAR(2) AFTER id, ADD d DATE NOT NULL FIRST, ADD e INT DEFAULT 3 AFTER d, COMMENT 'x'",
+	} {
+		reset()
+		c.mustRun("ALTER TABLE t " + clauses)
+		expected := c.mustRun("SHOW COLUMNS FROM t") + c.mustRun(listIndexColumns)
+		reset()
+		x, stored, final := c.deriveTable(clauses)
+		require.NoError(t, x.alterInSteps(stored, final))
+		require.Equal(t, expected, c.mustRun("SHOW COLUMNS FROM t")+c.mustRun(listIndexColumns))
+	}
+	reset()
+	c.mustRun("INSERT INTO t VALUES (1, 1, 1, NULL), (2, 1, 2, NULL)")
+	expected := c.mustRun("SHOW CREATE TABLE t")
+	for clauses, code := range map[string]sqlerror.Code{"DROP COLUMN b": sqlerror.DuplicateKey, "MODIFY c INT NOT NULL": sqlerror.InvalidNull} {
+		x, stored, final := c.deriveTable(clauses)
+		err := x.alterInSteps(stored, final)
+		require.True(t, sqlerror.HasCode(err, code), "%v", err)
+		c.expect("SHOW CREATE TABLE t", expected)
+	}
+	c.expect("INSERT INTO t VALUES (3, 1, 3, NULL)", "affected 1")
+}
+
+const listIndexColumns = "SELECT index_name, column_name, non_unique FROM information_schema.statistics " +
+	"WHERE table_schema = DATABASE() ORDER BY index_name, seq_in_index"
+
+// The test creates a table with a transitional definition, so that it lasts.
+func testPendingColumnIsHidden(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (a INT, b INT)")
+	x, stored, final := c.deriveTable("DROP COLUMN b, ADD b CHAR(1) NOT NULL DEFAULT 'x', ADD c INT, ADD KEY (b, c)")
+	table := catalog.NewTransitionalTable(stored, final)
+	table.Indexes = nil
+	c.mustRun("DROP TABLE t")
+	operation := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: table}}
+	require.NoError(t, x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, false, 0))
+	c.mustRun("INSERT INTO t VALUES (1, 2)")
+	c.mustRun("UPDATE t SET b = b + 1")
+	c.expect("SELECT *, t.b FROM t", "1 | 3 | 3")
+	for _, statement := range []string{"SELECT c FROM t", "SELECT t.c FROM t", "UPDATE t SET c = 1", "INSERT INTO t (c) VALUES (1)"} {
+		c.expect(statement, "error 1054")
+	}
+	c.mustRun("CREATE TABLE copy LIKE t")
+	require.Len(t, f.engines[0].watcher.Get().GetTable("pending", "copy").Columns, len(stored.Columns))
+}
