@@ -220,8 +220,9 @@ func TestSoleCopySurvivesADamagedOptionsFile(t *testing.T) {
 	c := startTestCluster(t, 1, 1, nil)
 	values := c.loadPartitions()
 	c.stop(0)
-	c.editFile(slices.Max(c.listTableFiles(0, "OPTIONS-*")), func(data []byte) []byte { clear(data[:512]); return data })
+	c.editFile(slices.Max(c.listTableFiles(0, "OPTIONS-*")), func(data []byte) []byte { clear(data[512:1024]); return data })
 	c.restartJoined(0)
+	require.True(t, c.stores[0].hasQuarantinedFiles(), "Pebble has accepted the file")
 	c.expectValues(values)
 }
 
