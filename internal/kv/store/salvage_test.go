@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -224,6 +226,42 @@ func TestSoleCopySurvivesADamagedOptionsFile(t *testing.T) {
 	c.restartJoined(0)
 	require.True(t, c.stores[0].hasQuarantinedFiles(), "Pebble has accepted the file")
 	c.expectValues(values)
+}
+
+func TestInterruptedSalvageLosesNothing(t *testing.T) {
+	for name, isFailing := range map[string]func(errorfs.Op) bool{
+		"full disk": func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst")
+		},
+		"before the copy is complete": isRenameOf(salvagedDirectoryName + ".tmp"),
+		"before the tables move":      isRenameOf(tablesDirectoryName),
+		"before the mark moves":       isRenameOf(corruptionFileName),
+		"without any tables":          isRenameOf(salvagedDirectoryName),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 1, 1, nil)
+			values, config := c.loadPartitions(), c.stores[0].config
+			c.stop(0)
+			require.NoError(t, writeFile(config.FS, config.Directory, corruptionFileName, nil))
+			config.Server = transport.NewServer(config.Logger)
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing(operation) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			_, err := Open(config)
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			c.restartJoined(0)
+			c.expectValues(values)
+		})
+	}
+}
+
+func isRenameOf(name string) func(errorfs.Op) bool {
+	return func(operation errorfs.Op) bool {
+		return operation.Kind == errorfs.OpRename && filepath.Base(operation.Path) == name
+	}
 }
 
 func FuzzManifestIsDamagedUnlessTorn(f *testing.F) {
