@@ -91,6 +91,7 @@ func (u *update) createTableGroup(record *protocol.JobRecord, request *protocol.
 		return err
 	}
 	group := u.addGroup(request.Name)
+	group.RequestedLastHashBits = request.Layout.GetLastHashBits()
 	u.putGroup(&protocol.GroupRecord{GroupId: group.Id, LastHashBits: request.Layout.GetLastHashBits()})
 	record.Description, record.GroupId, record.Done = "create table group "+request.Name, group.Id, true
 	return nil

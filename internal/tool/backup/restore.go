@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -43,6 +45,9 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 	if len(existing.Tables) > 0 {
 		return Summary{}, fmt.Errorf("the cluster already has %s, such as %s; nothing was changed, restore into a cluster without tables",
 			english.Plural(len(existing.Tables), "table", ""), existing.Tables[0].FormatName())
+	}
+	if required, actual := clusterversion.Decode(manifest.Catalog.ClusterVersion), clusterversion.Decode(existing.ClusterVersion); actual < required {
+		return Summary{}, fmt.Errorf("the backup needs cluster version %d and the cluster has version %d; nothing was changed, finish its upgrade first", required, actual)
 	}
 	if err := s.restoreInto(ctx, manifest, source, existing); err != nil {
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete: drop its databases before you try again", err)
@@ -89,6 +94,9 @@ func (s *session) createNamespaces(ctx context.Context, source, existing *protoc
 		if group.Implicit {
 			continue
 		}
+		if group.Layout == nil {
+			group = &protocol.TableGroup{Name: group.Name, Layout: &protocol.KeyLayout{LastHashBits: group.RequestedLastHashBits}}
+		}
 		if current.GetGroup(group.Name) != nil {
 			requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableGroup{DropTableGroup: group.Name}})
 		}
@@ -112,10 +120,15 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 	for _, file := range manifest.Files {
 		groupBytes[file.GroupId] += file.SizeBytes
 	}
+	firstTables := map[uint32]*protocol.Table{} // By the ids of the backup's groups.
 	for _, table := range manifest.Catalog.Tables {
 		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: manifest.NextAutoIncrements[table.Id]}
 		if group := source.GetGroupByID(table.GroupId); !group.GetImplicit() {
 			request.GroupName = group.GetName()
+		} else if first := firstTables[group.Id]; first == nil {
+			firstTables[group.Id] = table
+		} else if request.GroupName, err = s.findGroupName(ctx, first); err != nil {
+			return nil, err
 		}
 		halfFullCount := 2 * groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
 		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
@@ -142,6 +155,21 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 		tables[table.Id] = restored
 	}
 	return tables, nil
+}
+
+// findGroupName returns the name that the cluster has generated for the group of a restored table.
+func (s *session) findGroupName(ctx context.Context, table *protocol.Table) (string, error) {
+	definition, err := s.getCatalog(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, restored := range definition.Tables {
+		isGroup := func(group *protocol.TableGroup) bool { return group.Id == restored.GroupId }
+		if restored.Database == table.Database && restored.Name == table.Name {
+			return definition.Groups[slices.IndexFunc(definition.Groups, isGroup)].Name, nil
+		}
+	}
+	return "", fmt.Errorf("table %s was changed during the restore", table.FormatName())
 }
 
 func (s *session) restorePrivileges(ctx context.Context, privileges []byte) error {
