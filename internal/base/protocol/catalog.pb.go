@@ -655,8 +655,10 @@ type Table struct {
 	AutoIncrementFloor uint64 `protobuf:"varint,14,opt,name=auto_increment_floor,json=autoIncrementFloor,proto3" json:"auto_increment_floor,omitempty"`
 	// Marks the derived table that holds the entries of a global index.
 	HoldsIndexEntries bool `protobuf:"varint,15,opt,name=holds_index_entries,json=holdsIndexEntries,proto3" json:"holds_index_entries,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The primary key was declared as a unique key of NOT NULL columns.
+	HasPromotedKey bool `protobuf:"varint,16,opt,name=has_promoted_key,json=hasPromotedKey,proto3" json:"has_promoted_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -790,6 +792,13 @@ func (x *Table) GetAutoIncrementFloor() uint64 {
 func (x *Table) GetHoldsIndexEntries() bool {
 	if x != nil {
 		return x.HoldsIndexEntries
+	}
+	return false
+}
+
+func (x *Table) GetHasPromotedKey() bool {
+	if x != nil {
+		return x.HasPromotedKey
 	}
 	return false
 }
@@ -1079,7 +1088,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa7\x04\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd1\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1096,7 +1105,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\tcollation\x18\f \x01(\tR\tcollation\x12\x18\n" +
 	"\acomment\x18\r \x01(\tR\acomment\x120\n" +
 	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\x12.\n" +
-	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\"\xfe\x01\n" +
+	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\x12(\n" +
+	"\x10has_promoted_key\x18\x10 \x01(\bR\x0ehasPromotedKey\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

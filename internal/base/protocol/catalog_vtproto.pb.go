@@ -170,6 +170,7 @@ func (m *Table) CloneVT() *Table {
 	r.Comment = m.Comment
 	r.AutoIncrementFloor = m.AutoIncrementFloor
 	r.HoldsIndexEntries = m.HoldsIndexEntries
+	r.HasPromotedKey = m.HasPromotedKey
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -593,6 +594,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.HoldsIndexEntries != that.HoldsIndexEntries {
+		return false
+	}
+	if this.HasPromotedKey != that.HasPromotedKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1231,6 +1235,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPromotedKey {
+		i--
+		if m.HasPromotedKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HoldsIndexEntries {
 		i--
 		if m.HoldsIndexEntries {
@@ -1830,6 +1846,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.HoldsIndexEntries {
 		n += 2
+	}
+	if m.HasPromotedKey {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3611,6 +3630,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldsIndexEntries = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPromotedKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPromotedKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5932,6 +5971,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HoldsIndexEntries = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPromotedKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPromotedKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
