@@ -38,6 +38,7 @@ const (
 	ColumnLengthTooBig        Code = 1074
 	WrongAutoIncrementKey     Code = 1075
 	WrongFieldTerminators     Code = 1083
+	WrongKeyPrefix            Code = 1089
 	CannotDropColumnOrIndex   Code = 1091
 	UnknownConnection         Code = 1094
 	KillDenied                Code = 1095

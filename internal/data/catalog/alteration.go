@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -20,18 +21,15 @@ type RowCheck struct {
 	Err         *sqlerror.Error
 }
 
-// emptyText is the missing value of a NOT NULL text column without a default. It is not valid JSON.
-var emptyText = rowcodec.EncodeMissingValue(rowcodec.NewString(""))
-
 // ListRowChecks returns the checks that the rows of current must pass before final replaces it.
 func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 	for _, changed := range final.Columns {
 		column := current.FindColumnByID(changed.Id)
 		if column == nil {
-			if LacksMissingValue(changed) || changed.RequiresValidJSON() && bytes.Equal(changed.MissingValue, emptyText) {
+			if LacksMissingValue(changed) || violatesCheck(changed) {
 				// Every row has a value in its primary key.
 				checks = append(checks, RowCheck{current.PrimaryKeyColumnIds[0], false, sqlerror.New(sqlerror.InvalidDefault,
-					"Column '%s' needs a DEFAULT or NULL for the existing rows", changed.Name)})
+					"Column '%s' needs a valid DEFAULT or NULL for the existing rows", changed.Name)})
 			}
 			continue
 		}
@@ -55,6 +53,13 @@ func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 // LacksMissingValue reports whether an added column has no valid value for the existing rows.
 func LacksMissingValue(column *protocol.Column) bool {
 	return !column.Nullable && bytes.Equal(column.MissingValue, rowcodec.EncodeMissingValue(rowcodec.Value{}))
+}
+
+// violatesCheck reports whether the value of an added column in the existing rows is not the JSON that it requires.
+func violatesCheck(column *protocol.Column) bool {
+	var value rowcodec.Value
+	_, ok := rowcodec.ReadValue(&value, column.MissingValue)
+	return column.RequiresValidJSON() && ok && !value.IsNull() && !json.Valid([]byte(value.Text()))
 }
 
 // RestrictWrites returns a copy of current under which no write can add a row that fails one of checks.

@@ -59,6 +59,13 @@ func newColumn(node *syntax.ColumnDefinition, tableCollation string, evaluate Ev
 func newColumnType(node *syntax.ColumnDefinition, tableCollation string) (_ *protocol.ColumnType, err error) {
 	written, hasLength := node.Type.Name, node.Type.Length != ast.NoSize
 	name := cmp.Or(typeSynonyms[written], written)
+	if err := checkTypeAttributes(node, name); err != nil {
+		return nil, err
+	}
+	characterSet := node.Type.CharacterSet
+	if strings.HasPrefix(written, "n") && (name == "char" || name == "varchar") { // NCHAR and its synonyms.
+		characterSet = cmp.Or(characterSet, "utf8mb3")
+	}
 	result := &protocol.ColumnType{
 		Unsigned: node.IsUnsigned, Length: uint64(max(node.Type.Length, 0)), Scale: uint32(max(node.Type.Scale, 0)),
 	}
@@ -109,14 +116,34 @@ func newColumnType(node *syntax.ColumnDefinition, tableCollation string) (_ *pro
 		return nil, syntax.NewUnsupportedError("the column type %s", strings.ToUpper(written))
 	}
 	if slices.Contains([]string{"char", "varchar", "text", "enum"}, name) {
-		result.Collation, err = ResolveCollation(node.Type.CharacterSet, node.Collation, tableCollation)
+		result.Collation, err = ResolveCollation(characterSet, node.Collation, tableCollation)
 		if err == nil && node.HasBinaryCollation {
-			characterSet, _, _ := strings.Cut(result.Collation, "_")
+			characterSet, _, _ = strings.Cut(result.Collation, "_")
 			result.Collation, err = ResolveCollation("", characterSet+"_bin", "")
 		}
 		convertBinaryString(result)
 	}
 	return result, err
+}
+
+// checkTypeAttributes refuses the attributes that have no meaning for the type name.
+func checkTypeAttributes(node *syntax.ColumnDefinition, name string) error {
+	hasFraction := name == "decimal" || name == "float" || name == "double"
+	isText := strings.HasSuffix(name, "char") || strings.HasSuffix(name, "text") || name == "enum" || name == "set"
+	var attribute string
+	switch {
+	case node.IsUnsigned && !hasFraction && !strings.HasSuffix(name, "int"):
+		attribute = "UNSIGNED"
+	case node.Type.Scale != ast.NoSize && !hasFraction:
+		attribute = "scale"
+	case node.Type.Length != ast.NoSize && (name == "date" || name == "json" || name == "enum"):
+		attribute = "length"
+	case !isText && (node.HasBinaryCollation || node.Type.CharacterSet != ""):
+		attribute = "character set"
+	default:
+		return nil
+	}
+	return sqlerror.New(sqlerror.Syntax, "syntax error: the type %s of column '%s' has no %s", strings.ToUpper(name), node.Name, attribute)
 }
 
 // convertBinaryString turns a string type with CHARACTER SET binary into a binary type.

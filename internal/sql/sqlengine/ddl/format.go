@@ -29,7 +29,7 @@ func FormatTypeName(columnType *rowcodec.Type) string {
 func FormatType(columnType *rowcodec.Type) string {
 	text := FormatTypeName(columnType)
 	switch {
-	case columnType.IsLargeObject():
+	case columnType.IsLargeObject() || columnType.ValueKind == rowcodec.KindDate:
 	case columnType.ValueKind == rowcodec.KindEnum:
 		labels := make([]string, len(columnType.EnumValues))
 		for index, label := range columnType.EnumValues {
@@ -43,7 +43,7 @@ func FormatType(columnType *rowcodec.Type) string {
 	case columnType.Scale > 0:
 		text += fmt.Sprintf("(%d)", columnType.Scale)
 	}
-	if columnType.Unsigned {
+	if columnType.Unsigned && columnType.ValueKind.IsNumber() {
 		text += " unsigned"
 	}
 	return text

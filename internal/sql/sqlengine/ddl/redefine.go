@@ -95,7 +95,7 @@ func (a *alteration) redefineColumn(column *protocol.Column, node *syntax.Column
 	isInPrimaryKey := slices.Contains(a.final.PrimaryKeyColumnIds, column.Id)
 	if node.IsPrimary {
 		return nil, syntax.NewUnsupportedError("adding a primary key while changing column '%s'", column.Name)
-	} else if isInPrimaryKey && node.IsExplicitlyNullable {
+	} else if isInPrimaryKey && (node.IsExplicitlyNullable || a.final.HasPromotedKey && !node.IsNotNull && !node.IsAutoIncrement) {
 		return nil, syntax.NewUnsupportedError("NULL in column '%s', which is part of the primary key or serves as it", column.Name)
 	}
 	changed, err := newColumn(node, a.final.Collation, a.evaluate)

@@ -16,6 +16,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -139,6 +140,9 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 		switch {
 		case column == nil:
 			return sqlerror.New(sqlerror.UnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column)
+		case field.PrefixLength > column.Type.Length || field.PrefixLength != 0 && !hasPrefixes(column.Type):
+			return sqlerror.New(sqlerror.WrongKeyPrefix,
+				"Incorrect prefix key; column '%s' is no string, or is shorter than %d", column.Name, field.PrefixLength)
 		case index.Unique && field.PrefixLength != 0 && field.PrefixLength != column.Type.Length:
 			return syntax.NewUnsupportedError("a unique key on a prefix of column '%s'", column.Name)
 		}
@@ -161,6 +165,11 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 	return nil
 }
 
+func hasPrefixes(definition *protocol.ColumnType) bool {
+	columnType, err := rowcodec.NewType(definition)
+	return err == nil && columnType.ValueKind.IsString()
+}
+
 // chooseIndexName returns baseName, with a numeric suffix if table has an index of that name.
 func chooseIndexName(table *protocol.Table, baseName string) string {
 	name := baseName
@@ -179,7 +188,7 @@ func promoteUniqueIndex(table *protocol.Table) {
 		})
 	})
 	if table.PrimaryKeyColumnIds == nil && position >= 0 {
-		table.PrimaryKeyColumnIds = table.Indexes[position].ColumnIds
+		table.PrimaryKeyColumnIds, table.HasPromotedKey = table.Indexes[position].ColumnIds, true
 		table.Indexes = slices.Delete(table.Indexes, position, position+1)
 	}
 }
