@@ -47,6 +47,7 @@ Four clients list 20 rows for 5 s, while eight insert pairs by two-phase commit 
 Beside a stream of 5,000-row inserts into 4 pieces, a list by key took 462 ms at the median instead of 202.
 
 **Failed attempts.** Validating a list's rows from its first round counted the added rows as changed, so lists through a global index fell back to
-locks (p99 414 ms). Beside the large inserts, 3 of 16 of them got 1213; those now end on a snapshot.
+locks (p99 414 ms). Beside the large inserts, 3 of 16 of them got 1213; such a query now ends on a snapshot, which no test forces.
 
-**Tests.** `TestListShowsWholeTransactions`, `TestListDoesNotFollowInserts` and `TestQueryShowsNoWriteOfTransactionThatItsListOmits` in `kvclient`.
+**Tests.** `TestListShowsWholeTransactions`, `TestListDoesNotFollowInserts` and `TestQueryShowsNoWriteOfTransactionThatItsListOmits` in `kvclient`;
+`TestListStepNamesCommittedMembersOfBatch` in `statemachine`.
