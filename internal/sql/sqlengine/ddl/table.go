@@ -54,6 +54,7 @@ func NewTable(
 	if err := defineKeys(table, statement, version >= clusterversion.V2); err != nil {
 		return nil, err
 	}
+	table.HasPromotedKey = table.HasPromotedKey && version >= clusterversion.V3 // Older stores refuse the field.
 	return request, catalog.ValidateTable(table)
 }
 
