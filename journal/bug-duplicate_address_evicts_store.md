@@ -6,9 +6,7 @@
 
 **Cause.** A registration superseded the store at its address without asking that address.
 
-**Fix.** The controller surveys the address first, and refuses the registration if the registered store answers. A store that is paused
-just then is still superseded, and takes its place back with its next heartbeat unless the new one has sent one.
-
-**Cost.** A store that replaces a lost disk registers up to 750 ms later, because its port accepts the survey and does not answer yet.
+**Fix.** The controller surveys the address first, and refuses the registration if the registered store answers. That was
+[not enough](bug-refused_duplicate_store_evicts_at_restart.md).
 
 **Test.** `TestStoreCannotRegisterAtARunningStoresAddress`.

@@ -167,6 +167,9 @@ func (s *adminSession) removeController(ctx context.Context, address string) err
 // waits for the missing one has no leader to pass the message on. It reports
 // whether a successor with another disk runs at address.
 func (s *adminSession) forgetController(ctx context.Context, address string) (hasSuccessor bool, err error) {
+	if err := s.controller.DiscoverCluster(ctx); err != nil {
+		return false, fmt.Errorf("forget controller %s: %w", address, err)
+	}
 	addresses, request := s.controller.GetAddresses(), &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}}
 	var recipients []string
 	var memberIDs []uint64 // At address.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,7 +98,9 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	defer pool.Close()
 	ctx, stop := context.WithCancelCause(signalContext)
 	defer stop(nil)
+	server := transport.NewServer(n.logger)
 	link := &controllerLink{
+		server: server, serve: sync.OnceFunc(func() { server.Serve(listener) }),
 		client: controlclient.New(pool, f.joinAddresses), logger: n.logger, stop: stop, warnings: rate.Sometimes{Interval: controllerWarningInterval},
 		sampleUtilization: newUtilizationSampler(), samples: rate.Sometimes{Interval: time.Second},
 	}
@@ -114,7 +117,6 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		return fmt.Errorf("data directory %s belongs to a controller, not to a store", f.dataDirectory)
 	}
 	link.client.BindCluster(identity)
-	server := transport.NewServer(n.logger)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
 		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true,
@@ -125,7 +127,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		return err
 	}
 	link.client.RelayRoutes(server)
-	server.Serve(listener)
+	link.serve()
 	n.markStarted(address, running.IsReady)
 	if err := n.serveUntilStopped(ctx, running, server); err != nil || signalContext.Err() != nil {
 		return err
@@ -141,6 +143,8 @@ type controllerLink struct {
 	logger   *slog.Logger
 	stop     context.CancelCauseFunc
 	warnings rate.Sometimes
+	server   *transport.Server
+	serve    func() // Starts server, once.
 
 	// Used only by SendHeartbeat, whose calls do not overlap.
 	sampleUtilization func() float64 // Nil if the platform has none.
@@ -149,6 +153,10 @@ type controllerLink struct {
 }
 
 func (l *controllerLink) RegisterStore(ctx context.Context, request *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error) {
+	// The answer proves that the advertised address is this process's.
+	l.server.Handle(protocol.MethodSurvey, func(call transport.Call) { call.Reply(&protocol.SurveyResponse{BootId: request.Nonce}) })
+	l.serve()
+	request.AnswersSurveys = true
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, controllerWarningInterval)
 		response, err := l.client.RegisterStore(attemptContext, request)

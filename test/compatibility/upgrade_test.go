@@ -63,6 +63,12 @@ func runRollingUpgrade(t *testing.T, oldVersion clusterversion.Version) {
 
 	upgradeNodes(t, c, slices.Concat(c.Controllers, c.Stores[1:])...)
 	waitForVersion(t, c, oldVersion, 2) // A store and the routers.
+	for _, binary := range []string{oldBinary, clustertest.BuildBinary(t)} {
+		// Under load and beside splits, a partition may stay uncompared.
+		output, _ := exec.CommandContext(t.Context(), binary, "check", "--dir", c.Directory).CombinedOutput()
+		require.Contains(t, string(output), " problem")
+		require.NotContains(t, string(output), "replicas differ")
+	}
 	upgradeNodes(t, c, c.Stores[0])
 	waitForVersion(t, c, oldVersion, 1)
 	rowCount := stopInserts() // A router's clients must reconnect.

@@ -553,10 +553,12 @@ func (x *StartChecksum) GetChecksumId() uint64 {
 // GetChecksum goes to any replica and waits up to one second for the result.
 // It ignores expected_generation.
 type GetChecksum struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChecksumId    uint64                 `protobuf:"varint,1,opt,name=checksum_id,json=checksumId,proto3" json:"checksum_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ChecksumId uint64                 `protobuf:"varint,1,opt,name=checksum_id,json=checksumId,proto3" json:"checksum_id,omitempty"`
+	// Asks for portable_digest. An earlier release would compare it as an unknown field.
+	AcceptsPortableDigest bool `protobuf:"varint,2,opt,name=accepts_portable_digest,json=acceptsPortableDigest,proto3" json:"accepts_portable_digest,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetChecksum) Reset() {
@@ -594,6 +596,13 @@ func (x *GetChecksum) GetChecksumId() uint64 {
 		return x.ChecksumId
 	}
 	return 0
+}
+
+func (x *GetChecksum) GetAcceptsPortableDigest() bool {
+	if x != nil {
+		return x.AcceptsPortableDigest
+	}
+	return false
 }
 
 // Describe goes to any replica and ignores expected_generation.
@@ -991,10 +1000,11 @@ const file_admin_proto_rawDesc = "" +
 	"pieceBytes\"0\n" +
 	"\rStartChecksum\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x04R\n" +
-	"checksumId\".\n" +
+	"checksumId\"f\n" +
 	"\vGetChecksum\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x04R\n" +
-	"checksumId\"\n" +
+	"checksumId\x126\n" +
+	"\x17accepts_portable_digest\x18\x02 \x01(\bR\x15acceptsPortableDigest\"\n" +
 	"\n" +
 	"\bDescribe\"\x8e\x01\n" +
 	"\x0fReplicaChecksum\x12\x16\n" +

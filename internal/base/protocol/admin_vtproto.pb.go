@@ -257,6 +257,7 @@ func (m *GetChecksum) CloneVT() *GetChecksum {
 	}
 	r := new(GetChecksum)
 	r.ChecksumId = m.ChecksumId
+	r.AcceptsPortableDigest = m.AcceptsPortableDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -825,6 +826,9 @@ func (this *GetChecksum) EqualVT(that *GetChecksum) bool {
 		return false
 	}
 	if this.ChecksumId != that.ChecksumId {
+		return false
+	}
+	if this.AcceptsPortableDigest != that.AcceptsPortableDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1603,6 +1607,16 @@ func (m *GetChecksum) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsPortableDigest {
+		i--
+		if m.AcceptsPortableDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ChecksumId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChecksumId))
 		i--
@@ -2189,6 +2203,9 @@ func (m *GetChecksum) SizeVT() (n int) {
 	_ = l
 	if m.ChecksumId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumId))
+	}
+	if m.AcceptsPortableDigest {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3435,6 +3452,26 @@ func (m *GetChecksum) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPortableDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPortableDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5321,6 +5358,26 @@ func (m *GetChecksum) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPortableDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPortableDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -118,8 +118,10 @@ type RegisterStoreRequest struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,3,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Until it is registered, the sender answers a survey with nonce as its boot id.
+	AnswersSurveys bool `protobuf:"varint,4,opt,name=answers_surveys,json=answersSurveys,proto3" json:"answers_surveys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -171,6 +173,13 @@ func (x *RegisterStoreRequest) GetBinaryVersion() uint32 {
 		return x.BinaryVersion
 	}
 	return 0
+}
+
+func (x *RegisterStoreRequest) GetAnswersSurveys() bool {
+	if x != nil {
+		return x.AnswersSurveys
+	}
+	return false
 }
 
 type RegisterStoreResponse struct {
@@ -957,11 +966,12 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"m\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"\x96\x01\n" +
 	"\x14RegisterStoreRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0ebinary_version\x18\x03 \x01(\rR\rbinaryVersion\"z\n" +
+	"\x0ebinary_version\x18\x03 \x01(\rR\rbinaryVersion\x12'\n" +
+	"\x0fanswers_surveys\x18\x04 \x01(\bR\x0eanswersSurveys\"z\n" +
 	"\x15RegisterStoreResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +

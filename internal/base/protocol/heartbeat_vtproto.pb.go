@@ -52,6 +52,7 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.Nonce = m.Nonce
 	r.Address = m.Address
 	r.BinaryVersion = m.BinaryVersion
+	r.AnswersSurveys = m.AnswersSurveys
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -355,6 +356,9 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 		return false
 	}
 	if this.BinaryVersion != that.BinaryVersion {
+		return false
+	}
+	if this.AnswersSurveys != that.AnswersSurveys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -856,6 +860,16 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnswersSurveys {
+		i--
+		if m.AnswersSurveys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.BinaryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BinaryVersion))
@@ -1643,6 +1657,9 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 	if m.BinaryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
+	if m.AnswersSurveys {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2186,6 +2203,26 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswersSurveys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnswersSurveys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4279,6 +4316,26 @@ func (m *RegisterStoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswersSurveys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnswersSurveys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -154,7 +154,7 @@ func callLeader[Response any, P responsePointer[Response]](ctx context.Context, 
 	if c.listMembers != nil {
 		c.updateAddresses(c.listMembers())
 	}
-	for err := c.discoverCluster(ctx); err != nil; err = c.discoverCluster(ctx) {
+	for err := c.DiscoverCluster(ctx); err != nil; err = c.DiscoverCluster(ctx) {
 		sleepWithJitter(ctx, backoff)
 		if backoff = min(2*backoff, maxBackoff); ctx.Err() != nil {
 			return nil, fmt.Errorf("%w (%v): %w", ErrUnavailable, err.Error(), ctx.Err())

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -21,9 +23,9 @@ func (c *Client) BindCluster(identity *protocol.StoreIdentity) {
 // cluster, and no controller of the Client's own cluster has answered since.
 func (c *Client) HasForeignController() bool { return c.hasForeignController.Load() }
 
-// discoverCluster binds a pool of no cluster to the one that most seeds belong to. One seed
+// DiscoverCluster binds a pool of no cluster to the one that most seeds belong to. One seed
 // can belong to another cluster: a controller creates one if it is started without --join.
-func (c *Client) discoverCluster(ctx context.Context) error {
+func (c *Client) DiscoverCluster(ctx context.Context) error {
 	if c.pool.GetClusterID() != 0 {
 		return nil
 	}
@@ -44,26 +46,35 @@ func (c *Client) discoverCluster(ctx context.Context) error {
 			answers <- answer{probe.GetIdentity().GetClusterId(), err}
 		}()
 	}
-	var chosenID, tiedID uint64
 	seedCounts, lastErr := map[uint64]int{}, errors.New("no controller address")
-	for pendingCount := len(addresses); pendingCount > 0 && 2*seedCounts[chosenID] <= len(addresses); pendingCount-- {
+	for range addresses {
 		next := <-answers
 		if next.err != nil {
 			lastErr = next.err
-			continue
-		}
-		if seedCounts[next.clusterID]++; next.clusterID == chosenID || seedCounts[next.clusterID] > seedCounts[chosenID] {
-			chosenID, tiedID = next.clusterID, 0
-		} else if seedCounts[next.clusterID] == seedCounts[chosenID] {
-			tiedID = next.clusterID
+		} else if seedCounts[next.clusterID]++; 2*seedCounts[next.clusterID] > len(addresses) {
+			break
 		}
 	}
-	switch {
-	case chosenID == 0:
+	if len(seedCounts) == 0 {
 		return lastErr
-	case tiedID != 0:
-		return fmt.Errorf("of the controllers %v, as many belong to cluster %016x as to cluster %016x", addresses, chosenID, tiedID)
 	}
-	c.BindCluster(&protocol.StoreIdentity{ClusterId: chosenID})
-	return nil
+	clusterID, err := ChooseCluster(seedCounts)
+	if err == nil {
+		c.BindCluster(&protocol.StoreIdentity{ClusterId: clusterID})
+	}
+	return err
+}
+
+// ChooseCluster returns the id with the most controllers, or zero if there is none. A tie is an error.
+func ChooseCluster(controllerCounts map[uint64]int) (uint64, error) {
+	ids := slices.SortedFunc(maps.Keys(controllerCounts), func(left, right uint64) int {
+		return controllerCounts[right] - controllerCounts[left]
+	})
+	switch {
+	case len(ids) == 0:
+		return 0, nil
+	case len(ids) > 1 && controllerCounts[ids[0]] == controllerCounts[ids[1]]:
+		return 0, fmt.Errorf("of the listed controllers, as many belong to cluster %016x as to cluster %016x", ids[0], ids[1])
+	}
+	return ids[0], nil
 }

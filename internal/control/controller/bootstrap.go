@@ -47,11 +47,14 @@ func (c *Controller) bootstrapMember(ctx context.Context) error {
 			return c.store.Load().RecordClusterCreation()
 		}
 		probes := c.probeControllers(ctx, c.config.InitialAddresses)
-		if clusterID := findClusterID(probes); clusterID != 0 {
+		clusterID, err := findClusterID(probes)
+		if clusterID != 0 {
 			return c.ensureIdentity(clusterID, founderID+1+rand.Uint64N(1<<48))
 		}
 		reason := c.findReasonNotToCreate(probes)
-		if reason == "" {
+		if err != nil {
+			reason = err.Error()
+		} else if reason == "" {
 			return c.createCluster(ctx)
 		}
 		if time.Since(lastLogTime) > bootstrapLogInterval {
@@ -79,13 +82,15 @@ func (c *Controller) probeControllers(ctx context.Context, addresses []string) [
 	return probes
 }
 
-func findClusterID(probes []*protocol.ProbeControllerResponse) uint64 {
+// findClusterID returns the cluster of which most controllers have a replica, or zero.
+func findClusterID(probes []*protocol.ProbeControllerResponse) (uint64, error) {
+	controllerCounts := map[uint64]int{}
 	for _, probe := range probes {
 		if probe.GetRoute() != nil {
-			return probe.Identity.GetClusterId()
+			controllerCounts[probe.Identity.GetClusterId()]++
 		}
 	}
-	return 0
+	return controlclient.ChooseCluster(controllerCounts)
 }
 
 func (c *Controller) findReasonNotToCreate(probes []*protocol.ProbeControllerResponse) string {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
@@ -20,6 +21,13 @@ const catalogCopyInterval = time.Second
 var errCatalogNotCopied = errors.New(
 	"the change is committed, but has reached neither all controllers nor half of the stores")
 
+// catalogCopyTimeout is how long copies may fail before statements stop waiting for them.
+const catalogCopyTimeout = 20 * time.Second
+
+var errCatalogCopyTimeout = sqlerror.New(sqlerror.OutcomeUnknown,
+	`%v, so a router may start without it; start the nodes that "hotsplit status" shows as down, or remove those that will not return`,
+	errCatalogNotCopied)
+
 // catalogCopier writes the catalog copies from which a standby answers.
 //
 // Invariant: a change of the schema or the accounts is acknowledged only once hasWriteQuorum
@@ -28,10 +36,11 @@ var errCatalogNotCopied = errors.New(
 type catalogCopier struct {
 	state *clusterState
 
-	lock        semaphore // Guards the next three fields.
+	lock        semaphore // Guards the next four fields.
 	last        *protocol.CatalogCopy
 	isCopied    bool // last has reached a write quorum.
 	cancelCalls context.CancelFunc
+	failureTime time.Time // Of the first of the copies that have failed in a row.
 
 	// sharedStoreID is the highest store id in a copy that every controller has saved. A reader's
 	// list of stores may end there, or at any later store. It is guarded by the state's mu.
@@ -81,12 +90,12 @@ func hasWriteQuorum(written *protocol.CatalogCopy, sharedStoreID uint64, hasSave
 	return 2*countVoters(written, hasSaved) > len(written.VoterIds)
 }
 
-// markSaved records that a node has saved written. A store also counts for the lost ones at its address.
+// markSaved records that a node has saved written, or answered its reader. A store also counts for the lost ones at its address.
 // Only one of them can answer a reader, and a lost one that returns is an old disk of that address.
 func markSaved(written *protocol.CatalogCopy, storeID uint64, hasSaved map[uint64]bool) {
 	hasSaved[storeID] = true
-	index := slices.IndexFunc(written.Stores, func(node *protocol.NodeAddress) bool { return node.StoreId == storeID })
-	for _, node := range written.Stores {
+	index := slices.IndexFunc(written.GetStores(), func(node *protocol.NodeAddress) bool { return node.StoreId == storeID })
+	for _, node := range written.GetStores() {
 		if index >= 0 && node.Address == written.Stores[index].Address {
 			hasSaved[node.StoreId] = true
 		}
@@ -148,10 +157,16 @@ func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	case c.isCopied = <-outcomes:
 	case <-ctx.Done():
 	}
-	if !c.isCopied {
-		return errCatalogNotCopied
+	switch {
+	case c.isCopied:
+		c.failureTime = time.Time{}
+		return nil
+	case c.failureTime.IsZero():
+		c.failureTime = time.Now()
+	case time.Since(c.failureTime) > catalogCopyTimeout:
+		return errCatalogCopyTimeout
 	}
-	return nil
+	return errCatalogNotCopied
 }
 
 // sendCatalogCopy tells outcomes whether written has reached a write quorum as soon as that is

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -127,6 +128,9 @@ func (s *survey) collectAnswers(ctx context.Context, c *Controller) error {
 				return errNotLeader
 			}
 		}
+	}
+	for _, storeID := range slices.Sorted(maps.Keys(hasAnswered)) {
+		markSaved(s.newest, storeID, hasAnswered)
 	}
 	if !hasReadQuorum(s.newest, hasAnswered) {
 		return errNoReadQuorum

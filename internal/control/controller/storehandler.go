@@ -50,7 +50,7 @@ func (h *storeHandler) registerStore(ctx context.Context, request *protocol.Regi
 	})
 }
 
-// checkAddressIsFree refuses a registration at the address of a store that answers there.
+// checkAddressIsFree refuses a registration at another store's address, unless the sender has that address now.
 func (h *storeHandler) checkAddressIsFree(ctx context.Context, request *protocol.RegisterStoreRequest) error {
 	var predecessors []*protocol.NodeAddress
 	h.state.mu.Lock()
@@ -60,9 +60,18 @@ func (h *storeHandler) checkAddressIsFree(ctx context.Context, request *protocol
 		}
 	}
 	h.state.mu.Unlock()
-	for storeID := range h.state.controller.client.SurveyNodes(ctx, predecessors, &protocol.SurveyRequest{ClusterId: h.state.clusterID}) {
+	client, survey := h.state.controller.client, &protocol.SurveyRequest{ClusterId: h.state.clusterID}
+	if len(predecessors) == 0 || request.AnswersSurveys &&
+		client.SurveyNode(ctx, &protocol.NodeAddress{Address: request.Address}, survey).GetBootId() == request.Nonce {
+		return nil
+	}
+	for storeID := range client.SurveyNodes(ctx, predecessors, survey) {
 		return sqlerror.New(sqlerror.WrongArguments,
 			"register store %s: store %d is running at that address; set --advertise to this store's own address", request.Address, storeID)
+	}
+	if request.AnswersSurveys { // The sender retries, since the controller may only be cut off from it.
+		return fmt.Errorf("store %d has the address %s, at which this store does not answer; check --advertise",
+			predecessors[0].StoreId, request.Address)
 	}
 	return nil
 }

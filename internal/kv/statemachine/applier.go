@@ -42,6 +42,8 @@ type Applier struct {
 // evaluation is the context of the request that is being applied. It
 // implements mutation.Storage with ownership and lock checks.
 type evaluation struct {
+	writtenScopes map[writeScope]bool
+
 	state        *State
 	partition    *protocol.Descriptor
 	timestamp    int64

@@ -160,6 +160,9 @@ func (e *evaluation) checkLocks(key []byte, conflicts func(*protocol.PreparedFra
 
 func (e *evaluation) checkSelectionLocks(selection *protocol.Selection) error {
 	for _, fragment := range e.state.prepared {
+		if !e.mayAffectSelection(fragment, selection) {
+			continue
+		}
 		if key := findWriteInSelection(fragment, selection); key != nil && !bytes.Equal(fragment.Transaction.Id, e.transactionID) {
 			return newLocked(newLockHolder(fragment, key))
 		}

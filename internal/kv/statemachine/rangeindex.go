@@ -38,19 +38,23 @@ func (b *keyBounds) enclose(other *keyBounds) {
 	b.upper = slices.MaxFunc([][]byte{b.upper, other.upper}, bytes.Compare)
 }
 
-// findWrite returns the first key in b among writes, which are sorted, or nil. It searches
-// for the bounds under each hash vector, so it visits no other key.
+// findWrite returns the first key in b among writes, which are sorted, or nil. Under a
+// hash vector with many writes it searches for the bounds instead of stepping.
 func (b *keyBounds) findWrite(writes []*protocol.PreparedWrite, vectorLength int) []byte {
 	var buffer []byte
 	for target := b.start; ; {
-		first, _ := slices.BinarySearchFunc(writes, target, compareWriteKey)
-		if writes = writes[first:]; len(writes) == 0 || bytes.Compare(writes[0].Key, b.end) >= 0 {
+		if target != nil {
+			first, _ := slices.BinarySearchFunc(writes, target, compareWriteKey)
+			writes, target = writes[first:], nil
+		}
+		if len(writes) == 0 || bytes.Compare(writes[0].Key, b.end) >= 0 {
 			return nil
 		}
 		switch key := writes[0].Key; {
 		case b.containsKey(key, vectorLength):
 			return key
-		case len(key) < vectorLength || vectorLength == 0:
+		case len(key) < vectorLength || vectorLength == 0 || len(writes) <= stepsPerSeek ||
+			!bytes.HasPrefix(writes[stepsPerSeek].Key, key[:vectorLength]):
 			writes = writes[1:]
 		case bytes.Compare(key[vectorLength:], b.lower) < 0:
 			buffer = append(append(buffer[:0], key[:vectorLength]...), b.lower...)
@@ -59,6 +63,41 @@ func (b *keyBounds) findWrite(writes []*protocol.PreparedWrite, vectorLength int
 			writes, target = writes[1:], hashvector.GetPrefixEnd(key[:vectorLength])
 		}
 	}
+}
+
+// writeScope is the span and the table or index of a selection, in one fragment.
+type writeScope struct {
+	fragment   *protocol.PreparedFragment
+	start, end string
+	scannedID  uint32
+}
+
+// hasWrite reports whether any selection with the scope of selection is affected by the fragment.
+func (s writeScope) hasWrite(selection *protocol.Selection) bool {
+	whole := selection.WithSpan(selection.Start, selection.End)
+	whole.Lower = binary.BigEndian.AppendUint32(nil, s.scannedID)
+	whole.Upper = hashvector.GetPrefixEnd(whole.Lower)
+	return findWriteInSelection(s.fragment, whole) != nil
+}
+
+// mayAffectSelection is false if fragment has no write in the scope of selection. The ranges of a
+// request often share their scope, so a large fragment is searched once for all of them.
+func (e *evaluation) mayAffectSelection(fragment *protocol.PreparedFragment, selection *protocol.Selection) bool {
+	const minMemoizedWrites, maxMemoizedScopes = 256, 1024
+	if len(fragment.Writes) < minMemoizedWrites || selection.TableId == 0 {
+		return true
+	}
+	scope := writeScope{fragment, string(selection.Start), string(selection.End), getScannedID(selection)}
+	hasWrite, isKnown := e.writtenScopes[scope]
+	if !isKnown && len(e.writtenScopes) == maxMemoizedScopes {
+		return true
+	} else if !isKnown {
+		if hasWrite = scope.hasWrite(selection); e.writtenScopes == nil {
+			e.writtenScopes = map[writeScope]bool{}
+		}
+		e.writtenScopes[scope] = hasWrite
+	}
+	return hasWrite
 }
 
 // rangeIndex finds out whether a key affects any of a fragment's read ranges, without visiting each.

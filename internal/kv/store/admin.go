@@ -49,7 +49,10 @@ func (s *Store) executeAdmin(ctx context.Context, request *protocol.AdminRequest
 		return nil
 	case *protocol.AdminRequest_GetChecksum:
 		response.Checksum = r.waitForChecksum(ctx, operation.GetChecksum.ChecksumId)
-		response.Done = response.Checksum != nil
+		if response.Done = response.Checksum != nil; response.Done && !operation.GetChecksum.AcceptsPortableDigest {
+			response.Checksum = response.Checksum.CloneVT()
+			response.Checksum.PortableDigest = nil
+		}
 		return nil
 	}
 	partition := r.getPartition()

@@ -99,7 +99,7 @@ func isSameState(left, right *protocol.ReplicaChecksum) bool {
 func (c *checker) fetchChecksum(ctx context.Context, partition *protocol.Descriptor, replica *protocol.Replica, checksumID uint64, timeout time.Duration) (*protocol.ReplicaChecksum, error) {
 	request := &protocol.AdminRequest{
 		PartitionId: partition.PartitionId,
-		Operation:   &protocol.AdminRequest_GetChecksum{GetChecksum: &protocol.GetChecksum{ChecksumId: checksumID}},
+		Operation:   &protocol.AdminRequest_GetChecksum{GetChecksum: &protocol.GetChecksum{ChecksumId: checksumID, AcceptsPortableDigest: true}},
 	}
 	for startTime := time.Now(); time.Since(startTime) < timeout; {
 		response, err := c.callStore(ctx, replica, request)
