@@ -32,9 +32,10 @@ test:
 	go test -timeout 30m ./...
 	go -C peers test ./...
 
-# The core packages whose tests run them inside the test process.
+# The core packages whose tests run them inside the test process. Package placement has no goroutines.
 RACE_PACKAGES := base/transport base/workerpool control/controlclient control/controller kv/admission kv/kvclient \
-	kv/multiraft kv/partitionmap kv/raftlog kv/statemachine kv/store sql/mysqlserver
+	kv/hotspot kv/multiraft kv/partitionmap kv/raftlog kv/restartmarker kv/rowlock kv/slowness kv/statemachine kv/store \
+	sql/mysqlserver
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
 test-race:
