@@ -25,4 +25,5 @@ A sole controller writes copies too.
 **Cost.** A revocation saves the copy on every store, and takes about 2 s while a store is silent. A sole controller syncs one more file for each DDL statement.
 A late router also closes connections that logged in with the old password before the change. The fence needs cluster version 3.
 
-**Tests.** `TestCutOffRouterEndsRevokedAccess` in `test/clients`, `TestSilentStoreIsUnconfirmedWhileItMayLead`, `TestPeerSpreadsMinAccountsVersion`.
+**Tests.** `TestCutOffRouterEndsRevokedAccess` in `test/clients`, `TestSilentStoreIsUnconfirmedWhileItMayLead`, `TestPeerSpreadsMinAccountsVersion`,
+`TestSoleControllerSupersedesCopiesOfLargerGroup`.

@@ -8,16 +8,26 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
 // fenceSurveyTimeout bounds each of the two surveys of fenceAccess. The client repeats its request.
 const fenceSurveyTimeout = 900 * time.Millisecond
+
+// routerReconnectTimeout exceeds the longest backoff of a router that looks for the leader.
+const routerReconnectTimeout = 2 * time.Second
 
 // setPrivileges changes the accounts. A revocation also returns the stores that may still serve
 // a router without it. See journal/bug-revoked_access_continues.md.
 func (s *service) setPrivileges(
 	ctx context.Context, request *protocol.SetPrivilegesRequest,
 ) (*protocol.SetPrivilegesResponse, error) {
+	// A router that this leader does not count yet would learn of the change late, and close connections.
+	if delay := routerReconnectTimeout - time.Since(s.state.startTime); request.RevokesAccess && s.hasPredecessor && delay > 0 {
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
 	routerCount := s.state.watchers.getRouterCount()
 	response, err := s.jobs.swapPrivileges(ctx, request)
 	if err != nil {

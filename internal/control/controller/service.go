@@ -15,6 +15,8 @@ import (
 type service struct {
 	state     *clusterState
 	isServing atomic.Bool
+	// hasPredecessor says that routers may have followed an earlier leader. It is set before isServing.
+	hasPredecessor bool
 
 	scheduler    *scheduler
 	operators    *operatorRunner
@@ -61,6 +63,7 @@ func (s *service) start() error {
 	if s.state.cluster == nil {
 		s.state.startGoroutine(s.initializeCluster)
 	} else {
+		s.hasPredecessor = true
 		s.startServing()
 	}
 	return nil
@@ -81,6 +84,8 @@ func (s *service) startServing() {
 	s.monitor.start()
 	s.copier.minPrivilegesVersion = s.state.catalog.Catalog.PrivilegesVersion // An earlier leader may have fenced it.
 	s.state.startGoroutine(s.copier.runCatalogCopies)
+	initial := s.state.catalog.Catalog
+	s.state.startGoroutine(func() { s.copier.recoverAccounts(initial) })
 	for _, saved := range s.state.operators {
 		s.operators.launchOperator(saved)
 	}

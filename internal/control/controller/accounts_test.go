@@ -1,0 +1,105 @@
+package controller_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+)
+
+func (c *testCluster) replacePrivileges(privileges string) {
+	isSwapped, err := c.watcher.SetPrivileges(c.ctx, c.watcher.Get().Catalog.PrivilegesVersion, []byte(privileges))
+	require.NoError(c.t, err)
+	require.True(c.t, isSwapped)
+	require.Equal(c.t, privileges, string(c.watcher.Get().Catalog.Privileges))
+}
+
+func (c *testCluster) readCatalogCopy(store *testNode) *protocol.CatalogCopy {
+	request := &protocol.SurveyRequest{ClusterId: store.identity.ClusterId, KnownVersion: &protocol.CatalogCopyVersion{}}
+	node := &protocol.NodeAddress{StoreId: store.identity.StoreId, Address: store.address}
+	return c.client.SurveyNode(c.ctx, node, request).GetCopy()
+}
+
+func TestRolledBackSoleControllerTakesAccountsFromStores(t *testing.T) {
+	runEmptyCluster(t, func(c *testCluster) {
+		sole := c.controllers[0]
+		c.addresses = c.addresses[:1]
+		c.startController(sole)
+		store := c.addStore()
+		c.connectRouter()
+		c.replacePrivileges("old")
+		oldDisk := sole.disk.CloneAfterPowerLoss(0)
+		c.replacePrivileges("newer")
+		c.replacePrivileges("newest")
+		sole.kill()
+		store.kill()
+		sole.disk = oldDisk
+		c.startController(sole)
+		time.Sleep(5 * time.Second)
+		c.startStore(store)
+		time.Sleep(5 * time.Second)
+
+		restarted, err := c.client.StartWatcher(c.ctx, controlclient.WatcherConfig{})
+		require.NoError(c.t, err)
+		defer restarted.Close()
+		served := restarted.Get().Catalog
+		require.Equal(c.t, "newest", string(served.Privileges))
+		require.GreaterOrEqual(c.t, served.PrivilegesVersion, c.readCatalogCopy(store).MinPrivilegesVersion)
+		c.replacePrivileges("next")
+		require.Equal(c.t, "next", string(c.readCatalogCopy(store).Catalog.Privileges))
+	})
+}
+
+// The removed controllers and the stores would otherwise form a read quorum for the copy of the larger group.
+func TestSoleControllerSupersedesCopiesOfLargerGroup(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.replacePrivileges("granted")
+		for _, node := range c.controllers[1:] {
+			require.NoError(c.t, c.client.RemoveController(c.ctx, node.address))
+		}
+		c.waitForVoters(c.controllers[0])
+		c.replacePrivileges("revoked")
+		for _, store := range c.stores {
+			stored := c.readCatalogCopy(store)
+			require.Equal(c.t, "revoked", string(stored.Catalog.Privileges))
+			require.Len(c.t, stored.Controllers, 1)
+		}
+	})
+}
+
+func TestRoutersAreNotLateForRevocationAfterFailover(t *testing.T) {
+	const routerCount = 20
+	runCluster(t, 1, func(c *testCluster) {
+		var informedCount, lateCount atomic.Int64
+		for index := range routerCount {
+			pool := transport.NewPool(c.network.NewHost(fmt.Sprint("router", index)))
+			defer pool.Close()
+			var started atomic.Pointer[controlclient.Watcher]
+			isInformed := false
+			watcher, err := controlclient.New(pool, c.addresses).StartWatcher(c.ctx, controlclient.WatcherConfig{
+				BeforeWatch: func(ctx context.Context) {
+					if w := started.Load(); w != nil && !isInformed && w.Get().Catalog.PrivilegesVersion > 0 {
+						if isInformed = true; w.MayHaveMissedRevocation(ctx, 0) {
+							lateCount.Add(1)
+						}
+						informedCount.Add(1)
+					}
+				},
+			})
+			require.NoError(c.t, err)
+			defer watcher.Close()
+			started.Store(watcher)
+		}
+		c.findLeader().kill()
+		c.replacePrivileges("revoked")
+		c.waitUntil("all routers have the change", func() bool { return informedCount.Load() == routerCount })
+		require.Zero(c.t, lateCount.Load())
+	})
+}
