@@ -49,6 +49,8 @@ type exchange struct {
 	// isAmbiguous is set if an attempt other than the answered one may have
 	// reached a log, now or in the future.
 	isAmbiguous bool
+	// ambiguity describes the latest such attempt. Later attempts may have been refused.
+	ambiguity string
 
 	entry        *partitionmap.Entry
 	leaderTerm   uint64
@@ -81,7 +83,9 @@ func (e *exchange) run(op *operation) error {
 	}
 	if e.pendingCount > 0 {
 		for index := range e.pendingCount {
-			e.isAmbiguous = e.pendingCalls[index].Cancel() || e.isAmbiguous
+			if e.pendingCalls[index].Cancel() {
+				e.markAmbiguous(fmt.Sprintf("store %s did not answer", e.pending[index].Address))
+			}
 		}
 		e.slot.discardReplies()
 	}
@@ -230,7 +234,9 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		err = transport.Decode(e.response, received.payload)
 	}
 	if err != nil {
-		e.isAmbiguous = e.isAmbiguous || !errors.Is(err, transport.ErrNotSent)
+		if !errors.Is(err, transport.ErrNotSent) {
+			e.markAmbiguous(err.Error())
+		}
 		e.client.probeStore(store)
 		e.client.retries.WithLabelValues("TRANSPORT").Inc()
 		e.recordFailure(store, err.Error())
@@ -252,7 +258,8 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		e.hasReplica = true
 		e.skipFollowers(store, failure)
 	case protocol.FailureCode_OUTCOME_UNKNOWN:
-		e.hasReplica, e.isAmbiguous = true, true
+		e.hasReplica = true
+		e.markAmbiguous(fmt.Sprintf("store %s: %s", store.Address, failure.Message))
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
 		isFinal := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.isSheddable || time.Until(op.deadline) < minOverloadRetryTime
 		if isFinal && !e.isAmbiguous && e.pendingCount == 0 {
@@ -295,6 +302,8 @@ func (e *exchange) skipFollowers(follower *partitionmap.Store, failure *protocol
 		}
 	}
 }
+
+func (e *exchange) markAmbiguous(cause string) { e.isAmbiguous, e.ambiguity = true, cause }
 
 func (e *exchange) recordFailure(store *partitionmap.Store, message string) {
 	e.tried = append(e.tried, store)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,7 +122,10 @@ func TestOverloadAfterAmbiguousAttemptIsOutcomeUnknown(t *testing.T) {
 			}
 			call.Reply(&protocol.WriteResponse{Failure: failure})
 		})
-		expectCode(t, p.insertOrder(), sqlerror.OutcomeUnknown)
+		err := p.insertOrder()
+		if expectCode(t, err, sqlerror.OutcomeUnknown); !strings.Contains(err.Error(), "proposed") {
+			t.Errorf("%v: expected the cause of the ambiguous attempt", err)
+		}
 	})
 }
 

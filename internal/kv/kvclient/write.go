@@ -38,14 +38,14 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, respon
 		err := e.run(op)
 		if e.isAmbiguous && response.Failure.GetCode() == protocol.FailureCode_ROW_LOCKED {
 			response.Reset()
-			e = exchange{client: c, slot: s, method: e.method, key: e.key, request: request, response: response}
+			e = exchange{client: c, slot: s, method: e.method, key: e.key, request: request, response: response, ambiguity: e.ambiguity}
 			e.isAmbiguous, request.IgnoresLocks = true, true
 			err = e.run(op)
 		}
 		code := response.Failure.GetCode()
 		isRecorded := response.Failure == nil || code >= protocol.FailureCode_SQL_ERROR && code != protocol.FailureCode_EXPIRED
 		if e.isAmbiguous && (err != nil || !isRecorded) {
-			return nil, sqlerror.New(sqlerror.OutcomeUnknown, "outcome unknown (%s): the write may have been applied; read the rows before retrying", e.reason)
+			return nil, sqlerror.New(sqlerror.OutcomeUnknown, "outcome unknown (%s): the write may have been applied; read the rows before retrying", e.ambiguity)
 		}
 		if err != nil {
 			return nil, err
