@@ -35,6 +35,7 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 			`SELECT 'a' REGEXP REPEAT('\\w', 5000)`,
 			"SELECT 'a' REGEXP REPEAT('a{1000}', 1000)",
 			"UPDATE events SET name = REPEAT(name, 5000)",
+			"SELECT " + repeatList("("+repeatList("id", 500)+") < ("+repeatList("id", 500)+")", 5) + " FROM documents",
 		} {
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
@@ -44,6 +45,19 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 			if allocated := after.TotalAlloc - before.TotalAlloc; !isRefused || allocated > maxAllocatedBytes {
 				t.Errorf("%.60s: error %v after allocating %d MiB", statement, err, allocated>>20)
 			}
+		}
+	})
+
+	t.Run("key conditions", func(t *testing.T) {
+		compareRows := func(count int) string { return "(" + repeatList("id", count) + ") < (" + repeatList("3", count) + ")" }
+		_, err := c.run("SELECT id FROM events WHERE " + compareRows(1018))
+		require.True(t, sqlerror.HasCode(err, sqlerror.NestingTooDeep), err)
+		for _, condition := range []string{compareRows(300), "id IN (1" + strings.Repeat(", 2", 99) + ")" + strings.Repeat(" AND id < 9", 300)} {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			c.expect("SELECT MAX(id) FROM events WHERE "+condition, "2")
+			runtime.ReadMemStats(&after)
+			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16*testStatementMemoryBytes), "%.60s", condition)
 		}
 	})
 

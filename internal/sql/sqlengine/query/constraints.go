@@ -12,6 +12,10 @@ import (
 // turned into key ranges. A condition beyond it only filters.
 const maxAlternativeCount = 100_000
 
+// maxConstraintCount limits the length of an alternative, which each further factor copies.
+// A condition beyond it only filters.
+const maxConstraintCount = 64
+
 // constraint limits one column to an interval of converted values.
 type constraint struct {
 	columnIndex  int
@@ -30,14 +34,22 @@ var unconstrained = []alternative{nil}
 func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative, error) {
 	result := unconstrained
 	for _, condition := range conditions {
+		if !t.binding.isTemplate() { // A template has no environment.
+			if err := t.CheckContext(); err != nil {
+				return nil, err
+			}
+		}
 		factor, err := t.analyzeCondition(condition)
 		if err != nil {
 			return nil, err
 		}
-		if len(result) > 1 && len(factor) > 1 && len(result)*len(factor) > maxAlternativeCount {
+		constraintCount := getMaxLength(result) + getMaxLength(factor)
+		isTooWide := len(result) > 1 && len(factor) > 1 && len(result)*len(factor) > maxAlternativeCount
+		if isTooWide || constraintCount > maxConstraintCount {
 			continue
 		}
-		if err := t.reserveAlternatives(len(result) * len(factor)); err != nil {
+		const constraintsPerCharge = 8
+		if err := t.reserveAlternatives(len(result) * len(factor) * (1 + constraintCount/constraintsPerCharge)); err != nil {
 			return nil, err
 		}
 		product := make([]alternative, 0, len(result)*len(factor))
@@ -49,6 +61,13 @@ func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative
 		result = product
 	}
 	return result, nil
+}
+
+func getMaxLength(alternatives []alternative) (length int) {
+	for _, candidate := range alternatives {
+		length = max(length, len(candidate))
+	}
+	return length
 }
 
 // reserveAlternatives charges the table's largest list of alternatives, with their key ranges.

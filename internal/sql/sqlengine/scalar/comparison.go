@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -140,6 +141,9 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 		}
 		return newLogical(expression.And, equalities...)
 	}
+	if err := c.admitOrderedRow(len(left)); err != nil {
+		return c.Fail(err)
+	}
 	strictOperator := expression.Less
 	if satisfies(operator, 1) {
 		strictOperator = expression.Greater
@@ -155,6 +159,20 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 		}
 		return result
 	})
+}
+
+// admitOrderedRow limits and charges the tree of a row comparison by order, which has
+// two levels for each column although its syntax tree is flat.
+func (c Compiler) admitOrderedRow(columnCount int) error {
+	const maxColumnCount, freeColumnCount, columnBytes = 1017, 16, 2 << 10
+	switch {
+	case columnCount > maxColumnCount:
+		return sqlerror.New(sqlerror.NestingTooDeep,
+			"a row that is compared by order has %d columns, above the limit of %d", columnCount, maxColumnCount)
+	case columnCount > freeColumnCount:
+		return c.NewReservation("a comparison of rows").AddEntry(columnCount * columnBytes)
+	}
+	return nil
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
