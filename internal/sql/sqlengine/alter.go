@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -19,11 +18,12 @@ import (
 // alterTable derives the table's final definition, which the controller installs atomically.
 // It derives it again if another change of the table came first.
 func (x *execution) alterTable(node *syntax.AlterTable) error {
+	privilege := accounts.PrivilegeAlter
+	if node.IsIndexStatement {
+		privilege = accounts.PrivilegeIndex
+	}
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		schema, err := x.ResolveTable(node.Table, accounts.PrivilegeAlter)
-		if err != nil && !slices.ContainsFunc(node.Clauses, requiresAlterPrivilege) {
-			schema, err = x.ResolveTable(node.Table, accounts.PrivilegeIndex)
-		}
+		schema, err := x.ResolveTable(node.Table, privilege)
 		if err != nil {
 			return err
 		}
@@ -46,16 +46,6 @@ func (x *execution) alterTable(node *syntax.AlterTable) error {
 // isDefinitionConflict reports whether err can come from another change of the table, and means that nothing was applied.
 func isDefinitionConflict(err error) bool {
 	return sqlerror.HasCode(err, sqlerror.TableDefinitionChanged) || sqlerror.HasCode(err, sqlerror.UnknownTable)
-}
-
-func requiresAlterPrivilege(clause any) bool {
-	switch clause := clause.(type) {
-	case *syntax.IndexDefinition, *syntax.RenameIndex:
-		return false
-	case *syntax.DropIndex:
-		return clause.Kind != syntax.AnyIndex
-	}
-	return true
 }
 
 func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -21,6 +22,9 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		return err
 	}
 	x.refreshCatalog()
+	if err := x.checkMaintenancePrivileges(statement); err != nil {
+		return err
+	}
 	var rows [][]any
 	for _, name := range statement.Tables {
 		schema, err := x.ResolveTable(name, 0)
@@ -34,6 +38,24 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		x.tableLock = &tableLock{reads: x.engine.kv.NewReadSet()}
 	case syntax.Analyze:
 		return x.sendRelation(scalar.NewTable([]string{"Table", "Op", "Msg_type", "Msg_text"}, rows))
+	}
+	return nil
+}
+
+func (x *execution) checkMaintenancePrivileges(statement *syntax.Maintenance) error {
+	switch statement.Kind {
+	case syntax.Flush:
+		return x.getGrants().Check("", "", accounts.PrivilegeReload)
+	case syntax.LockTables:
+		for _, name := range statement.Tables {
+			if err := x.checkTableAccess(name, accounts.PrivilegeSelect); err != nil {
+				return err
+			}
+			database, _ := x.qualifyName(name)
+			if err := x.getGrants().Check(database, "", accounts.PrivilegeLockTables); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

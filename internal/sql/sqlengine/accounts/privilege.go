@@ -21,7 +21,7 @@ const (
 	PrivilegeDelete
 	PrivilegeCreate
 	PrivilegeDrop
-	_ // RELOAD
+	PrivilegeReload
 	_ // SHUTDOWN
 	PrivilegeProcess
 	_ // FILE
@@ -32,7 +32,7 @@ const (
 	_ // SHOW DATABASES
 	PrivilegeSuper
 	privilegeCreateTemporaryTables
-	privilegeLockTables
+	PrivilegeLockTables
 	privilegeExecute
 	_ // REPLICATION SLAVE
 	_ // REPLICATION CLIENT
@@ -53,7 +53,7 @@ const (
 	tablePrivileges = PrivilegeSelect | PrivilegeInsert | PrivilegeUpdate | PrivilegeDelete | PrivilegeCreate |
 		PrivilegeDrop | privilegeReferences | PrivilegeIndex | PrivilegeAlter | privilegeCreateView |
 		privilegeShowView | privilegeTrigger
-	databasePrivileges = tablePrivileges | privilegeCreateTemporaryTables | privilegeLockTables | privilegeExecute |
+	databasePrivileges = tablePrivileges | privilegeCreateTemporaryTables | PrivilegeLockTables | privilegeExecute |
 		privilegeCreateRoutine | privilegeAlterRoutine | privilegeEvent
 	globalPrivileges = (privilegeDropRole<<1 - 1) &^ privilegeGrantOption
 )

@@ -44,6 +44,8 @@ type AlterTable struct {
 	// A clause is a pointer to one of the types below, or to an IndexDefinition or a Check to add,
 	// to ObjectOptions, or to RenameTable.
 	Clauses []any
+	// IsIndexStatement marks CREATE INDEX and DROP INDEX.
+	IsIndexStatement bool
 }
 
 // ColumnPosition is FIRST, AFTER a column, or neither.
@@ -126,7 +128,7 @@ func parseCreate(p *parser) any {
 
 func (p *parser) readIndexTable(clause any) *AlterTable {
 	p.expect("ON")
-	return &AlterTable{Table: p.readTableName(), Clauses: []any{clause}}
+	return &AlterTable{Table: p.readTableName(), Clauses: []any{clause}, IsIndexStatement: true}
 }
 
 func (p *parser) skipPhysicalOptions() {
