@@ -74,6 +74,18 @@ func TestFailedTransactionStoresNothing(t *testing.T) {
 		f.Execute(f.db, incrementCounter)
 		runScript(t, db, "COMMIT!", "INSERT INTO entries VALUES (2)", "COMMIT")
 	})
+	runCase("skipped COMMIT of a retry", "", func(t *testing.T, db *sql.DB) {
+		abort(t, db, "SET autocommit = 0")
+		runScript(t, db, "INSERT INTO entries VALUES (2)")
+		requireErrorCode(t, getError(db.Exec("INSERT INTO entries VALUES (2); COMMIT")), sqlerror.DuplicateKey)
+		runScript(t, db, "INSERT INTO entries VALUES (3); COMMIT!")
+	})
+	runCase("reads before an implicit commit", "", func(t *testing.T, db *sql.DB) {
+		abort(t, db, "SET autocommit = 0")
+		runScript(t, db, readCounter)
+		f.Execute(f.db, incrementCounter)
+		runScript(t, db, "SELECT id FROM entries", "SET autocommit = 1!")
+	})
 	runCase("pool without ROLLBACK", "2", func(t *testing.T, db *sql.DB) {
 		abort(t, db, "BEGIN")
 		requireErrorCode(t, getError(db.Exec("ROLLBACK TO s")), sqlerror.DoesNotExist)

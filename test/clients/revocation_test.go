@@ -81,6 +81,16 @@ func TestCutOffRouterEndsRevokedAccess(t *testing.T) {
 		_ = transaction.Commit()
 		requireEqual(t, queryText(t, f.db, "SELECT id FROM counters"), "1")
 	})
+	t.Run("named lock", func(t *testing.T) {
+		f.Execute(f.db, "CREATE USER job")
+		address, cut := f.startCuttableRouter(t)
+		queryText(t, testmysql.Open(t, "job@tcp("+address+")/"), "SELECT GET_LOCK('job', 0)")
+		other := testmysql.Open(t, "root@tcp("+address+")/shop")
+		expected := queryText(t, other, readCounter)
+		cut()
+		f.Execute(f.db, "DROP USER job")
+		requireEqual(t, queryText(t, other, readCounter), expected)
+	})
 	t.Run("router in time", func(t *testing.T) {
 		connection, err := testmysql.Open(t, "clerk:new@tcp("+f.Routers[0].Address+")/shop").Conn(t.Context())
 		requireNoError(t, err)

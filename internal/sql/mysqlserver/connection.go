@@ -52,6 +52,8 @@ type connection struct {
 	cancel context.CancelFunc
 	// commandCount counts the commands that were read.
 	commandCount atomic.Uint64
+	// hasRequestedFile is set from the request for a local file to the response of its command.
+	hasRequestedFile atomic.Bool
 
 	capabilities uint32
 	scramble     []byte
@@ -208,6 +210,9 @@ func (c *connection) sendResponse(commandErr error) error {
 		c.writeError(commandErr)
 	}
 	err := c.flush()
+	if c.hasRequestedFile.Load() {
+		c.hasRequestedFile.Store(false)
+	}
 	if c.releaseLargeBuffers(); err == nil && c.isLastCommand {
 		return io.EOF
 	}
@@ -275,7 +280,7 @@ func (c *connection) runQuery(query []byte) error {
 		if err := c.finishStatement(result, err, moreResults); len(rest) == 0 {
 			return err
 		} else if err != nil {
-			c.session.SkipStatement(findLastStatement(rest))
+			c.session.SkipStatement(findLastStatement(rest), err)
 			return err
 		}
 		if err := c.flushIfFull(); err != nil {

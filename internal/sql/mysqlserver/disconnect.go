@@ -7,6 +7,8 @@ const (
 	disconnectCheckInterval = 500 * time.Millisecond
 	// finalResponseTimeout is how long Close lets the connections report their interrupted statements.
 	finalResponseTimeout = time.Second
+	// finalTransferTimeout replaces it for a client that sends a file, and reads no response before its end.
+	finalTransferTimeout = 20 * time.Second
 )
 
 // closeAbandonedConnections ends the statements of clients that have disconnected, until the Server

@@ -1,6 +1,7 @@
 package mysqlserver
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -30,4 +31,23 @@ func TestCloseAnswersStatementsAndTransactions(t *testing.T) {
 	requireEqual(t, running.receive()[0], markerError)
 	transaction.sequence = 1
 	transaction.requireError(sqlerror.ServerShutdown)
+}
+
+func TestCloseAnswersAfterFileTransfer(t *testing.T) {
+	server := startTestServer(t, Config{})
+	loader, stalled := server.logInRaw(clientLocalFiles), server.logInRaw(0)
+	loader.sendCommand(commandQuery, "load-then-fail name")
+	requireEqual(t, loader.receive()[0], markerLocalFile)
+	// The first byte of a header follows the command, so only finalResponseTimeout ends this connection.
+	stalled.sendCommand(commandQuery, "begin")
+	stalled.requireOK()
+	_, err := stalled.socket.Write([]byte{1, 0, 0, 0, commandPing, 1})
+	requireNoError(t, err)
+	stalled.sequence = 1
+	stalled.requireOK()
+	go server.Close()
+	_, _ = io.Copy(io.Discard, stalled.socket) // Any error is the expected end.
+	loader.send([]byte("1\n"))
+	loader.send(nil)
+	loader.requireError(sqlerror.DuplicateKey)
 }

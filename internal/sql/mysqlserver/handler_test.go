@@ -69,7 +69,7 @@ func (s *testSession) Reset(context.Context) error {
 
 func (s *testSession) Close() {}
 
-func (s *testSession) SkipStatement([]byte) {}
+func (s *testSession) SkipStatement([]byte, error) {}
 
 var textColumn = Column{Name: "text", Type: TypeVarString, CollationID: greetingCollationID}
 

@@ -22,6 +22,7 @@ func (c *connection) openLocalFile(name string) (io.ReadCloser, error) {
 	}
 	// The running statement aliases the input buffer, so the transfer needs another.
 	c.input, c.inputOffset = bytes.Clone(c.input[c.inputOffset:]), 0
+	c.hasRequestedFile.Store(true)
 	c.writePacket(append([]byte{markerLocalFile}, name...))
 	if err := c.flush(); err != nil {
 		return nil, err

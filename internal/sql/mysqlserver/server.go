@@ -182,12 +182,22 @@ func (s *Server) Close() {
 		c.cancel()
 		c.interruptRead()
 	})
-	select {
-	case <-s.done:
-	case <-time.After(finalResponseTimeout):
-	}
+	s.waitUntilDone(finalResponseTimeout)
+	s.stop(func(c *connection) {
+		if !c.hasRequestedFile.Load() {
+			c.close()
+		}
+	})
+	s.waitUntilDone(finalTransferTimeout - finalResponseTimeout)
 	s.stop((*connection).close)
 	<-s.done
+}
+
+func (s *Server) waitUntilDone(timeout time.Duration) {
+	select {
+	case <-s.done:
+	case <-time.After(timeout):
+	}
 }
 
 func (s *Server) stop(stopConnection func(*connection)) {

@@ -69,8 +69,8 @@ func (s *session) GetStatus() (status mysqlserver.Status) {
 	return status
 }
 
-func (s *session) Reset(context.Context) error {
-	s.engine.Reset()
+func (s *session) Reset(ctx context.Context) error {
+	s.engine.Reset(ctx)
 	return nil
 }
 
@@ -92,7 +92,7 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 	return result, s.finishStatement(isTemplate, err)
 }
 
-func (s *session) SkipStatement(text []byte) { s.engine.SkipStatement(text) }
+func (s *session) SkipStatement(text []byte, cause error) { s.engine.SkipStatement(text, cause) }
 
 func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
 	result, err := s.fastPath.Resume(s.engine.GetStatementContext(), writer)

@@ -53,18 +53,20 @@ func (s *Session) markAborted() {
 }
 
 // acknowledgeAbort serves the statements that commit only as a side effect, which need not
-// fail unless they would discard writes that the client has sent since the error.
+// fail unless they would discard writes that the client has sent since the error. The commit
+// still validates the reads since then.
 func (s *Session) acknowledgeAbort() {
-	if s.aborted != nil && !s.hasWrites() {
-		s.Rollback()
+	if !s.hasWrites() {
+		s.aborted = nil
 	}
 }
 
-// SkipStatement receives the last statement of a query that an earlier one has ended with an
-// error. A COMMIT or ROLLBACK there shows that no later query belongs to the aborted transaction.
-func (s *Session) SkipStatement(text []byte) {
+// SkipStatement receives the last statement of a query that an earlier one has ended with
+// cause. A COMMIT or ROLLBACK there shows that no later query belongs to the aborted transaction.
+// After any error but 1213 the client may continue its transaction, so that must not end.
+func (s *Session) SkipStatement(text []byte, cause error) {
 	const maxLength = 1 << 10
-	if s.aborted == nil || len(text) > maxLength {
+	if s.aborted == nil || !sqlerror.HasCode(cause, sqlerror.Retryable) || len(text) > maxLength {
 		return
 	}
 	if statement, err := syntax.Parse(string(text), syntax.Options{Mode: s.settings.mode}); err == nil {

@@ -228,7 +228,14 @@ func (x *execution) loadData(node *syntax.Load) error {
 			return query.WriteResult{}, err
 		}
 		defer file.Close()
-		return load.Run(file, int(x.getNumericVariable("hotsplit_load_batch_rows")))
+		batchRows := int(x.getNumericVariable("hotsplit_load_batch_rows"))
+		result, err := load.Run(file, batchRows)
+		if err != nil && batchRows > 0 && x.ctx.Err() != nil {
+			// The error counts the committed records, and may not reach the client.
+			x.engine.logger.Warn("batched LOAD DATA interrupted", "connection_id", x.options.ConnectionID,
+				"table", node.Table.Name, "file", node.FileName, "error", err)
+		}
+		return result, err
 	})
 }
 

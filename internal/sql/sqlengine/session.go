@@ -101,16 +101,16 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 	current := e.getAccounts()
 	s.account, s.login.passwordHash, _ = current.FindLogin(options.User, options.Host)
 	s.login.version = current.version
-	s.Reset()
+	s.Reset(context.Background())
 	e.sessions.Store(options.ConnectionID, s)
 	return s, nil
 }
 
 // Reset rolls back and restores every setting but the current database.
-func (s *Session) Reset() {
+func (s *Session) Reset(ctx context.Context) {
 	s.Rollback()
 	s.releaseSessionMemory()
-	s.namedLocks.ReleaseAll()
+	s.namedLocks.ReleaseAll(ctx)
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
 	s.reportCharacterSet()
 }
@@ -119,8 +119,9 @@ func (s *Session) Reset() {
 func (s *Session) Close() {
 	s.Rollback()
 	s.releaseSessionMemory()
-	s.namedLocks.ReleaseAll()
+	// EnforceAccounts waits for this, and the release waits for a controller.
 	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
+	s.namedLocks.ReleaseAll(context.Background())
 }
 
 // GetDatabase returns the current database, or "".

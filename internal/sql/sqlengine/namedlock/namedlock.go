@@ -124,27 +124,35 @@ func (s *Set) releaseLease(lock *protocol.NamedLock) {
 	_, _ = s.sendRequest(context.Background(), time.Now(), protocol.NamedLockRequest_RELEASE, lock)
 }
 
+// waitForRelease follows stopRenewing. The release continues if ctx ends.
+func (h *heldLock) waitForRelease(ctx context.Context) {
+	select {
+	case <-h.released:
+	case <-ctx.Done():
+	}
+}
+
 // Release undoes one acquisition. It returns false if the session does not hold the lock.
-func (s *Set) Release(name string) bool {
+func (s *Set) Release(ctx context.Context, name string) bool {
 	held := s.held[name]
 	if held == nil {
 		return false
 	}
 	if held.acquisitionCount--; held.acquisitionCount == 0 {
 		held.stopRenewing()
-		<-held.released
+		held.waitForRelease(ctx)
 		delete(s.held, name)
 	}
 	return true
 }
 
 // ReleaseAll undoes all acquisitions and returns their number.
-func (s *Set) ReleaseAll() (acquisitionCount int) {
+func (s *Set) ReleaseAll(ctx context.Context) (acquisitionCount int) {
 	for _, held := range s.held {
 		held.stopRenewing()
 	}
 	for _, held := range s.held {
-		<-held.released
+		held.waitForRelease(ctx)
 		acquisitionCount += held.acquisitionCount
 	}
 	s.held = nil

@@ -52,7 +52,7 @@ func acquireLock(ctx context.Context, call lockCall) (Value, error) {
 
 // releaseLock returns 0 if another session holds the lock, and NULL if none does.
 func releaseLock(ctx context.Context, call lockCall) (Value, error) {
-	if call.locks.Release(call.name) {
+	if call.locks.Release(ctx, call.name) {
 		return rowcodec.NewInt(1), nil
 	}
 	holder, err := findLockHolder(ctx, call)
@@ -75,6 +75,6 @@ func isLockFree(ctx context.Context, call lockCall) (Value, error) {
 	return rowcodec.NewBoolean(holder.IsNull()), err
 }
 
-func releaseAllLocks(_ context.Context, call lockCall) (Value, error) {
-	return rowcodec.NewInt(int64(call.locks.ReleaseAll())), nil
+func releaseAllLocks(ctx context.Context, call lockCall) (Value, error) {
+	return rowcodec.NewInt(int64(call.locks.ReleaseAll(ctx))), nil
 }
