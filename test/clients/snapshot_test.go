@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // balanceCount is above the limit of the reads that a query validates.
@@ -138,4 +139,28 @@ func TestStreamedSnapshotOutlastsChangesAndAStore(t *testing.T) {
 	}
 	require.NoError(t, rows.Err())
 	require.Equal(t, balanceCount, rowCount)
+}
+
+func TestStreamedSnapshotBesideARollingRestart(t *testing.T) {
+	c, db := startLedger(t, 2000)
+	rows, err := db.Query("SELECT amount, padding FROM balances WHERE seller_id = 1 ORDER BY id")
+	require.NoError(t, err)
+	defer rows.Close()
+	require.True(t, rows.Next())
+	c.Execute(db, "UPDATE balances SET amount = 1 WHERE seller_id = 1 AND id < 100")
+	for _, node := range c.Stores {
+		require.NoError(t, node.Stop())
+		c.Restart(node)
+	}
+	knownissue.Expect(t, "rolling_restart_fails_streamed_query", func() error {
+		for rows.Next() {
+			var amount int
+			require.NoError(t, rows.Scan(&amount, new(sql.RawBytes)))
+			require.Zero(t, amount)
+		}
+		if err := rows.Err(); err == nil || checkErrorCode(err, sqlerror.Retryable) != nil {
+			return err
+		}
+		return knownissue.NewViolation("%v", rows.Err())
+	})
 }

@@ -88,7 +88,7 @@ const (
 	LockRequest_RENEW LockRequest_Action = 1
 	// Ends all locks of the owner in the partition, and its wait.
 	LockRequest_RELEASE LockRequest_Action = 2
-	// Ends the owner's wait.
+	// Ends the owner's wait. With LOCK_INCREMENT, it first restores that lock.
 	LockRequest_WITHDRAW LockRequest_Action = 3
 	// Ends the owner's locks on the keys.
 	LockRequest_UNLOCK LockRequest_Action = 4

@@ -109,8 +109,11 @@ func (s *lockSet) acquireKey(
 	}
 	s.publishWait(nil)
 	if s.recordOutcome(request, key, outcome); err != nil && !sqlerror.HasCode(err, sqlerror.Retryable) {
-		s.sendCancellation(protocol.LockRequest_WITHDRAW, key) // The transaction continues.
+		withdrawal := &protocol.LockRequest{Action: protocol.LockRequest_WITHDRAW, Keys: [][]byte{key}}
 		if previous.mode == rowlock.Increment {
+			withdrawal.Mode, withdrawal.Increments = previous.mode, previous.increments
+		}
+		if s.sendUntilRenewal(withdrawal); previous.mode == rowlock.Increment { // The transaction continues.
 			s.setLock(key, previous)
 			s.restoreLocks()
 		}
@@ -156,9 +159,14 @@ func (s *lockSet) pollKey(ctx context.Context, request *protocol.LockRequest) (*
 
 // sendCancellation leaves the queue of key, or unlocks it. If that fails, the claim expires.
 func (s *lockSet) sendCancellation(action protocol.LockRequest_Action, key []byte) {
+	s.sendUntilRenewal(&protocol.LockRequest{Action: action, Keys: [][]byte{key}})
+}
+
+// sendUntilRenewal sends request for the owner, and gives up after renewalInterval.
+func (s *lockSet) sendUntilRenewal(request *protocol.LockRequest) {
 	ctx, cancel := context.WithTimeout(s.client.background, renewalInterval)
 	defer cancel()
-	request := &protocol.LockRequest{Action: action, Owner: s.owner, Keys: [][]byte{key}}
+	request.Owner = s.owner
 	_, _ = s.client.exchangeLockRequest(s.client.newOperation(ctx), request)
 }
 

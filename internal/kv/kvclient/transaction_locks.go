@@ -192,8 +192,19 @@ func (t *Transaction) recordLockedRead(schema *rowcodec.Schema, row Row, isDupli
 // outdatedChecks are the checks of reads that the client has since seen to be outdated. An ORM's
 // "find or create" reads no row, fails to insert it, reads it again and commits.
 type outdatedChecks struct {
-	rowChecks   []*protocol.RowCheck
-	rangeChecks []*protocol.RangeCheck
+	rowChecks []*protocol.RowCheck
+	// duplicates has, for scans that found no row, the duplicates that they would find now, by key.
+	duplicates map[*protocol.RangeCheck]map[string][]byte
+}
+
+func (o *outdatedChecks) addDuplicate(check *protocol.RangeCheck, row Row) {
+	if o.duplicates == nil {
+		o.duplicates = map[*protocol.RangeCheck]map[string][]byte{}
+	}
+	if o.duplicates[check] == nil {
+		o.duplicates[check] = map[string][]byte{}
+	}
+	o.duplicates[check][string(row.Key)] = bytes.Clone(row.Value)
 }
 
 // markEmptyScansOutdated follows error 1062 for a duplicate of row. It applies to the scans that select that row.
@@ -203,7 +214,7 @@ func (t *Transaction) markEmptyScansOutdated(schema *rowcodec.Schema, row Row) {
 			key, keyErr := getScannedKey(schema, selection, row)
 			isMatch, filterErr := t.expressions.Match(schema, selection.Filter, row.Value)
 			if keyErr == nil && filterErr == nil && isMatch && selection.ContainsKey(key) {
-				t.outdated.rangeChecks = append(t.outdated.rangeChecks, check)
+				t.outdated.addDuplicate(check, row)
 			}
 		}
 	}
@@ -215,10 +226,16 @@ func (t *Transaction) markEmptyScansOutdated(schema *rowcodec.Schema, row Row) {
 }
 
 // dropOutdatedChecks keeps them for a serializable transaction that writes, which then fails.
+// An empty scan stays checked for any row other than the duplicates.
 func (t *Transaction) dropOutdatedChecks() {
 	if t.options.IsReadCommitted || len(t.writes.Writes) == 0 {
 		t.rowChecks = deleteElements(t.rowChecks, t.outdated.rowChecks)
-		t.rangeChecks = deleteElements(t.rangeChecks, t.outdated.rangeChecks)
+		for check, rows := range t.outdated.duplicates {
+			check.Digest = &protocol.Digest{}
+			for key, value := range rows {
+				check.Digest.AddRow([]byte(key), value)
+			}
+		}
 	}
 }
 

@@ -1,9 +1,11 @@
 package kvclient
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
 // minCandidateCount rows are read first by a scan with SkipLocked; each later read takes twice as many.
@@ -28,20 +30,31 @@ func (r *unvalidatedReader) Get(ctx context.Context, schema *rowcodec.Schema, ke
 func (r *unvalidatedReader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
 	var storedKeys [][]byte
 	for _, key := range keys {
-		if r.writes.Find(key) < 0 {
+		if r.readsStoredRow(key) {
 			storedKeys = append(storedKeys, key)
 		}
 	}
 	stored, err := r.client.GetMany(ctx, schema, storedKeys)
 	rows := make([][]byte, len(keys))
 	for index := 0; index < len(keys) && err == nil; index++ {
-		if r.writes.Find(keys[index]) < 0 {
-			rows[index], stored = stored[0], stored[1:]
+		if len(storedKeys) > 0 && bytes.Equal(storedKeys[0], keys[index]) {
+			rows[index], stored, storedKeys = stored[0], stored[1:], storedKeys[1:]
 		} else {
 			rows[index], err = r.getColumns(ctx, schema, keys[index], r.columns)
 		}
 	}
 	return rows, err
+}
+
+// readsStoredRow reports whether the transaction has assigned none of the columns that the caller uses.
+// Under a shared increment lock, other transactions can have changed them since its write.
+func (r *unvalidatedReader) readsStoredRow(key []byte) bool {
+	index := r.writes.Find(key)
+	if index < 0 {
+		return true
+	}
+	replayed := r.writes.Writes[index].Annotation.replay
+	return replayed != nil && replayed.assigned&r.columns == 0 && r.locks.findLock(key).mode == rowlock.Increment
 }
 
 // Scan implements Executor.

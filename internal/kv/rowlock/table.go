@@ -254,6 +254,18 @@ func (t *Table) Withdraw(ownerID uint64) {
 	}
 }
 
+// CancelUpgrade is Withdraw for an owner that gave up the increment lock of request to wait. It takes that
+// lock again before the waiters behind it are granted theirs, which must count its amounts.
+func (t *Table) CancelUpgrade(request *protocol.LockRequest, now time.Duration) {
+	if o := t.owners[request.Owner]; o != nil && o.waiting != nil {
+		e := o.waiting.entry
+		if held := newClaim(e, o, request, now); bytes.Equal(e.key, request.Keys[0]) && e.isGrantable(held) {
+			e.addHolder(held)
+		}
+	}
+	t.Withdraw(request.Owner)
+}
+
 // findLock returns the owner's lock on exactly key, or nil.
 func (t *Table) findLock(ownerID uint64, key []byte) *claim {
 	if e := t.findEntry(key); e != nil && len(e.key) == len(key) {

@@ -155,6 +155,8 @@ func (c *lockCall) applyToTable() (failure *protocol.Failure) {
 	switch outcomes := c.response.Outcomes; {
 	case request.Action == protocol.LockRequest_RELEASE:
 		table.Release(request.Owner, partition)
+	case request.Action == protocol.LockRequest_WITHDRAW && request.Mode == rowlock.Increment:
+		table.CancelUpgrade(request, now)
 	case request.Action == protocol.LockRequest_WITHDRAW:
 		table.Withdraw(request.Owner)
 	case len(outcomes) == 1 && outcomes[0].IsGranted && partition.ContainsKey(request.Prefix):

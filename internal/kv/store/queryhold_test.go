@@ -23,7 +23,9 @@ func TestSnapshotHoldsAreBounded(t *testing.T) {
 			}
 			if hold.join(&protocol.PinStep{SnapshotId: id % 100, HoldNanoseconds: int64(time.Hour)}) == 0 {
 				require.True(t, hold.delayWrite(&write{}))
+				hold.mu.Lock()
 				hold.writes = nil // It has no replica to be proposed to.
+				hold.mu.Unlock()
 				heldDuration, currentDuration = heldDuration+step, currentDuration+step
 				longestDuration = max(longestDuration, currentDuration)
 			}
