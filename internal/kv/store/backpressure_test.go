@@ -1,6 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -33,27 +37,53 @@ func TestFirstLargeReadsOfPartitionsWaitForTheirConnection(t *testing.T) {
 	c.expectDeferredReads(t, requests)
 }
 
+// sendWithoutReading uses no Pool, which would close a connection that it has not read for 3 s.
+func sendWithoutReading(t *testing.T, address string, requests []*protocol.ReadRequest) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	stream := binary.LittleEndian.AppendUint32([]byte("hotsplit"), protocol.FormatVersion)
+	for index, request := range requests {
+		payload, err := request.MarshalVT()
+		require.NoError(t, err)
+		frame := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), uint64(index+1))
+		frame = append(append(frame, byte(transport.KindRequest), byte(protocol.MethodRead)), payload...)
+		stream = append(binary.LittleEndian.AppendUint32(stream, crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli))), frame...)
+	}
+	_, err = socket.Write(stream)
+	require.NoError(t, err)
+	_, err = io.ReadFull(socket, make([]byte, transport.HandshakeBytes))
+	require.NoError(t, err)
+	return socket
+}
+
+func receiveReadResponse(t *testing.T, socket net.Conn) *protocol.ReadResponse {
+	for header := make([]byte, transport.HeaderBytes); ; {
+		_, err := io.ReadFull(socket, header)
+		require.NoError(t, err)
+		payload := make([]byte, transport.DecodeHeader(header).PayloadBytes)
+		_, err = io.ReadFull(socket, payload)
+		require.NoError(t, err)
+		if transport.DecodeHeader(header).CallID != 0 {
+			response := &protocol.ReadResponse{}
+			require.NoError(t, response.UnmarshalVT(payload))
+			return response
+		}
+	}
+}
+
 // expectDeferredReads checks that the store sheds most of requests if their connection is not read.
 func (c *testCluster) expectDeferredReads(t *testing.T, requests []*protocol.ReadRequest) {
 	requestCount := len(requests)
 	s, _ := c.findLeader(requests[0].Key)
-	pool := transport.NewPool(transport.TCP{})
-	defer pool.Close()
-	// The client reads no reply until the test receives from payloads.
-	payloads, initialCount := make(chan []byte), s.metrics.readCount.Load()
-	for _, request := range requests {
-		pool.CallAsync(transport.Target{Address: c.addresses[0]}, protocol.MethodRead, request,
-			func(payload []byte, _ error) { payloads <- payload })
-	}
+	initialCount := s.metrics.readCount.Load()
+	socket := sendWithoutReading(t, c.addresses[0], requests)
 	c.waitUntil("the store has answered", func() bool {
 		return int(s.metrics.readCount.Load()-initialCount) >= requestCount
 	})
 	countByCode := map[protocol.FailureCode]int{}
 	for range requestCount {
-		var response protocol.ReadResponse
-		if payload := <-payloads; len(payload) > 0 && response.UnmarshalVT(payload) == nil {
-			countByCode[response.Failure.GetCode()]++
-		}
+		countByCode[receiveReadResponse(t, socket).Failure.GetCode()]++
 	}
 	servedCount := countByCode[protocol.FailureCode_FAILURE_UNSPECIFIED]
 	require.Positive(t, servedCount)
