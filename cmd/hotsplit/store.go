@@ -153,8 +153,14 @@ type controllerLink struct {
 }
 
 func (l *controllerLink) RegisterStore(ctx context.Context, request *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error) {
-	// The answer proves that the advertised address is this process's.
-	l.server.Handle(protocol.MethodSurvey, func(call transport.Call) { call.Reply(&protocol.SurveyResponse{BootId: request.Nonce}) })
+	// The answer proves that the advertised address is this process's. A survey that names
+	// a store means an earlier one, and an answer would count as that store's.
+	transport.HandleUnary(l.server, protocol.MethodSurvey, func(_ context.Context, survey *protocol.SurveyRequest) (*protocol.SurveyResponse, error) {
+		if survey.StoreId != 0 {
+			return nil, errors.New("this store is not registered yet")
+		}
+		return &protocol.SurveyResponse{BootId: request.Nonce}, nil
+	})
 	l.serve()
 	request.AnswersSurveys = true
 	for {

@@ -118,7 +118,7 @@ type RegisterStoreRequest struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,3,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
-	// Until it is registered, the sender answers a survey with nonce as its boot id.
+	// Until it is registered, the sender answers a survey of store 0 with nonce as its boot id.
 	AnswersSurveys bool `protobuf:"varint,4,opt,name=answers_surveys,json=answersSurveys,proto3" json:"answers_surveys,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
