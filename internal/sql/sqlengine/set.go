@@ -129,7 +129,7 @@ func convertVariable(name string, value rowcodec.Value, defaultValue any) (rowco
 		isValid = false
 	case scalar.NewValue(defaultValue).Kind().IsInteger():
 		isValid = value.Kind().IsInteger() && value.ToDouble() >= 0 &&
-			(name == "sql_select_limit" || value.Uint() <= math.MaxUint32)
+			value.Uint() <= max(math.MaxUint32, scalar.NewValue(defaultValue).Uint())
 	case strings.HasSuffix(name, "_isolation"):
 		levels := []string{"READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"}
 		isValid = slices.Contains(levels, strings.ToUpper(value.String()))

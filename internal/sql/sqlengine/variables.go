@@ -21,7 +21,10 @@ const (
 
 // fixedVariables would change results, so they accept only their defaults.
 var fixedVariables = strings.Fields(`auto_increment_increment auto_increment_offset completion_type default_week_format
-	div_precision_increment explicit_defaults_for_timestamp insert_id lc_time_names sql_auto_is_null sql_safe_updates timestamp`)
+	div_precision_increment explicit_defaults_for_timestamp insert_id lc_time_names sql_auto_is_null sql_safe_updates timestamp
+	block_encryption_mode character_set_filesystem check_constraint_checks default_table_encryption gtid_next max_join_size
+	pseudo_thread_id rand_seed1 require_row_format resultset_metadata sql_if_exists sql_require_primary_key
+	system_versioning_insert_history`)
 
 // getSystemVariable returns an operand of scalar.NewValue. name is in lower case.
 func (s *Session) getSystemVariable(name string) (any, error) {
