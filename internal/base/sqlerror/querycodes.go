@@ -2,7 +2,11 @@ package sqlerror
 
 // Codes for queries whose structure is invalid.
 const (
+	UngroupedColumn             Code = 1055
+	ColumnBesideAggregate       Code = 1140
 	AggregateOrderWithoutGroups Code = 3029
+	UnselectedOrderColumn       Code = 3065
+	UnselectedOrderAggregate    Code = 3066
 	RecursionWithoutUnion       Code = 3573
 	RecursionWithoutSeed        Code = 3574
 	AggregateInRecursion        Code = 3575

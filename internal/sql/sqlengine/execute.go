@@ -319,7 +319,8 @@ func (x *execution) newStatement() *query.Statement {
 			MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
-		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
+		RequiresFullGrouping: x.settings.requiresFullGrouping,
+		KeepsZeroID:          x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
 	}
 	x.statements = append(x.statements, statement)
 	return statement

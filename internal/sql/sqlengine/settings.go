@@ -36,6 +36,8 @@ type settings struct {
 	keepsZeroID bool
 	location    *time.Location
 	collation   *rowcodec.Collation
+	// requiresFullGrouping is the ONLY_FULL_GROUP_BY mode.
+	requiresFullGrouping bool
 	// defersInsertChecks, from hotsplit_check_inserts = OFF, reports the duplicate key of an INSERT
 	// in a transaction at COMMIT. It saves an order one round trip to a store. It is off because
 	// MySQL reports it at the INSERT; turn it on if keys are unique by construction. See journal/row-locks.md.
@@ -126,6 +128,7 @@ func (s *settings) setSQLMode(text string) (rowcodec.Value, error) {
 	isANSI := slices.Contains(modes, "ANSI")
 	s.mode = syntax.Mode{ANSIQuotes: isANSI || slices.Contains(modes, "ANSI_QUOTES"), PipesAsConcat: isANSI || slices.Contains(modes, "PIPES_AS_CONCAT")}
 	s.mode.RealAsFloat = isANSI
+	s.requiresFullGrouping = isANSI || slices.Contains(modes, "ONLY_FULL_GROUP_BY")
 	s.keepsZeroID = slices.Contains(modes, "NO_AUTO_VALUE_ON_ZERO")
 	return rowcodec.NewString(strings.Join(modes, ",")), nil
 }

@@ -59,12 +59,12 @@ func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
 	for _, field := range s.selectList {
 		result.projections = append(result.projections, field.Expression)
 	}
-	s.clause, s.aliasRule = "order clause", aliasesLast
+	s.clause, s.aliasRule = orderClause, aliasesLast
 	for _, item := range clauses.OrderBy {
 		position := s.findSortItem(item.Expr)
 		if position < 0 {
 			position = len(result.projections)
-			result.projections = append(result.projections, s.compile(item.Expr))
+			result.projections = append(result.projections, s.compileTerm(item.Expr))
 		}
 		if key := result.projections[position]; !key.IsConstant() {
 			result.order = append(result.order, sortKey{key, position, item.IsDescending})

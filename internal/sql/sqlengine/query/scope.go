@@ -39,6 +39,8 @@ type scope struct {
 	grouping        *grouping
 	windows         *windowStage
 	insideAggregate bool
+	// groupingCheck is set with grouping, in the ONLY_FULL_GROUP_BY mode.
+	groupingCheck *groupingCheck
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
 	// sought is the left side of an IN in WHERE whose subquery is this block, or nil.
@@ -133,6 +135,7 @@ func (s *scope) findName(name *ast.Column, isFromSubquery bool) *scalar.Expressi
 		return s.failAmbiguousColumn(name.Name)
 	case len(columns) == 1:
 		s.retainColumn(columns[0])
+		s.recordUse(scalar.Field{Name: name.Name, Expression: columns[0]})
 		return columns[0]
 	case rule == aliasesHidden:
 		return nil

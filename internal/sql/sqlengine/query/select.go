@@ -15,7 +15,10 @@ import (
 // maxResultColumnCount is MySQL's limit on the columns of a table.
 const maxResultColumnCount = 4096
 
-const groupClause = "group statement"
+const (
+	groupClause = "group statement"
+	orderClause = "order clause"
+)
 
 func (s *scope) compileQuery(node ast.Query) *scalar.Relation {
 	if s.Err() == nil {
@@ -46,6 +49,9 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	s.grouping = newGrouping(s)
 	s.grouping.hasGroupBy = len(node.GroupBy) > 0
 	s.windows = newWindowStage(s, node.Windows)
+	if s.RequiresFullGrouping {
+		s.groupingCheck = &groupingCheck{anyValueDepth: s.AnyValueDepth}
+	}
 	s.compileSelectList(node.Items)
 	s.compileGroupBy(node.GroupBy)
 	var having []*scalar.Expression
@@ -67,6 +73,8 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if node.CountsAllRows && node != s.firstSelect {
 		s.Fail(sqlerror.New(sqlerror.WrongOptionPlacement, "Incorrect usage/placement of 'SQL_CALC_FOUND_ROWS'"))
 	}
+
+	s.checkGrouping(node)
 
 	if s.sought != nil && s.VolatileNodeCount > previousVolatileCount && node.Limit == nil {
 		s.restrictToSoughtValue()
@@ -92,10 +100,17 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 			result.projections[index] = projection.Materialize()
 		}
 	}
-	return &scalar.Relation{
+	relation := &scalar.Relation{
 		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
 		IsMergeable: !usesTemporaryTable && !s.grouping.isNeeded() && node.Limit == nil && len(s.from.tables) > 0,
 	}
+	if s.groupingCheck != nil {
+		if s.checkedBlocks == nil {
+			s.checkedBlocks = map[*scalar.Relation]*scope{}
+		}
+		s.checkedBlocks[relation] = s
+	}
+	return relation
 }
 
 // restrictToSoughtValue keeps a volatile subquery of IN, which runs for each outer row, from evaluating all
@@ -118,7 +133,7 @@ func (s *scope) compileSelectList(items []ast.SelectItem) {
 		if item.Expr == nil {
 			s.expandStar(item.Table)
 		} else {
-			s.selectList = append(s.selectList, scalar.Field{Name: item.Name, Expression: s.compile(item.Expr)})
+			s.selectList = append(s.selectList, scalar.Field{Name: item.Name, Expression: s.compileTerm(item.Expr)})
 		}
 		if len(s.selectList) > maxResultColumnCount {
 			s.Fail(sqlerror.New(sqlerror.TooManyColumns, "Too many columns; a query can return at most %d", maxResultColumnCount))
@@ -139,6 +154,7 @@ func (s *scope) expandStar(qualifier ast.TableName) {
 	}
 	for _, field := range fields {
 		s.retainColumn(field.Expression)
+		s.recordUse(field)
 	}
 	s.selectList = append(s.selectList, fields...)
 }

@@ -75,6 +75,8 @@ type Statement struct {
 	IsAutocommit bool
 	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.
 	KeepsZeroID bool
+	// RequiresFullGrouping is the ONLY_FULL_GROUP_BY mode.
+	RequiresFullGrouping bool
 	// MaxRecursionDepth limits the iterations of a recursive common table.
 	MaxRecursionDepth int
 	// InsertBatchRowCount is @@hotsplit_insert_batch_rows.
@@ -92,6 +94,9 @@ type Statement struct {
 
 // compilation is the part of a Statement that outlasts an execution.
 type compilation struct {
+	// checkedBlocks maps the result of each block that has a groupingCheck to that block.
+	checkedBlocks map[*scalar.Relation]*scope
+
 	// IsLocking is set for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
 	IsLocking, IsForUpdate bool
 

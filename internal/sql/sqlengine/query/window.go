@@ -86,7 +86,7 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 		if literal, ok := ast.StripParentheses(node).(*ast.Literal); ok && literal.Value.Kind().IsInteger() && !literal.IsBoolean {
 			s.Fail(sqlerror.New(sqlerror.WindowOrderByPosition, "A window cannot use the position %s; use an expression", literal.Value))
 		}
-		w.keys = append(w.keys, s.compile(node))
+		w.keys = append(w.keys, s.compileTerm(node))
 		return sortKey{w.keys[len(w.keys)-1], len(w.keys) - 1, isDescending}
 	}
 	for _, node := range definition.PartitionBy {

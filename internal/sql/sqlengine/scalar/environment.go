@@ -46,6 +46,8 @@ type Environment struct {
 	IsLoad bool
 	// VolatileNodeCount counts the volatile expressions compiled so far.
 	VolatileNodeCount int
+	// AnyValueDepth counts the calls of ANY_VALUE around the expression being compiled.
+	AnyValueDepth int
 	// Inputs is nil unless a template is compiled.
 	Inputs Inputs
 

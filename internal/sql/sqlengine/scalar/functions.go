@@ -84,6 +84,10 @@ func (c Compiler) convertArgument(argument *Expression, letter byte) *Expression
 
 func (c Compiler) compileFunction(node *ast.Call) *Expression {
 	name := node.Name
+	if name == "any_value" {
+		c.AnyValueDepth++
+		defer func() { c.AnyValueDepth-- }()
+	}
 	switch {
 	case node.Over != nil:
 		return c.Scope.CompileWindowFunction(node)

@@ -1,0 +1,79 @@
+CREATE TABLE sellers (id INT PRIMARY KEY, name VARCHAR(20), code VARCHAR(9) NOT NULL UNIQUE, email VARCHAR(20) UNIQUE, region INT, joined DATETIME);
+INSERT INTO sellers VALUES (1, 'Ada', 'a', 'a@x', 1, '2030-01-01'), (2, 'Bo', 'b', NULL, 1, '2030-01-02'), (3, 'Cy', 'c', NULL, 2, '2031-01-01');
+CREATE TABLE orders (seller_id BIGINT, id INT, total DECIMAL(8,2), code VARCHAR(9), PRIMARY KEY (seller_id, id));
+INSERT INTO orders VALUES (1, 1, 10, 'a'), (1, 2, 20, 'a'), (2, 1, 30, 'b');
+CREATE TABLE notes (a INT, b INT);
+-- A plan that was compiled without the mode is not reused with it.
+SELECT a, b FROM notes WHERE a > 1 GROUP BY a;
+SELECT a, b FROM notes WHERE a > 2 GROUP BY a;
+SELECT a, b FROM notes WHERE a > 3 GROUP BY a;
+SET sql_mode = 'ONLY_FULL_GROUP_BY,STRICT_ALL_TABLES';
+SELECT a, b FROM notes WHERE a > 4 GROUP BY a; -- error
+SELECT a, b FROM notes GROUP BY a; -- error
+SELECT * FROM notes GROUP BY a; -- error
+SELECT * FROM notes GROUP BY a, b;
+SELECT name, COUNT(*) FROM sellers; -- error
+SELECT COUNT(*) FROM sellers ORDER BY name;
+SELECT name, COUNT(*) FROM sellers WHERE id = 1;
+SELECT region FROM sellers GROUP BY region ORDER BY name; -- error
+SELECT region FROM sellers GROUP BY region ORDER BY MAX(name);
+SELECT region, ANY_VALUE(name) IS NULL FROM sellers GROUP BY region ORDER BY 1;
+SELECT region AS r, COUNT(*) AS n FROM sellers GROUP BY r HAVING n > 0 ORDER BY r + 1;
+INSERT INTO notes SELECT region, id FROM sellers GROUP BY region; -- error
+-- Expressions as keys.
+SELECT id + 1 FROM sellers GROUP BY sellers.id + 1 ORDER BY (id + 1);
+SELECT id + 1 FROM sellers GROUP BY sellers.id + 2 ORDER BY (id + 1); -- error
+SELECT id FROM sellers GROUP BY id + 1; -- error
+SELECT YEAR(joined) AS y, COUNT(*) FROM sellers GROUP BY y ORDER BY YEAR(joined);
+SELECT DATE_FORMAT(joined, '%Y'), COUNT(*) FROM sellers GROUP BY DATE_FORMAT(joined, '%Y') ORDER BY 1;
+SELECT DATE_FORMAT(joined, '%d'), COUNT(*) FROM sellers GROUP BY DATE_FORMAT(joined, '%Y') ORDER BY 1; -- error
+SELECT CASE WHEN id > 1 THEN 'x' ELSE name END, COUNT(*) FROM sellers GROUP BY 1 ORDER BY 1;
+SELECT (SELECT COUNT(*) FROM orders WHERE seller_id = s.id) AS n FROM sellers s GROUP BY n ORDER BY n;
+-- Unique keys.
+SELECT * FROM sellers GROUP BY id ORDER BY name;
+SELECT name FROM sellers GROUP BY code ORDER BY 1;
+SELECT name FROM sellers GROUP BY email; -- error
+SELECT name FROM sellers WHERE email IS NOT NULL GROUP BY email;
+SELECT total FROM orders GROUP BY id; -- error
+SELECT total FROM orders WHERE seller_id = 1 GROUP BY id ORDER BY 1;
+SELECT total FROM orders WHERE seller_id = '1' GROUP BY id ORDER BY 1;
+SELECT total FROM orders WHERE seller_id IN (1) GROUP BY id ORDER BY 1;
+SELECT total FROM orders WHERE (seller_id, id) = (1, 2) GROUP BY code;
+SELECT total FROM orders WHERE seller_id = 1 OR seller_id = 2 GROUP BY id; -- error
+SELECT joined, COUNT(*) FROM sellers WHERE joined = '2030-01-01' GROUP BY region;
+-- Joins.
+SELECT s.name, SUM(total) FROM orders o JOIN sellers s ON s.id = o.seller_id GROUP BY o.seller_id ORDER BY 1;
+SELECT s.name, SUM(total) FROM orders o JOIN sellers s USING (code) GROUP BY o.code ORDER BY 1;
+SELECT s.name, SUM(total) FROM orders o LEFT JOIN sellers s ON s.id = o.seller_id GROUP BY o.seller_id ORDER BY 1;
+SELECT s.name, SUM(total) FROM orders o LEFT JOIN sellers s ON s.id = o.seller_id AND o.total > 10 GROUP BY o.seller_id; -- error
+SELECT s.name, SUM(total) FROM sellers s LEFT JOIN orders o ON s.id = o.seller_id GROUP BY s.id ORDER BY 1;
+SELECT s.name, SUM(total) FROM sellers s LEFT JOIN orders o ON s.id = o.seller_id GROUP BY o.seller_id; -- error
+SELECT s.name, SUM(total) FROM sellers s LEFT JOIN orders o ON s.id = o.seller_id WHERE total > 0 GROUP BY o.seller_id ORDER BY 1;
+SELECT s.name, o.total FROM sellers s JOIN orders o ON s.id = o.seller_id GROUP BY s.id; -- error
+-- Derived and common tables.
+SELECT d.name FROM (SELECT id, name FROM sellers) d GROUP BY d.id ORDER BY 1;
+SELECT d.name FROM (SELECT region, name FROM sellers) d GROUP BY d.region; -- error
+SELECT d.half FROM (SELECT id, region / 2 AS half FROM sellers) d GROUP BY d.id ORDER BY 1;
+WITH d AS (SELECT seller_id, SUM(total) AS t FROM orders GROUP BY seller_id) SELECT s.name, d.t FROM sellers s LEFT JOIN d ON d.seller_id = s.id GROUP BY s.id ORDER BY 1;
+SELECT d.n FROM (SELECT YEAR(joined) AS y, COUNT(*) AS n FROM sellers GROUP BY YEAR(joined)) d GROUP BY d.y ORDER BY 1;
+SELECT d.n FROM (SELECT region, id, COUNT(*) AS n FROM sellers GROUP BY region, id) d GROUP BY d.region; -- error
+SELECT d.name FROM (SELECT id, name FROM sellers UNION ALL SELECT id, code FROM sellers) d GROUP BY d.id; -- error
+-- Subqueries and windows.
+SELECT (SELECT COUNT(*) FROM orders WHERE seller_id = s.id) FROM sellers s GROUP BY region; -- error
+SELECT (SELECT COUNT(*) FROM orders WHERE seller_id = s.region) FROM sellers s GROUP BY region ORDER BY 1;
+SELECT (SELECT MAX(s.id)) FROM sellers s GROUP BY region ORDER BY 1;
+SELECT (SELECT SUM(total) + s.id + seller_id FROM orders WHERE seller_id = s.id) FROM sellers s ORDER BY id;
+SELECT region, RANK() OVER (ORDER BY SUM(id), region) FROM sellers GROUP BY region ORDER BY 1;
+SELECT region, RANK() OVER (ORDER BY name) FROM sellers GROUP BY region; -- error
+SELECT name, COUNT(*) OVER () FROM sellers ORDER BY 1;
+-- DISTINCT with ORDER BY.
+SELECT DISTINCT region FROM sellers ORDER BY name; -- error
+SELECT DISTINCT region FROM sellers ORDER BY -sellers.region;
+SELECT DISTINCT * FROM sellers s ORDER BY s.name;
+SELECT DISTINCT YEAR(joined) FROM sellers ORDER BY YEAR(joined);
+SELECT DISTINCT region FROM sellers GROUP BY id ORDER BY COUNT(*); -- error
+SELECT DISTINCT COUNT(*) FROM sellers GROUP BY region ORDER BY COUNT(*);
+SET sql_mode = 'ANSI';
+SELECT b FROM notes GROUP BY a; -- error
+SET sql_mode = 'STRICT_ALL_TABLES';
+SELECT a FROM notes GROUP BY b;
