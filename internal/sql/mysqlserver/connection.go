@@ -52,6 +52,10 @@ type connection struct {
 	cancel context.CancelFunc
 	// commandCount counts the commands that were read.
 	commandCount atomic.Uint64
+	// idleDeadline is set while a session with an idle timeout waits for a command. Of the next
+	// command and the timeout, the one that clears it takes effect.
+	idleDeadline    atomic.Pointer[time.Time]
+	hasIdleDeadline bool
 	// hasRequestedFile is set from the request for a local file to the response of its command.
 	hasRequestedFile atomic.Bool
 
@@ -144,10 +148,14 @@ func (c *connection) serveCommand() error {
 		c.sequence = 1
 		return c.refusePacket(errShutdown)
 	}
+	c.startIdleTimeout()
 	if err := c.waitForCommand(); errors.Is(err, errInterrupted) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if !c.stopIdleTimeout() {
+		return io.EOF
 	}
 	c.sequence = 0
 	payload, err := c.readPacket()

@@ -13,6 +13,7 @@ const (
 
 // closeAbandonedConnections ends the statements of clients that have disconnected, until the Server
 // is done. Nothing else reads a socket during a command, so their locks would be held that long.
+// It also enforces idle timeouts.
 func (s *Server) closeAbandonedConnections() {
 	ticker := time.NewTicker(disconnectCheckInterval)
 	defer ticker.Stop()
@@ -26,7 +27,7 @@ func (s *Server) closeAbandonedConnections() {
 		}
 		commandCounts := map[*connection]uint64{}
 		for _, c := range s.listConnections() {
-			if c.polled == nil || !c.polled.IsPeerClosed() {
+			if c.closeIfIdle(); c.polled == nil || !c.polled.IsPeerClosed() {
 				continue
 			}
 			commandCounts[c] = c.commandCount.Load()

@@ -3,6 +3,7 @@ package mysqlserver
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -58,6 +59,8 @@ type Session interface {
 	// Resume finishes the statement that returned ErrPending.
 	Resume(ctx context.Context, writer *ResultWriter) (Result, error)
 	GetStatus() Status
+	// GetIdleTimeout returns how long the connection may wait for a command, or zero for no limit.
+	GetIdleTimeout() time.Duration
 	// Reset restores the state of a new session, except for the current database.
 	Reset(ctx context.Context) error
 	Close()

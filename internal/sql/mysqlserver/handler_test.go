@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -54,6 +55,8 @@ func (s *testSession) UseDatabase(_ context.Context, name string) error {
 	s.database = name
 	return nil
 }
+
+func (*testSession) GetIdleTimeout() time.Duration { return 0 }
 
 func (s *testSession) GetStatus() Status {
 	if s.inTransaction {

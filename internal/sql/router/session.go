@@ -69,6 +69,8 @@ func (s *session) GetStatus() (status mysqlserver.Status) {
 	return status
 }
 
+func (s *session) GetIdleTimeout() time.Duration { return s.engine.GetIdleTimeout() }
+
 func (s *session) Reset(ctx context.Context) error {
 	s.engine.Reset(ctx)
 	return nil

@@ -17,6 +17,9 @@ import (
 
 const defaultSQLMode = "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
 
+// maxIdleSeconds is MySQL's limit on wait_timeout.
+const maxIdleSeconds = 365 * 24 * 60 * 60
+
 // acceptedSQLModes are implemented, or only choose between an error and a result. The NO_*_OPTIONS
 // modes, which mariadb-dump --skip-opt sets, ask for a shorter SHOW CREATE TABLE; it stays complete.
 var acceptedSQLModes = strings.Fields(`ANSI ANSI_QUOTES PIPES_AS_CONCAT NO_AUTO_VALUE_ON_ZERO ALLOW_INVALID_DATES ERROR_FOR_DIVISION_BY_ZERO
@@ -44,8 +47,12 @@ type settings struct {
 	defersInsertChecks bool
 	pipelinesLocks     bool          // See kvclient.TransactionOptions.PipelinesLocks.
 	lockWaitTimeout    time.Duration // Zero selects the default.
+	idleTimeout        time.Duration // Zero until the session sets wait_timeout.
 	allowsPlanCache    bool
 }
+
+// GetIdleTimeout returns the wait_timeout that the session has set, or zero.
+func (s *Session) GetIdleTimeout() time.Duration { return s.settings.idleTimeout }
 
 // newSettings returns the settings of a client that logged in with collation.
 func newSettings(collation *rowcodec.Collation) settings {
@@ -101,6 +108,9 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 		s.pipelinesLocks = value.IsTrue()
 	case "innodb_lock_wait_timeout":
 		s.lockWaitTimeout = time.Duration(min(max(value.Uint(), 1), 1<<30)) * time.Second
+	case "wait_timeout":
+		value = rowcodec.NewUint(min(max(value.Uint(), 1), maxIdleSeconds))
+		s.idleTimeout = time.Duration(value.Uint()) * time.Second
 	case "sql_mode":
 		return s.setSQLMode(value.String())
 	case "time_zone":
