@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // executeAndDescribe returns the affected rows and the number of warnings. db must have one connection.
@@ -80,6 +81,37 @@ func TestWritesOnTableAboveTransactionLimits(t *testing.T) {
 	}
 	requireNoError(t, updater.Wait())
 	requireEqual(t, queryText(t, db, "SELECT SUM(age < 400), SUM(age = 1000000) FROM logs"), fmt.Sprint("0|", renewedRowCount))
+
+	knownissue.Expect(t, "limited_write_misses_row", func() error { return checkLimitedDeleteIsSerializable(t, db, other) })
+}
+
+// checkLimitedDeleteIsSerializable copies a row for as long as a DELETE has not removed it. Each copy has read that
+// row, so it precedes the DELETE, which must remove it too. A round in which no copy lands behind the search is repeated.
+func checkLimitedDeleteIsSerializable(t *testing.T, deleter, writer *sql.DB) error {
+	for id := 1000; id < 1020; id++ {
+		_, err := writer.Exec("UPDATE logs SET age = -1 WHERE id = ?", id)
+		requireNoError(t, err)
+		var deletion errgroup.Group
+		deletion.Go(func() error {
+			_, err := deleter.Exec("DELETE FROM logs WHERE age = -1 LIMIT 5000")
+			return err
+		})
+		for range 1000 {
+			result, err := writer.Exec("INSERT INTO logs (age) SELECT age FROM logs WHERE id = ?", id)
+			if err != nil {
+				break
+			} else if count, _ := result.RowsAffected(); count == 0 {
+				break
+			}
+		}
+		if deletion.Wait() != nil {
+			continue
+		}
+		if count := queryText(t, writer, "SELECT COUNT(*) FROM logs WHERE age = -1"); count != "0" {
+			return knownissue.NewViolation("the DELETE left %s rows that earlier transactions had inserted", count)
+		}
+	}
+	return nil
 }
 
 func TestInsertSelectInBatches(t *testing.T) {
