@@ -49,8 +49,8 @@ type node struct {
 
 	current               *instance // Nil while the process is not running.
 	bootCount, startCount int
-	// hasCopiedSinceRestart is set once a process other than the first installs a snapshot.
-	hasCopiedSinceRestart bool
+	// copiedPartitionIDs are the partitions of which a process other than the first has installed a snapshot.
+	copiedPartitionIDs []uint64
 	// mayFail is set from an injected disk error until the next clean start.
 	mayFail          bool
 	isDamaged        bool
@@ -94,7 +94,7 @@ func (n *node) getCPUTime() time.Duration {
 func (n *node) setDiskFaults(faults simdisk.Faults) {
 	n.diskFaults = faults
 	n.disk.SetFaults(faults)
-	n.mayFail = n.mayFail || faults.IsFull || faults.SyncErrorRate > 0
+	n.mayFail = n.mayFail || faults.IsFull || faults.SyncErrorRate > 0 || faults.ShouldFailSync != nil
 }
 
 func (n *node) replaceDisk(disk *simdisk.Disk) {
@@ -226,14 +226,17 @@ func (n *node) pause() (resume func()) {
 }
 
 func (n *node) newLogger() *slog.Logger {
+	reportsCopy := false // Of the record being logged.
 	visitAttribute := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
 			attribute.Value = slog.StringValue(formatTime(time.Now()))
 		} else if attribute.Key == slog.MessageKey && n.onLog != nil {
 			n.onLog(attribute.Value.String())
 		}
-		if attribute.Key == slog.MessageKey && attribute.Value.String() == "installed snapshot" && n.startCount > 1 {
-			n.hasCopiedSinceRestart = true
+		if attribute.Key == slog.MessageKey {
+			reportsCopy = attribute.Value.String() == "installed snapshot" && n.startCount > 1
+		} else if reportsCopy && attribute.Key == "partition" {
+			n.copiedPartitionIDs = append(n.copiedPartitionIDs, attribute.Value.Uint64())
 		}
 		return attribute
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -33,41 +34,57 @@ func (j *injector) forgetLostDisksIfBlocked() {
 		if mayForgetController {
 			err = errors.Join(err, j.forgetEarlierController(lostController))
 		}
-		if mayForgetStore || slices.ContainsFunc(j.stores, j.hasUnprovableVoter) {
+		if mayForgetStore || j.areAllWaitsDocumented() {
 			err = errors.Join(err, j.forgetLostStores())
 		}
 		return err
 	})
 }
 
-// hasUnprovableVoter reports whether a restarted store waits with a voter that shares a partition with
-// a lost store, in one of the three cases for which docs/guarantees.md says that a marker does not suffice.
-func (c *cluster) hasUnprovableVoter(n *node) bool {
-	if n.startCount < 2 || n.checkReady() == nil {
-		return false
-	}
+// areAllWaitsDocumented reports whether some partition waits for a lost store, and each that does is in
+// one of the three cases for which docs/guarantees.md says that a restart marker does not suffice.
+func (c *cluster) areAllWaitsDocumented() bool {
 	ctx, cancel := newCallContext()
 	defer cancel()
-	var response protocol.InspectResponse
 	status, err := c.control.GetStatus(ctx)
-	if err != nil || c.pool.Call(ctx, transport.Target{Address: n.address}, protocol.MethodInspect, &protocol.InspectRequest{}, &response) != nil {
+	if err != nil {
 		return false
 	}
-	return slices.ContainsFunc(response.Routes, func(route *protocol.Route) bool {
-		lostCount, isMoving := 0, false
-		for _, s := range status.Stores {
-			if replica := route.Partition.FindReplicaOnStore(s.StoreId); replica == nil {
-				continue
-			} else if s.State != protocol.StoreState_STORE_LOST {
-				isMoving = isMoving || !replica.IsOldVoter()
-			} else if replica.Role != protocol.ReplicaRole_ROLE_LEARNER {
-				lostCount++
+	isDocumented := map[uint64]bool{} // By the id of a waiting partition.
+	for _, n := range c.stores {
+		var response protocol.InspectResponse
+		if n.startCount < 2 || n.checkReady() == nil ||
+			c.pool.Call(ctx, transport.Target{Address: n.address}, protocol.MethodInspect, &protocol.InspectRequest{}, &response) != nil {
+			continue
+		}
+		for _, route := range response.Routes {
+			isVoter := route.Partition.FindReplicaOnStore(response.StoreId).GetRole() != protocol.ReplicaRole_ROLE_LEARNER
+			if voters := c.countVoters(route.Partition, status.Stores); isVoter && route.LeaderStoreId == 0 && voters.lostCount > 0 {
+				id := route.Partition.PartitionId
+				isDocumented[id] = isDocumented[id] || slices.Contains(n.copiedPartitionIDs, id) || voters.joiningCount > 0 ||
+					voters.lostCount > 1 && voters.restartedCount > 1
 			}
 		}
-		isVoter := route.Partition.FindReplicaOnStore(response.StoreId).GetRole() != protocol.ReplicaRole_ROLE_LEARNER
-		isBlocked := isVoter && route.LeaderStoreId == 0 && lostCount > 0
-		return isBlocked && (n.hasCopiedSinceRestart || isMoving || lostCount > 1)
-	})
+	}
+	return len(isDocumented) > 0 && !slices.Contains(slices.Collect(maps.Values(isDocumented)), false)
+}
+
+type voterCounts struct{ lostCount, joiningCount, restartedCount int }
+
+// countVoters ignores learners, which belong to no majority.
+func (c *cluster) countVoters(partition *protocol.Descriptor, stores []*protocol.StoreStatus) (counts voterCounts) {
+	for _, s := range stores {
+		switch replica := partition.FindReplicaOnStore(s.StoreId); {
+		case replica == nil || replica.Role == protocol.ReplicaRole_ROLE_LEARNER:
+		case s.State == protocol.StoreState_STORE_LOST:
+			counts.lostCount++
+		case !replica.IsOldVoter():
+			counts.joiningCount++
+		case slices.ContainsFunc(c.stores, func(n *node) bool { return n.address == s.Address && n.startCount > 1 }):
+			counts.restartedCount++
+		}
+	}
+	return counts
 }
 
 // forgetEarlierController is "hotsplit controller forget". It has no effect if n

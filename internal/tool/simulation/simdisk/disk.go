@@ -23,6 +23,8 @@ type Faults struct {
 	// SyncErrorRate is the fraction of syncs that fail with EIO. As on Linux, the
 	// data stays readable, and a later sync succeeds without writing it.
 	SyncErrorRate float64
+	// ShouldFailSync, if not nil, selects further syncs that fail in that way.
+	ShouldFailSync func() bool
 	// IsFull makes every write that extends a file fail with ENOSPC.
 	IsFull bool
 }

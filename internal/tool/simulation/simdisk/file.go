@@ -88,7 +88,7 @@ func (f *file) Sync() error {
 
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	if rand.Float64() < faults.SyncErrorRate {
+	if rand.Float64() < faults.SyncErrorRate || faults.ShouldFailSync != nil && faults.ShouldFailSync() {
 		f.inode.dirtyStart, f.inode.dirtyEnd = 0, 0
 		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}
 	}
