@@ -1,0 +1,21 @@
+# Limits without a fix
+
+In each case two histories look the same to every running node, and need different answers. No clock, and no hardware counter that a restore leaves alone, is trusted.
+
+**A reboot beside a missing peer.** A and B acknowledge a write that C lacks. B is down, and A boots from an older copy of its disk. A and C now hold exactly what
+they would hold had the write never happened and A merely rebooted. To serve in the second history is to lose the write in the first, so they wait for B or for `forget`.
+A witness would have to record every write before its acknowledgement, which makes it one more replica.
+
+**Two old disks of three.** A and B acknowledge a write that C lacks, and both are rolled back. No disk has the write or any trace of it, and all three agree on
+an earlier state that really existed. Only acknowledging at all three would help, and then one failure would stop all writes.
+
+**A sole copy rolled back across a reboot.** The disk was the only lasting record of its last writes, and the reboot erased the restart marker. A position reported to the
+controllers shows a longer rollback, but never one to a point after the last report. A report before each acknowledgement would be a second replica's cost without its data.
+
+**A snapshot of a virtual machine with its memory.** The process, its marker and its disk return together to a consistent state, and no start runs. To the node that is
+a pause. A peer that saw its later votes or acknowledgements could object, but if that peer is down, the others cannot tell either. Treating each possible pause as a reboot
+would need all peers for every vote, so no failure could be survived.
+
+**A named lock's lease without fencing.** A paused or cut-off holder looks like a dead one. Either its lock is never freed, and one dead router blocks all waiters for ever, or it
+expires while the client still believes in it. Only the resource that the client changes can reject a former holder, and `GET_LOCK` returns no token to give it.
+MySQL has the same gap when it drops a holder's connection. For rows, use `SELECT ... FOR UPDATE`, which the commit validates.
