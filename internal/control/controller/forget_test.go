@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -131,5 +132,27 @@ func TestInterruptedControllerRemovalIsFinished(t *testing.T) {
 		request := &protocol.RemoveControllerRequest{Address: leader.address}
 		_ = c.pool.Call(c.ctx, transport.Target{Address: leader.address}, protocol.MethodRemoveController, request, &protocol.JobResponse{})
 		c.waitForStatus("two controllers remain", func(status *protocol.ClusterStatus) bool { return len(status.Controllers) == 2 })
+	})
+}
+
+func TestStoreOfAnEarlierReleaseLearnsOfNoForgottenStore(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		defer c.holdClusterVersion(clusterversion.V2)()
+		recipient, forgotten, removed := c.stores[0], c.stores[1], c.stores[2]
+		for _, node := range c.stores[:3] {
+			node.kill()
+		}
+		c.waitForStoreState(removed, protocol.StoreState_STORE_DOWN)
+		require.NoError(c.t, c.changeStore(forgotten, protocol.StoreAction_STORE_ACTION_FORGET))
+		require.NoError(c.t, c.changeStore(removed, protocol.StoreAction_STORE_ACTION_REMOVE))
+		listForgottenIDs := func(version clusterversion.Version) []uint64 {
+			identity := recipient.identity.CloneVT()
+			identity.FormatVersion = uint32(version)
+			response, err := c.client.SendHeartbeat(c.ctx, &protocol.StoreHeartbeatRequest{Identity: identity})
+			require.NoError(c.t, err)
+			return response.ForgottenStoreIds
+		}
+		require.Empty(c.t, listForgottenIDs(clusterversion.V2))
+		require.ElementsMatch(c.t, []uint64{forgotten.identity.StoreId, removed.identity.StoreId}, listForgottenIDs(clusterversion.V3))
 	})
 }
