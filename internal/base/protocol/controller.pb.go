@@ -1123,6 +1123,7 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_UpdateTable
 	//	*ChangeSchemaRequest_RevokeBlocks
 	//	*ChangeSchemaRequest_AlterTable
+	//	*ChangeSchemaRequest_CheckFreeName
 	Operation isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
 	// If set, the change is refused with error 1146 unless this table still has this name.
 	ExpectedName  *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
@@ -1300,6 +1301,15 @@ func (x *ChangeSchemaRequest) GetAlterTable() *AlterTable {
 	return nil
 }
 
+func (x *ChangeSchemaRequest) GetCheckFreeName() *RenameTable {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeSchemaRequest_CheckFreeName); ok {
+			return x.CheckFreeName
+		}
+	}
+	return nil
+}
+
 func (x *ChangeSchemaRequest) GetExpectedName() *RenameTable {
 	if x != nil {
 		return x.ExpectedName
@@ -1373,6 +1383,12 @@ type ChangeSchemaRequest_AlterTable struct {
 	AlterTable *AlterTable `protobuf:"bytes,15,opt,name=alter_table,json=alterTable,proto3,oneof"`
 }
 
+type ChangeSchemaRequest_CheckFreeName struct {
+	// Changes nothing. It waits for the pending changes of this name, and is refused
+	// with error 1050 if a table then has it. Requires cluster version 3.
+	CheckFreeName *RenameTable `protobuf:"bytes,16,opt,name=check_free_name,json=checkFreeName,proto3,oneof"`
+}
+
 func (*ChangeSchemaRequest_CreateDatabase) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropDatabase) isChangeSchemaRequest_Operation() {}
@@ -1400,6 +1416,8 @@ func (*ChangeSchemaRequest_UpdateTable) isChangeSchemaRequest_Operation() {}
 func (*ChangeSchemaRequest_RevokeBlocks) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_AlterTable) isChangeSchemaRequest_Operation() {}
+
+func (*ChangeSchemaRequest_CheckFreeName) isChangeSchemaRequest_Operation() {}
 
 // RevokeBlocks ends once no router can generate an AUTO_INCREMENT value up to
 // value, which must be below the table's next value.
@@ -3851,7 +3869,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xf7\x06\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xb8\a\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -3872,7 +3890,8 @@ const file_controller_proto_rawDesc = "" +
 	"\fupdate_table\x18\r \x01(\v2\x0f.hotsplit.TableH\x00R\vupdateTable\x12=\n" +
 	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocks\x127\n" +
 	"\valter_table\x18\x0f \x01(\v2\x14.hotsplit.AlterTableH\x00R\n" +
-	"alterTable\x12:\n" +
+	"alterTable\x12?\n" +
+	"\x0fcheck_free_name\x18\x10 \x01(\v2\x15.hotsplit.RenameTableH\x00R\rcheckFreeName\x12:\n" +
 	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedNameB\v\n" +
 	"\toperation\"?\n" +
 	"\fRevokeBlocks\x12\x19\n" +
@@ -4175,37 +4194,38 @@ var file_controller_proto_depIdxs = []int32{
 	55, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
 	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
 	19, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
-	20, // 16: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
-	55, // 17: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	55, // 18: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	56, // 19: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	57, // 20: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	26, // 21: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	27, // 22: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	28, // 23: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 24: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 25: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	58, // 26: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	59, // 27: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 28: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	31, // 29: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	30, // 30: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	32, // 31: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	36, // 32: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	35, // 33: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	50, // 34: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	60, // 35: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	38, // 36: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	41, // 37: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	43, // 38: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	61, // 39: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	50, // 40: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	61, // 41: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	20, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
+	20, // 17: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	55, // 18: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	55, // 19: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	56, // 20: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	57, // 21: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	26, // 22: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	27, // 23: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	28, // 24: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 25: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	0,  // 26: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	58, // 27: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	59, // 28: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 29: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	31, // 30: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	30, // 31: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	32, // 32: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	36, // 33: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	35, // 34: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	50, // 35: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	60, // 36: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	38, // 37: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	41, // 38: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	43, // 39: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	61, // 40: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	50, // 41: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	61, // 42: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4233,6 +4253,7 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_UpdateTable)(nil),
 		(*ChangeSchemaRequest_RevokeBlocks)(nil),
 		(*ChangeSchemaRequest_AlterTable)(nil),
+		(*ChangeSchemaRequest_CheckFreeName)(nil),
 	}
 	file_controller_proto_msgTypes[19].OneofWrappers = []any{}
 	file_controller_proto_msgTypes[23].OneofWrappers = []any{
