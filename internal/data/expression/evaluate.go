@@ -11,8 +11,13 @@ import (
 // keepScale is the attribute of an opRescale that has no effect.
 const keepScale = 0xff
 
-// meteredValueBytes is what each value counts for Evaluator.Meter, in addition to its text.
-const meteredValueBytes = 4
+const (
+	// MeteredValueBytes is what each value counts for Evaluator.Meter, in addition to its text.
+	MeteredValueBytes = 4
+	// constantTextDivisor discounts the text of a constant. It is not copied, and a
+	// comparison with it seldom reads more of it than of the other operand.
+	constantTextDivisor = 64
+)
 
 // Evaluator evaluates code with reusable buffers. The zero value is ready. It
 // is not safe for concurrent use. All its own errors are *sqlerror.Error.
@@ -99,9 +104,14 @@ func (e *Evaluator) hasOperand(operands []byte) bool { return len(operands) > 0 
 
 // evaluate consumes one expression of code.
 func (e *Evaluator) evaluate(code *[]byte, depth int) rowcodec.Value {
+	instruction := *code
 	value := e.evaluateUnmetered(code, depth)
 	if e.Meter != nil && e.err == nil {
-		e.err = e.Meter(meteredValueBytes + len(value.Text()))
+		textBytes := len(value.Text())
+		if Operator(instruction[0]) == opConstant {
+			textBytes /= constantTextDivisor
+		}
+		e.err = e.Meter(MeteredValueBytes + textBytes)
 	}
 	return value
 }

@@ -77,6 +77,15 @@ func NewCall(operator Operator, operands ...*Node) *Node {
 	return &Node{operator: operator, operands: operands}
 }
 
+// CountValues returns the most values that one evaluation of n computes.
+func (n *Node) CountValues() int {
+	count := 1
+	for _, operand := range n.operands {
+		count += operand.CountValues()
+	}
+	return count
+}
+
 // Assignment is "column = value" in an UPDATE.
 type Assignment struct {
 	ColumnIndex int

@@ -195,6 +195,22 @@ func TestExpressionsCountAgainstBudget(t *testing.T) {
 	}
 }
 
+func TestShortConstantsCountWithoutTheirText(t *testing.T) {
+	const listLength = 500
+	f := newFixture(t, smallMemTable)
+	operands := []*expression.Node{expression.NewColumn(noteColumn)}
+	for range listLength {
+		operands = append(operands, expression.NewConstant(rowcodec.NewText([]byte("123e4567-e89b-12d3-a456-426614174000"))))
+	}
+	filter, err := expression.CompileFilter(nil, f.orders, expression.NewCall(expression.In, operands...), nil)
+	require.NoError(t, err)
+	require.Nil(t, f.write(newRequest(newInsert(f.orders, 1, 1, 0))).Failure)
+	request := newRequest(f.newIncrement(1, 1))
+	request.Mutations[0].Filter = filter
+	request.Budget = &protocol.WriteCost{ReadBytes: listLength * (expression.MeteredValueBytes + 1)}
+	require.Nil(t, f.write(request).Failure)
+}
+
 func TestProbedIndexEntriesCountAgainstBudget(t *testing.T) {
 	const rowCount = 100
 	f := newFixture(t, smallMemTable, &protocol.Index{Id: 30, Name: "by_amount", ColumnIds: []uint32{1, 2, 4}, Unique: true, Public: true})

@@ -49,6 +49,11 @@ func (t *table) getExecutor() kvclient.Executor {
 	return t.Transaction.NewReader(options)
 }
 
+// isValidated reports whether the commit repeats the reads of t.
+func (t *table) isValidated() bool {
+	return t.Transaction != nil && !t.isUnvalidated && !t.SkipsValidation
+}
+
 // findUnusedColumns returns columns on which the result of a query cannot depend. Omitting a used
 // one from validation would break serializability, so this relies on the parser alone, not on each
 // clause's compiler: a query reads a column only through its name, a star or a natural join.

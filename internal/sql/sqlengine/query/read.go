@@ -22,6 +22,10 @@ const (
 	maxTotalFilterBytes = 1 << 20
 )
 
+// maxValidatedFilterValues keeps the filter of the longest scan within kvclient.MaxReadBytes
+// when the commit repeats that scan. The router evaluates the other conditions, and only once.
+const maxValidatedFilterValues = kvclient.MaxReadBytes / kvclient.MaxScannedKeys / expression.MeteredValueBytes * 9 / 10
+
 // splitKeyEqualities finds for each leading column of a local index a condition "column = operand"
 // that every range implies. It returns their operands, and the other conditions. isKey decides
 // whether an operand selects exactly one key of its column.
@@ -68,7 +72,9 @@ func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scal
 		}
 		if node != nil && len(accepted) < expression.MaxDepth {
 			extended := append(slices.Clip(accepted), node)
-			if code, err := expression.CompileFilter(nil, t.schema, expression.NewCall(expression.And, extended...), nil); err == nil &&
+			conjunction := expression.NewCall(expression.And, extended...)
+			if code, err := expression.CompileFilter(nil, t.schema, conjunction, nil); err == nil &&
+				(path.isLookup || !t.isValidated() || conjunction.CountValues() <= maxValidatedFilterValues) &&
 				(len(code) <= smallFilterBytes || len(code)*len(path.ranges) <= maxTotalFilterBytes) {
 				filter, accepted = code, extended
 				continue

@@ -191,7 +191,7 @@ func (t *table) considerCaching() error {
 // fillOptionalCache replaces the lookups of a join by one scan, unless that would lock or validate far more rows.
 func (t *table) fillOptionalCache() error {
 	switch {
-	case t.Transaction == nil || t.isUnvalidated || t.SkipsValidation:
+	case !t.isValidated():
 		return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
 	case t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery):
 		return nil // A subquery would keep rows whose validation TryScans has dropped.

@@ -29,7 +29,7 @@ func (t *table) confirmVersion() error {
 		return nil
 	}
 	var executor kvclient.Executor = t.Client
-	if t.Transaction != nil && !t.isUnvalidated && !t.SkipsValidation {
+	if t.isValidated() {
 		executor = t.Transaction
 	}
 	_, err := executor.GetMany(t.Context, t.schema, [][]byte{buildProbeKey(t.schema)})
