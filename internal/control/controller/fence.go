@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,8 +19,9 @@ import (
 // catalog, or a later commit, would write to a table that nobody reads.
 //
 // So a job that drops, truncates or renames a table fences it first, and changes the catalog afterwards.
-// A controller below cluster version 3 would take such a job for finished. Until that version the catalog
-// changes first, and the job reserves the name until the fence is complete.
+// A controller of an earlier release would take such a job for finished. So below cluster version 3 a drop or
+// rename changes the catalog first, and reserves the name until the fence is complete. A truncation
+// passes the name on at once, so it is refused until every controller is upgraded.
 
 // beginChange applies request, or records it as pending if it must follow a fence.
 func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
@@ -28,7 +30,15 @@ func (u *update) beginChange(record *protocol.JobRecord, request *protocol.Chang
 			return sqlerror.New(sqlerror.UnknownTable, "Table '%s.%s' doesn't exist", expected.Database, expected.Name)
 		}
 	}
-	if !needsFence(request) || u.state.getClusterVersion() < clusterversion.V3 {
+	if u.state.isNamePending(request) {
+		return errBusy
+	}
+	isUpgrading, isTruncation := u.state.getClusterVersion() < clusterversion.V3, request.GetTruncateTableId() != 0
+	if isUpgrading && isTruncation {
+		if err := u.state.checkControllersUpgraded(); err != nil {
+			return err
+		}
+	} else if isUpgrading || !needsFence(request) {
 		if err := u.applyChange(record, request); err != nil {
 			return err
 		}
@@ -46,8 +56,38 @@ func (u *update) beginChange(record *protocol.JobRecord, request *protocol.Chang
 		return err
 	}
 	record.Description, record.GroupId, record.PendingChange = drafted.Description, drafted.GroupId, request
-	record.DroppedTables, record.RenamedTables = drafted.DroppedTables, drafted.RenamedTables
+	record.DroppedTables, record.RenamedTables, record.PreviousName = drafted.DroppedTables, drafted.RenamedTables, drafted.PreviousName
 	return nil
+}
+
+// checkControllersUpgraded refuses a truncation unless every controller can finish it. The caller holds mu.
+func (s *clusterState) checkControllersUpgraded() error {
+	switch {
+	case !s.hasProbedControllers:
+		return errBusy
+	case len(s.oldControllers) > 0:
+		return sqlerror.New(sqlerror.Retryable,
+			"truncate table: waiting for the upgrade of %s; not applied, retry once all controllers run this release",
+			strings.Join(s.oldControllers, ", "))
+	}
+	return nil
+}
+
+// isNamePending reports whether request creates a table or database name that a pending change may free.
+// The caller holds mu.
+func (s *clusterState) isNamePending(request *protocol.ChangeSchemaRequest) bool {
+	created := request.GetCreateTable().GetTable()
+	if rename := cmp.Or(request.GetRenameTable(), request.GetCheckFreeName()); rename != nil {
+		created = &protocol.Table{Database: rename.Database, Name: rename.Name}
+	} else if database := request.GetCreateDatabase(); database != nil {
+		created = &protocol.Table{Database: database.Name}
+	}
+	for _, running := range s.jobs.running {
+		if created.GetDatabase() != "" && running.record.PendingChange != nil && isReservedBy(running.record, created) {
+			return true
+		}
+	}
+	return false
 }
 
 func needsFence(request *protocol.ChangeSchemaRequest) bool {
@@ -173,8 +213,7 @@ func (s *clusterState) FindLostPartition(key []byte) *protocol.Descriptor {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	owner := s.directory.findOwner(key)
-	isRemaining := func(storeID uint64) bool { return !s.stores.isForgotten(storeID) }
-	if owner == nil || owner.route.Partition.HasQuorumWithProxies(isRemaining, s.stores.isForgotten) {
+	if owner == nil || !s.stores.isPartitionLost(owner.route.Partition) {
 		return nil
 	}
 	return owner.route.Partition

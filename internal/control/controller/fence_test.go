@@ -19,7 +19,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -241,18 +240,22 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 			require.NoError(c.t, err)
 			require.NoError(c.t, c.insertRows(orders, 1, 0, 1))
 			require.Empty(c.t, result, "the statement has returned")
-			if current := snapshot.GetTable("shop", "orders"); version >= clusterversion.V3 {
+			require.Empty(c.t, tableCreation, "the creation has not waited")
+			if current := snapshot.GetTable("shop", "orders"); version >= clusterversion.V3 || name == "truncate" {
 				require.Equal(c.t, orders.Table.Id, current.Table.Id)
-			} else if name != "truncate" {
+			} else {
 				require.Nil(c.t, current)
 			}
 			c.network.SetInterceptor(nil)
 			require.NoError(c.t, <-result)
 			require.ErrorIs(c.t, c.insertRows(orders, 1, 1, 1), kvclient.ErrStaleSchema)
-			require.Equal(c.t, version < clusterversion.V3 && name == "drop database", <-databaseCreation == nil)
-			if err := <-tableCreation; version >= clusterversion.V3 || name == "truncate" {
+			require.Equal(c.t, name == "drop database", <-databaseCreation == nil)
+			switch err := <-tableCreation; {
+			case name == "truncate":
 				require.True(c.t, sqlerror.HasCode(err, sqlerror.TableExists), "%v", err)
-			} else {
+			case name == "drop database" && version >= clusterversion.V3: // Both creations have waited, in any order.
+				require.True(c.t, err == nil || sqlerror.HasCode(err, sqlerror.UnknownDatabase), "%v", err)
+			default:
 				require.NoError(c.t, err)
 			}
 		})
@@ -396,14 +399,66 @@ func TestTruncateDuringAnUpgradeIsVisibleOnlyAfterItsFence(t *testing.T) {
 		orders := c.createTable("orders", "", 1)
 		c.loseWrites(func(request *protocol.WriteRequest) bool { return len(request.Mutations) == 0 })
 		result := c.startChange(newTruncateTable(orders.Table.Id))
-		knownissue.Expect(c.t, "truncate_visible_before_fence_during_upgrade", func() error {
-			if c.getTable("orders").Table.Id != orders.Table.Id && c.insertRows(orders, 1, 1, 1) == nil {
-				return knownissue.NewViolation("the old table accepted a write after the new one was in the catalog")
-			}
-			return nil
-		})
+		c.requireWaitingJob()
+		require.Equal(c.t, orders.Table.Id, c.getTable("orders").Table.Id)
 		c.network.SetInterceptor(nil)
 		require.NoError(c.t, <-result)
+		require.ErrorIs(c.t, c.insertRows(orders, 1, 1, 1), kvclient.ErrStaleSchema)
+	})
+}
+
+func TestTruncateDuringAnUpgradeNeedsUpgradedControllers(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		defer c.holdClusterVersion(clusterversion.V2)()
+		orders := c.createTable("orders", "", 1)
+		silent := c.findLeader() // Its successor cannot know its release.
+		silent.kill()
+		err := c.changeSchema(newTruncateTable(orders.Table.Id))
+		require.True(c.t, sqlerror.HasCode(err, sqlerror.Retryable), "%v", err)
+		require.ErrorContains(c.t, err, silent.address)
+		require.NoError(c.t, c.insertRows(orders, 1, 1, 1))
+
+		c.startController(silent)
+		c.waitUntil("the table is truncated", func() bool { return c.changeSchema(newTruncateTable(orders.Table.Id)) == nil })
+		old := &protocol.StoreIdentity{
+			ClusterId: c.stores[0].identity.ClusterId, StoreId: 99, Address: "controller9:7000", FormatVersion: uint32(clusterversion.V2),
+		}
+		require.ErrorContains(c.t, c.client.JoinController(c.ctx, old), "upgrade its hotsplit binary")
+	})
+}
+
+func TestChangesOntoANameWaitForItsDrop(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.createTable("orders", "", 1)
+		archive := c.createArchive()
+		nameCheck := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CheckFreeName{
+			CheckFreeName: &protocol.RenameTable{Database: "shop", Name: "orders"},
+		}}
+		require.True(c.t, sqlerror.HasCode(c.changeSchema(nameCheck), sqlerror.TableExists))
+		for _, change := range []*protocol.ChangeSchemaRequest{newRenameTable(archive.Table.Id, "orders"), nameCheck} {
+			orders := c.getTable("orders")
+			c.loseWrites(func(request *protocol.WriteRequest) bool { return len(request.Mutations) == 0 })
+			drop, result := c.startChange(newDropTable(orders.Table.Id)), c.startChange(change)
+			require.Empty(c.t, result, "the change has not waited")
+			c.network.SetInterceptor(nil)
+			require.NoError(c.t, <-drop)
+			require.NoError(c.t, <-result)
+		}
+	})
+}
+
+func TestTruncateReportsALostPartition(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 2)
+		c.stores[0].kill()
+		c.stores[1].kill()
+		result := c.startChange(newTruncateTable(orders.Table.Id))
+		time.Sleep(outageDuration)
+		c.forgetStore(c.stores[0])
+		c.forgetStore(c.stores[1])
+		require.ErrorContains(c.t, <-result, "the table stays unavailable")
+		require.NoError(c.t, c.changeSchema(newDropTable(c.getTable("orders").Table.Id)))
+		require.Zero(c.t, c.getStatus().PartitionCount)
 	})
 }
 

@@ -32,6 +32,12 @@ func (t *storeTable) isRunning(storeID uint64) bool {
 	return state != nil && state.isRunning() && !isLost(state.record)
 }
 
+// isPartitionLost reports whether the forgotten stores leave partition no quorum. The caller holds mu.
+func (t *storeTable) isPartitionLost(partition *protocol.Descriptor) bool {
+	isRemaining := func(storeID uint64) bool { return !t.isForgotten(storeID) }
+	return !partition.HasQuorumWithProxies(isRemaining, t.isForgotten)
+}
+
 // isRequired reports whether replica votes, and partition would have no quorum if its store were forgotten.
 // Forgetting it then gains nothing, and bars a disk that may be needed. The caller holds mu.
 func (t *storeTable) isRequired(partition *protocol.Descriptor, replica *protocol.Replica) bool {

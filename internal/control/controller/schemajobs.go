@@ -73,7 +73,28 @@ func (j *schemaJob) run() error {
 			return err
 		}
 	}
-	return j.pushSchema(record.TableId)
+	if err := j.pushSchema(record.TableId); err != nil {
+		return err
+	}
+	return j.checkTruncatedTable(record)
+}
+
+// checkTruncatedTable fails a truncation that has skipped a lost partition, which the new table has too.
+func (j *schemaJob) checkTruncatedTable(record *protocol.JobRecord) error {
+	// Only a truncation both adds a table and purges one.
+	if !slices.ContainsFunc(record.Purges, func(purge *protocol.PurgeRecord) bool { return purge.IndexId == 0 }) {
+		return nil
+	}
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	for _, entry := range j.state.directory.listSpan(hashvector.GetGroupSpan(record.GroupId)) {
+		if partition := entry.route.Partition; j.state.stores.isPartitionLost(partition) {
+			return sqlerror.New(sqlerror.Unknown,
+				"The rows were deleted, but the table stays unavailable because partition %d of its table group is lost; "+
+					"drop the table, and create it in a new table group", partition.PartitionId)
+		}
+	}
+	return nil
 }
 
 func newCreateReplicaRequest(partition *protocol.Descriptor, leaderStoreID uint64) *protocol.AdminRequest {

@@ -16,6 +16,7 @@ func TestFence(t *testing.T) {
 		testStatementWaitsForTheCatalog(t, f, f.connectToNewDatabase(t, "waiting"))
 	})
 	t.Run("ReadOnlyList", func(t *testing.T) { testReadOnlyListBesideFence(t, f, f.connectToNewDatabase(t, "listing")) })
+	t.Run("CreationFollowsTheDrop", func(t *testing.T) { testCreationFollowsTheDrop(t, f, f.connectToNewDatabase(t, "creating")) })
 	t.Run("ChangeFollowsTheName", func(t *testing.T) { testChangeFollowsTheName(t, f, f.connectToNewDatabase(t, "naming")) })
 }
 
@@ -91,4 +92,16 @@ func testReadOnlyListBesideFence(t *testing.T, f *fixture, c *client) {
 		reader.expect("COMMIT", test.expectedCommit)
 		reader.mustRun("ROLLBACK")
 	}
+}
+
+// The statement's catalog still has the table, as it does while a DROP is pending.
+func testCreationFollowsTheDrop(t *testing.T, f *fixture, c *client) {
+	const statement = "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1"
+	c.mustRun(statement)
+	parsed, err := syntax.Parse(statement, syntax.Options{})
+	require.NoError(t, err)
+	x := &execution{Session: c.Session, ctx: t.Context(), snapshot: f.engines[0].watcher.Get()}
+	c.mustRun("DROP TABLE t")
+	require.NoError(t, x.findSchemaChange(parsed.Node)())
+	c.expect("SELECT * FROM t", "no rows")
 }

@@ -147,8 +147,9 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 		return err
 	}
 	if database, name := x.qualifyName(node.Table); x.snapshot.GetTable(database, name) != nil {
-		err := sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", name)
-		return x.tolerateError(err, node.IfNotExists)
+		if err := x.waitForFreeName(database, name); err != nil {
+			return x.tolerateError(err, node.IfNotExists && sqlerror.HasCode(err, sqlerror.TableExists))
+		}
 	}
 	request, err := x.defineTable(node)
 	if err == nil && node.CreatesGroup && x.snapshot.GetGroup(node.GroupName) == nil {
@@ -166,6 +167,15 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 	}
 	operation := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}
 	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfNotExists, sqlerror.TableExists)
+}
+
+// waitForFreeName returns error 1050 for the name of a table, unless a change in progress frees it.
+func (x *execution) waitForFreeName(database, name string) error {
+	if x.engine.kv.GetClusterVersion() < clusterversion.V3 { // The catalog changes first.
+		return sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", name)
+	}
+	operation := &protocol.ChangeSchemaRequest_CheckFreeName{CheckFreeName: &protocol.RenameTable{Database: database, Name: name}}
+	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, false, 0)
 }
 
 // mayJoinGroup protects a group's tables: a member shows their load, and must permit their splits.
