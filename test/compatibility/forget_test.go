@@ -38,7 +38,9 @@ func TestForgetWaitsForTheUpgradeOfTheSurvivors(t *testing.T) {
 	waitForVoterCount(t, c, 2)
 	c.Stores[1].Kill()
 	runUntilOutput("Upgrade them first", "store", "forget", c.Stores[1].Address)
-	upgradeNodes(t, c, c.Stores[0])
+	require.NoError(t, c.Stores[0].Stop())
+	c.Stores[0].Command[0] = clustertest.BuildBinary(t)
+	require.NoError(t, c.Stores[0].Start()) // It is not ready until its partition has a leader.
 	runUntilOutput("gone for good", "store", "forget", c.Stores[1].Address)
 	clustertest.WaitUntil(t, time.Minute, func() error {
 		_, err := db.Exec("REPLACE INTO t VALUES (2)")
