@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 var ampleBudget = &protocol.WriteCost{RowBytes: 1 << 30, IndexBytes: 1 << 30, ReadBytes: 1 << 30}
@@ -159,6 +160,22 @@ func TestCommittedIncrementSurvivesSchemaChange(t *testing.T) {
 			require.LessOrEqual(t, len(row), rowcodec.MaxRowBytes)
 		}
 	}
+}
+
+// Below cluster version 3 a request has no budget.
+func TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	f.allowLargeNotes()
+	f.insertLargeOrder(1, 1000)
+	require.Zero(t, f.prepareWithBudget(1, nil, f.newAddition(1, map[int]int64{amountColumn: -1})))
+	f.alterOrders(func(table *protocol.Table) { table.Columns[5].RejectsNewValues = true })
+	f.resolveCommitted(1)
+	knownissue.Expect(t, "committed_increment_discarded_during_upgrade", func() error {
+		if _, values := f.readOrder(1); values[amountColumn].Int() != -1 {
+			return knownissue.NewViolation("the amount is %d after a committed decrement, expected -1", values[amountColumn].Int())
+		}
+		return nil
+	})
 }
 
 func TestIncrementsNeverExceedRowLimitTogether(t *testing.T) {
