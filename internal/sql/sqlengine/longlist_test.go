@@ -7,9 +7,9 @@ import (
 	"testing"
 )
 
-// Over all rows, the list would count more than kvclient.MaxReadBytes if the commit evaluated it.
+// Over all rows, the lists would count more than kvclient.MaxReadBytes if the commit evaluated them.
 func TestWriteWithLongListStaysWithinReadLimit(t *testing.T) {
-	const batchCount, batchRowCount, listLength = 55, 1000, 5000
+	const batchCount, batchRowCount, listLength = 55, 1000, 1900
 	f := startFixture(t)
 	f.engines[0].statementMemoryBytes = 64 << 20
 	c := f.connectToNewDatabase(t, "lists")
@@ -22,6 +22,7 @@ func TestWriteWithLongListStaysWithinReadLimit(t *testing.T) {
 	for index := range values {
 		values[index] = strconv.Itoa(index)
 	}
-	c.runUntilApplied("UPDATE t SET hit_count = hit_count + 1 WHERE number IN (" + strings.Join(values, ",") + ")")
+	c.runUntilApplied(fmt.Sprintf("UPDATE t SET hit_count = hit_count + 1 WHERE "+
+		"number - 10 NOT IN (%[1]s) AND number - 20 NOT IN (%[1]s) AND number IN (%[1]s)", strings.Join(values, ",")))
 	c.expect("SELECT id, hit_count FROM t WHERE hit_count > 0", "5 | 1")
 }
