@@ -22,9 +22,9 @@ const (
 	maxTotalFilterBytes = 1 << 20
 )
 
-// maxValidatedFilterValues keeps the filter of the longest scan within kvclient.MaxReadBytes
-// when the commit repeats that scan. The router evaluates the other conditions, and only once.
-const maxValidatedFilterValues = kvclient.MaxReadBytes / kvclient.MaxScannedKeys / expression.MeteredValueBytes * 9 / 10
+// maxValidatedFilterValues limits a filter that the commit evaluates again. Over kvclient.MaxScannedKeys rows,
+// its constants take a quarter of kvclient.MaxReadBytes. The router evaluates the other conditions, and only once.
+const maxValidatedFilterValues = 256
 
 // splitKeyEqualities finds for each leading column of a local index a condition "column = operand"
 // that every range implies. It returns their operands, and the other conditions. isKey decides
