@@ -13,6 +13,7 @@ an increment only if the row has room for the longest values of all members; oth
 at the resolution now stops the replica. Encoding the row without its checks was rejected: backups refuse a row over 1 MiB.
 
 **Cost.** Increments of a row within 113 bytes for each column of the limit are prepared one at a time. Old and new stores must agree, so the fix applies to
-increments that are prepared at cluster version 3 (`PreparedIncrement.is_applied_in_place`). Until then the old rule holds.
+increments that are prepared at cluster version 3 (`PreparedIncrement.is_applied_in_place`). Until then the old rule holds, and
+`TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade` is expected to fail.
 
 **Tests.** `TestCommittedIncrementSurvivesSchemaChange`, `TestIncrementsNeverExceedRowLimitTogether`, `TestReplaceColumnChangesOnlyThatColumn`.

@@ -9,5 +9,7 @@
 **Fix.** After a repair has stalled, its targets are the last choice of repairs for 2 minutes.
 
 **Not covered.** The voters that such a store already has are not replaced until it is stopped or drained. Where zones leave no other choice, it stays the target.
+Leaders report only that a voter lags, which a slow one does too, so replacing it needs a new report and a new store state in the planner.
+`TestVotersOnAStoreThatItsPeersCannotReachAreReplaced` is expected to fail.
 
 **Test.** `TestDrainEndsBesideAStoreThatItsPeersCannotReach` in the simulation.

@@ -11,8 +11,8 @@ database wait. That widened an old race: a `DROP` that waited behind a `RENAME` 
 `TRUNCATE` dropped nothing. So a request carries the expected name, and the router resolves it again.
 
 An older controller would take a pending job for finished, and leave the table fenced. So below cluster version 3 the catalog still changes first, and
-the job reserves the name until the fence is complete. Unfinished jobs of older controllers end the same way. In that order, a `TRUNCATE` is visible
-before it returns, and a stale router's write in between is lost.
+the job reserves the name until the fence is complete. Unfinished jobs of older controllers end the same way. `TRUNCATE` cannot use that order; see
+[its bug](bug-truncate_visible_before_fence_during_upgrade.md).
 
 **Cost.** Two writes and a read for each partition instead of one write. Statements on the table wait meanwhile, and get 1213 after 1.5 s. While one partition
 is unavailable, the whole table is, until the change ends.
