@@ -73,6 +73,22 @@ func (t *writerTracker) addShownWriter(id protocol.WriterID) {
 	t.shownWriters[id] = true
 }
 
+// addOverwrittenWriters shows the transactions that wrote a key before a shown one did. The key need not be
+// watched: a transaction that moves an entry of a global index deletes the one that its predecessor inserted.
+func (t *writerTracker) addOverwrittenWriters(table *rowTable) {
+	for shownCount := 0; shownCount < len(t.shownWriters); {
+		shownCount = len(t.shownWriters)
+		for _, writes := range table.writes {
+			isOverwritten := false
+			for _, write := range slices.Backward(writes) {
+				if isOverwritten = isOverwritten || t.shownWriters[write.writer]; isOverwritten {
+					t.addShownWriter(write.writer)
+				}
+			}
+		}
+	}
+}
+
 // findMissingRows returns the rows of shown transactions that are not watched, and precede
 // the spare ones. It may repeat one.
 func (t *writerTracker) findMissingRows(table *rowTable, watched []listEntry, spare []scannedRow) (missing []phantom) {
@@ -86,6 +102,7 @@ func (t *writerTracker) findMissingRows(table *rowTable, watched []listEntry, sp
 			t.addShownWriter(write.writer)
 		}
 	}
+	t.addOverwrittenWriters(table)
 	for id := range t.shownWriters {
 		for _, check := range t.checks {
 			for _, entered := range check.byWriter[id] {
