@@ -102,7 +102,7 @@ func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(co
 			return err
 		}
 		set = &ReadSet{client: c}
-		set.requiresSnapshot, set.snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans)
+		set.requiresSnapshot, set.snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans...)
 		set.Abandon()
 		err = body(context.WithValue(ctx, snapshotKey{}, taken), set)
 		taken.close()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 const (
 	// snapshotTimeout is how long a query tries to find an instant.
 	snapshotTimeout = 10 * time.Second
-	// One attempt holds writes for at most roundsPerHold times its first round, within these bounds.
+	// One attempt holds writes for at most roundsPerHold times its first round, within these bounds. The
+	// lower one doubles after each attempt.
 	roundsPerHold   = 8
 	minHoldDuration = 250 * time.Millisecond
 	maxHoldDuration = 800 * time.Millisecond
@@ -31,24 +33,25 @@ const (
 
 // snapshot is the state of some partitions at one instant, which their stores have pinned.
 //
-// Invariant: two successive rounds of linearizable requests gave each pin's change index, and no
-// partition had a prepared write. So all pins were current between those rounds, and hold every
-// transaction that had committed by then. Holding writes only makes such rounds likely.
+// Invariant: two successive rounds of linearizable requests gave each pin's change index, and no key
+// of spans had a prepared write. So all pins were current between those rounds, and within spans hold
+// every transaction that had committed by then. Holding writes only makes such rounds likely.
 type snapshot struct {
 	client *Client
 	id     uint64
+	spans  []keySpan       // Sorted, and neither overlapping nor adjacent. No other key may be read.
 	pins   []*partitionPin // In key order. Immutable once the snapshot is taken.
 
 	stopRenewal func()
 
 	mu        sync.Mutex
 	stores    map[transport.Target]bool // Those that may have a pin or a hold. Guarded by mu.
-	missedKey []byte                    // A key that was read and is not pinned. Guarded by mu.
+	missedKey []byte                    // A key of a read outside spans. Guarded by mu.
 }
 
-// takeSnapshot pins the partitions of spans, which are sorted and disjoint. The caller closes the result.
+// takeSnapshot pins the partitions of spans, which uniteSpans has returned. The caller closes the result.
 func (c *Client) takeSnapshot(ctx context.Context, spans []keySpan) (*snapshot, error) {
-	s := &snapshot{client: c, id: rand.Uint64(), stores: map[transport.Target]bool{}}
+	s := &snapshot{client: c, id: rand.Uint64(), spans: spans, stores: map[transport.Target]bool{}}
 	renewalContext, cancel := context.WithCancel(c.background)
 	s.stopRenewal = cancel
 	go func() {
@@ -57,8 +60,8 @@ func (c *Client) takeSnapshot(ctx context.Context, spans []keySpan) (*snapshot, 
 		}
 	}()
 	op := operation{ctx: ctx, deadline: time.Now().Add(snapshotTimeout)}
-	for {
-		holdDelay, err := s.findInstant(ctx, spans)
+	for holdDuration := minHoldDuration; ; holdDuration = min(2*holdDuration, maxHoldDuration) {
+		holdDelay, err := s.findInstant(ctx, holdDuration)
 		if s.sendToStores(protocol.PinStep_RELEASE_WRITES); err == nil {
 			return s, nil
 		}
@@ -75,18 +78,19 @@ func (c *Client) takeSnapshot(ctx context.Context, spans []keySpan) (*snapshot, 
 
 var errKeptChanging = sqlerror.New(sqlerror.Retryable, "its partitions kept changing")
 
-// findInstant sets pins within one hold. After an error it returns the time until the next can start.
-func (s *snapshot) findInstant(ctx context.Context, spans []keySpan) (holdDelay time.Duration, err error) {
-	step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: s.id, HoldNanoseconds: int64(minHoldDuration)}
+// findInstant sets pins within one hold of at least holdDuration. After an error it returns the
+// time until the next can start.
+func (s *snapshot) findInstant(ctx context.Context, holdDuration time.Duration) (holdDelay time.Duration, err error) {
+	step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: s.id, HoldNanoseconds: int64(holdDuration)}
 	start, op := time.Now(), s.client.newOperation(ctx)
 	var previous []*partitionPin
 	for roundCount := 1; ; roundCount++ {
-		current, err := s.pinSpans(ctx, spans, step)
+		current, err := s.pinSpans(ctx, step)
 		if err != nil {
 			return 0, err
 		}
 		if roundCount == 1 {
-			step.HoldNanoseconds = int64(min(max(roundsPerHold*time.Since(start), minHoldDuration), maxHoldDuration))
+			step.HoldNanoseconds = int64(min(max(roundsPerHold*time.Since(start), holdDuration), maxHoldDuration))
 		}
 		var holders []*protocol.LockHolder
 		for _, pin := range current {
@@ -95,7 +99,8 @@ func (s *snapshot) findInstant(ctx context.Context, spans []keySpan) (holdDelay 
 			holdDelay = max(holdDelay, time.Duration(pin.HoldDelayNanoseconds))
 		}
 		if len(holders) == 0 && slices.EqualFunc(previous, current, (*partitionPin).hasSameState) {
-			s.pins = current
+			// After a merge, several pieces have the same partition.
+			s.pins = slices.CompactFunc(current, (*partitionPin).hasSameState)
 			s.copyPinsToFollowers()
 			return 0, nil
 		}
@@ -112,16 +117,18 @@ func (s *snapshot) findInstant(ctx context.Context, spans []keySpan) (holdDelay 
 }
 
 // pinSpans makes one round, and returns the pins in key order.
-func (s *snapshot) pinSpans(ctx context.Context, spans []keySpan, step *protocol.PinStep) ([]*partitionPin, error) {
-	pieces, err := s.client.divideAtPartitions(ctx, spans)
+func (s *snapshot) pinSpans(ctx context.Context, step *protocol.PinStep) ([]*partitionPin, error) {
+	pieces, err := s.client.divideAtPartitions(ctx, s.spans)
 	if err != nil || len(pieces) == 0 {
 		return nil, err
 	}
 	pinsByPiece := make([][]*partitionPin, len(pieces))
 	workerCount := max(maxParallelRequests, len(pieces)/pinsPerWorker)
 	err = runOnWorkers(len(pieces), workerCount, func(index int) error {
+		pieceStep := step.CloneVT()
+		pieceStep.EndKey = []byte(pieces[index].end)
 		for key := []byte(pieces[index].start); string(key) < pieces[index].end; {
-			response, err := s.client.read(ctx, nil, &protocol.ReadRequest{Key: key, Pin: step})
+			response, err := s.client.read(ctx, nil, &protocol.ReadRequest{Key: key, Pin: pieceStep})
 			if err != nil {
 				return err
 			}
@@ -134,8 +141,7 @@ func (s *snapshot) pinSpans(ctx context.Context, spans []keySpan, step *protocol
 		}
 		return nil
 	})
-	// After a merge, several pieces have the same partition.
-	return slices.CompactFunc(slices.Concat(pinsByPiece...), (*partitionPin).hasSameState), err
+	return slices.Concat(pinsByPiece...), err
 }
 
 // divideAtPartitions returns one span for each cached partition that overlaps spans.
@@ -208,16 +214,21 @@ func (s *snapshot) findPin(key []byte) *partitionPin {
 	return nil
 }
 
-// hasSpans reports whether every key of spans is pinned.
-func (s *snapshot) hasSpans(spans []keySpan) bool {
-	for _, span := range spans {
-		for key := []byte(span.start); string(key) < span.end; {
-			pin := s.findPin(key)
-			if pin == nil {
-				return false
-			}
-			key = pin.Partition.End
-		}
+// hasSpans reports whether every key of spans may be read.
+func (s *snapshot) hasSpans(spans ...keySpan) bool {
+	return !slices.ContainsFunc(spans, func(span keySpan) bool {
+		index := sort.Search(len(s.spans), func(index int) bool { return s.spans[index].end > span.start })
+		return span.start < span.end && (index == len(s.spans) || s.spans[index].start > span.start || s.spans[index].end < span.end)
+	})
+}
+
+// coversRead reports whether spans has every key that request reads from partition.
+func (s *snapshot) coversRead(request *protocol.ReadRequest, partition *protocol.Descriptor) bool {
+	if selection := request.Scan.GetSelection(); selection != nil {
+		return s.hasSpans(keySpan{max(string(selection.Start), string(partition.Start)), min(string(selection.End), string(partition.End))})
 	}
-	return true
+	isMissed := func(key []byte) bool {
+		return partition.ContainsKey(key) && !s.hasSpans(keySpan{string(key), string(key) + "\x00"})
+	}
+	return !isMissed(request.Key) && !slices.ContainsFunc(request.MoreKeys, isMissed)
 }

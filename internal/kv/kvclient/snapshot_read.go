@@ -54,7 +54,7 @@ func (s *snapshot) read(
 	op operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse,
 ) error {
 	pin := s.findPin(request.Key)
-	if pin == nil {
+	if pin == nil || !s.coversRead(request, pin.Partition) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.missedKey = bytes.Clone(request.Key)

@@ -1,7 +1,9 @@
 package statemachine
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -13,21 +15,25 @@ type FrozenState struct {
 	tables    map[uint32]table
 }
 
-// Freeze returns the state that goes with a snapshot of the current rows. It returns nil if those
-// may lack a committed transaction, and then adds the transactions with prepared writes to result.
-func (s *State) Freeze(partition *protocol.Descriptor, result *protocol.PinResult) *FrozenState {
+// AddPreparedWriters adds to result the transactions with prepared writes from start to end, which
+// may be empty for no bound. Without any, the current rows of that span lack no committed transaction.
+func (s *State) AddPreparedWriters(start, end []byte, result *protocol.PinResult) {
 	for _, fragment := range s.prepared {
-		if len(fragment.Writes) == 0 {
+		index := slices.IndexFunc(fragment.Writes, func(write *protocol.PreparedWrite) bool {
+			return bytes.Compare(write.Key, start) >= 0 && (len(end) == 0 || bytes.Compare(write.Key, end) < 0)
+		})
+		if index < 0 {
 			continue
 		}
 		result.LastStartedAt = max(result.LastStartedAt, fragment.Transaction.StartedAt)
 		if len(result.Holders) < maxReportedTransactions {
-			result.Holders = append(result.Holders, newLockHolder(fragment, fragment.Writes[0].Key))
+			result.Holders = append(result.Holders, newLockHolder(fragment, fragment.Writes[index].Key))
 		}
 	}
-	if len(result.Holders) > 0 {
-		return nil
-	}
+}
+
+// Freeze returns the state that goes with a snapshot of the current rows.
+func (s *State) Freeze(partition *protocol.Descriptor) *FrozenState {
 	return &FrozenState{partition: partition, tables: maps.Clone(s.tables)}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
 // Queries that always want a hold, and never end it, get a bounded share of the partition's time.
@@ -34,6 +35,18 @@ func TestSnapshotHoldsAreBounded(t *testing.T) {
 		require.Equal(t, maxSnapshotHold, longestDuration)
 		require.InDelta(t, totalDuration/holdDebtFactor, heldDuration, float64(maxHoldDebt))
 	})
+}
+
+func TestPinWaitsOnlyForPreparedWritesOfItsKeys(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	c.put(makeKey(1), "old")
+	c.sendStep(protocol.TransactionStep_PREPARE, statemachine.NewRawWrite([]statemachine.RawPair{{Key: makeKey(5), Value: []byte("new")}}))
+	for bounds, expectedHolderCount := range map[[2]int]int{{1, 5}: 0, {6, 9}: 0, {1, 6}: 1, {5, 6}: 1} {
+		step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: 1, EndKey: makeKey(bounds[1])}
+		response := c.stores[0].Read(t.Context(), &protocol.ReadRequest{Key: makeKey(bounds[0]), Pin: step})
+		require.Nil(t, response.Failure)
+		require.Len(t, response.Pin.Holders, expectedHolderCount, bounds)
+	}
 }
 
 func TestQueryPinsAreBoundedAndExpire(t *testing.T) {

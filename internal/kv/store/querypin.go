@@ -91,9 +91,7 @@ func (q *read) planPinnedRead() plannedRead {
 		if r.committingIndex != 0 {
 			return plannedRead{}
 		}
-		if state := r.machine.Freeze(r.getPartition(), &protocol.PinResult{}); state != nil {
-			pins.addPin(step.SnapshotId, r, state)
-		}
+		pins.addPin(step.SnapshotId, r) // The leader has checked the prepared writes of this state.
 	}
 	if step.Action == protocol.PinStep_COPY {
 		return plannedRead{response: &protocol.ReadResponse{}}
@@ -110,8 +108,8 @@ func (q *read) planPin() plannedRead {
 	result := &protocol.PinResult{
 		Partition: r.getPartition(), StoreId: r.store.config.Identity.StoreId, HoldDelayNanoseconds: int64(q.holdDelay),
 	}
-	state := r.machine.Freeze(result.Partition, result)
-	if state != nil && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r, state) {
+	r.machine.AddPreparedWriters(q.request.Key, q.request.Pin.EndKey, result)
+	if len(result.Holders) == 0 && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r) {
 		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLimitFailure()}}
 	}
 	return plannedRead{response: &protocol.ReadResponse{Pin: result}}
@@ -145,7 +143,7 @@ func (p *queryPins) addHold(snapshotID uint64, r *replica) bool {
 }
 
 // addPin pins the state of r, or returns false at a limit. The caller holds replica.mu, and no run is being committed.
-func (p *queryPins) addPin(snapshotID uint64, r *replica, state *statemachine.FrozenState) bool {
+func (p *queryPins) addPin(snapshotID uint64, r *replica) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	snapshot := p.useSnapshot(snapshotID)
@@ -163,7 +161,7 @@ func (p *queryPins) addPin(snapshotID uint64, r *replica, state *statemachine.Fr
 		_ = previous.rows.Close() // Only releases references.
 	}
 	rows := r.store.openSnapshot([]pebble.KeyRange{getRowSpan(r.getPartition())})
-	snapshot.pins[r.id] = &queryPin{replica: r, changeIndex: r.changeIndex, state: state, rows: rows}
+	snapshot.pins[r.id] = &queryPin{replica: r, changeIndex: r.changeIndex, state: r.machine.Freeze(r.getPartition()), rows: rows}
 	return true
 }
 
