@@ -19,7 +19,11 @@
 
 **Cost.** A JSON function scans its arguments once more. Not measured.
 
-**Still uncharged** are the working copies of one string function, and the trees of one JSON comparison. Each is bounded by a multiple of a value that is charged.
+With 32 concurrent statements on that router, JSON comparisons still reached 439 MiB, `MAX` of JSON 374 MiB and `HEX` 336 MiB. They and `TO_BASE64` are now charged too.
+Twelve other string functions stayed below 210 MiB.
+
+**Still uncharged** are the trees of JSON values that are sort or hash keys (505 MiB for `ORDER BY`), because a sort's comparison cannot return an error.
+`TestStatementsStayWithinLimits/JSON_keys` shows it.
 
 **Tests.** `TestStatementsStayWithinLimits/memory` in `sqlengine`, and `TestRowsThatWritesReadAreCharged` in `test/clients`.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func repeatList(item string, count int) string { return item + strings.Repeat(","+item, count-1) }
@@ -19,6 +20,10 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 	c := f.connectToNewDatabase(t, "limits")
 	c.mustRun("CREATE TABLE documents (id INT PRIMARY KEY, document JSON, body MEDIUMBLOB)")
 	c.mustRun("INSERT INTO documents VALUES (1, CONCAT('[', REPEAT('1,', 10000), '1]'), REPEAT('x', 200000))")
+	c.mustRun("CREATE TABLE arrays (id INT PRIMARY KEY, document JSON)")
+	array := "'[" + repeatList("1", 100_000) + "]'"
+	c.mustRun("INSERT INTO arrays VALUES (1, " + array + ")")
+	c.mustRun("INSERT INTO arrays VALUES (2, " + array + ")")
 	c.mustRun("CREATE TABLE events (id INT PRIMARY KEY, name MEDIUMTEXT)")
 	c.mustRun("INSERT INTO events " + formatSequence(1000) + "SELECT i, SHA1(i) FROM n")
 
@@ -35,6 +40,10 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 			`SELECT 'a' REGEXP REPEAT('\\w', 5000)`,
 			"SELECT 'a' REGEXP REPEAT('a{1000}', 1000)",
 			"UPDATE events SET name = REPEAT(name, 5000)",
+			"SELECT id FROM arrays WHERE document < CAST(id AS JSON)",
+			"SELECT MAX(document) FROM arrays",
+			"SELECT LENGTH(HEX(REPEAT('a', 1000000)))",
+			"SELECT LENGTH(TO_BASE64(REPEAT('a', 1000000)))",
 			"SELECT " + repeatList("("+repeatList("id", 500)+") < ("+repeatList("id", 500)+")", 5) + " FROM documents",
 		} {
 			var before, after runtime.MemStats
@@ -46,6 +55,19 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 				t.Errorf("%.60s: error %v after allocating %d MiB", statement, err, allocated>>20)
 			}
 		}
+	})
+
+	t.Run("JSON keys", func(t *testing.T) {
+		knownissue.Expect(t, "json_keys_uncharged", func() error {
+			for _, statement := range []string{"SELECT id FROM arrays ORDER BY document", "SELECT COUNT(DISTINCT document) FROM arrays"} {
+				if _, err := c.run(statement); err == nil {
+					return knownissue.NewViolation("%s parsed trees beyond the statement's memory limit", statement)
+				} else if !sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
+					return err
+				}
+			}
+			return nil
+		})
 	})
 
 	t.Run("key conditions", func(t *testing.T) {

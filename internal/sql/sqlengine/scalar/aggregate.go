@@ -169,6 +169,11 @@ func (a *Aggregate) defineExtreme(isMaximum bool) {
 		if state.rowCount > 1 {
 			order, _ := rowcodec.Compare(values[0], state.value, a.Collation)
 			if a.IsJSON {
+				trees := state.reservation.environment.NewReservation(jsonOperation)
+				defer trees.Release()
+				if err := trees.addJSONTrees(values[0], state.value); err != nil {
+					return err
+				}
 				order = compareJSON(values[0], state.value)
 			}
 			if order == 0 || order > 0 != isMaximum {

@@ -88,6 +88,9 @@ func (c Compiler) NewComparison(operator expression.Operator, left, right *Expre
 		}
 		return rowcodec.NewBoolean(satisfies(operator, order)), nil
 	}
+	if isJSON {
+		compare = c.withJSONTrees(compare)
+	}
 	build := newStrictFunction
 	if operator == expression.NullSafeEqual {
 		build = newFunction

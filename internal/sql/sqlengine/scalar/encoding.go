@@ -25,10 +25,10 @@ import (
 var encodingFunctions = map[string]builtin{
 	"hex":          {"a", newHex},
 	"unhex":        {"b", newDecoder(decodeHex)},
-	"to_base64":    {"b", newEncoder(encodeBase64)},
+	"to_base64":    {"b", newEncoder(encodeBase64, encodingCopyCount)},
 	"from_base64":  {"b", newDecoder(decodeBase64)},
-	"md5":          {"b", newEncoder(func(data []byte) string { return formatDigest(md5.New(), data) })},
-	"sha sha1":     {"b", newEncoder(func(data []byte) string { return formatDigest(sha1.New(), data) })},
+	"md5":          {"b", newEncoder(func(data []byte) string { return formatDigest(md5.New(), data) }, 0)},
+	"sha sha1":     {"b", newEncoder(func(data []byte) string { return formatDigest(sha1.New(), data) }, 0)},
 	"sha2":         {"bi", newSHA2},
 	"crc32":        {"b", newChecksum},
 	"ascii":        {"b", newCharacterCode},
@@ -45,10 +45,14 @@ func newInvalidArgumentError(value Value) *sqlerror.Error {
 	return sqlerror.New(sqlerror.InvalidFunctionValue, "Incorrect value %.60q for a function argument", value.String())
 }
 
-func newEncoder(encode func([]byte) string) callBuilder {
+// encodingCopyCount is the memory of HEX or TO_BASE64 for each byte of the argument.
+const encodingCopyCount = 4
+
+// newEncoder reserves copyCount times the argument's size while encode runs.
+func newEncoder(encode func([]byte) string, copyCount int) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
 		return newUnaryFunction(c.getTextType(), arguments[0], func(value Value) (Value, error) {
-			return textType.newText(encode(value.Bytes()))
+			return c.buildText(textType, copyCount*len(value.Text()), func() string { return encode(value.Bytes()) })
 		})
 	}
 }
@@ -76,7 +80,7 @@ func newFormatTest(isValid func(string) bool) callBuilder {
 func newHex(c Compiler, arguments []*Expression) *Expression {
 	if !arguments[0].Kind.IsNumber() {
 		encode := func(data []byte) string { return fmt.Sprintf("%X", data) }
-		return c.newCall(builtin{"b", newEncoder(encode)}, arguments...)
+		return c.newCall(builtin{"b", newEncoder(encode, encodingCopyCount)}, arguments...)
 	}
 	return newUnaryFunction(c.getTextType(), c.toBits(arguments[0]), func(value Value) (Value, error) {
 		return rowcodec.NewString(fmt.Sprintf("%X", value.Uint())), nil
