@@ -95,8 +95,8 @@ func findClusterID(probes []*protocol.ProbeControllerResponse) (uint64, error) {
 
 func (c *Controller) findReasonNotToCreate(probes []*protocol.ProbeControllerResponse) string {
 	addresses := c.config.InitialAddresses
-	if localStore := c.store.Load(); localStore != nil && localStore.HasCreatedCluster() {
-		return "this controller has created a cluster and lost its replica; only another controller or the undamaged files can restore it"
+	if localStore := c.store.Load(); localStore != nil && localStore.HasCreatedCluster() || store.HasDamagedFiles(c.config.FS, c.config.Directory) {
+		return "this controller has lost its replica; only another controller or the undamaged files can restore it, and a new cluster needs an empty directory"
 	}
 	if addresses[0] != c.config.Address {
 		return fmt.Sprintf("no controller of %v has a cluster yet; the first one creates it", addresses)

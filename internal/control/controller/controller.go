@@ -90,6 +90,11 @@ func Open(config Config) (*Controller, error) {
 	if err != nil {
 		return nil, err
 	}
+	// With an identity, the store decides whether its files can be salvaged.
+	if identity == nil && slices.Equal(config.InitialAddresses, []string{config.Address}) && store.HasDamagedFiles(config.FS, config.Directory) {
+		return nil, fmt.Errorf("data directory %s is corrupt, and --join lists no other controller to rebuild it from: %w",
+			config.Directory, store.ErrSoleCopyDamaged)
+	}
 	c := &Controller{config: config, failed: make(chan error, 1), pool: transport.NewPool(config.Network)}
 	c.client = controlclient.New(c.pool, config.InitialAddresses)
 	c.standby = standby{controller: c, lock: make(semaphore, 1)}

@@ -74,12 +74,24 @@ func (f *raftFiles) checkNoSoleVoter(damage error) error {
 		err = f.checkRecords(damage)
 	}
 	switch {
-	case errors.Is(err, ErrSoleCopyDamaged), f.engine.db != nil && !isDamage(err):
+	case errors.Is(err, ErrSoleCopyDamaged), err != nil && !isDamage(err):
 		return err
-	case f.engine.hasFile(soleVoterFileName):
-		return fmt.Errorf("%w, and the tables are unreadable; a partition has no other voter: %w", damage, ErrSoleCopyDamaged)
+	case err != nil && f.engine.hasFile(soleVoterFileName), f.engine.mayHaveLostSoleVoter():
+		return fmt.Errorf("%w, and the tables are unreadable; a partition may have no other voter: %w", damage, ErrSoleCopyDamaged)
 	}
 	return nil
+}
+
+// mayHaveLostSoleVoter reports whether soleVoterFileName exists although the tables show no replica.
+func (e *engine) mayHaveLostSoleVoter() bool {
+	if !e.hasFile(soleVoterFileName) {
+		return false
+	}
+	hasReplica := false
+	return e.db == nil || e.visitRecords(func(_ uint64, kind byte) error {
+		hasReplica = hasReplica || kind == kindState
+		return nil
+	}) != nil || !hasReplica
 }
 
 func (f *raftFiles) checkRecords(damage error) error {

@@ -77,6 +77,15 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 			identity.ClusterVersion = version
 		}
 	}
+	if identity.FormatVersion < uint32(clusterversion.V3) {
+		// Older releases wrote neither file, so their absence shows nothing. The first
+		// start that can read the tables removes soleVoterFileName if it does not apply.
+		for _, name := range []string{soleVoterFileName, creationFileName} {
+			if err := writeFile(fileSystem, directory, name, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if identity.FormatVersion < uint32(clusterversion.Latest) {
 		// From here on older binaries refuse the directory, before anything in it changes.
 		return identity, SaveIdentity(fileSystem, directory, identity)
@@ -140,8 +149,19 @@ func (s *Store) RecordClusterCreation() error {
 	return writeFile(s.config.FS, s.config.Directory, creationFileName, nil)
 }
 
-// HasCreatedCluster reports whether RecordClusterCreation was called for this data directory.
+// HasCreatedCluster reports whether RecordClusterCreation was called for this data directory, or an older release has used it.
 func (s *Store) HasCreatedCluster() bool { return s.hasFile(creationFileName) }
+
+// HasDamagedFiles reports whether directory is marked as corrupt or holds files that were set aside as damaged.
+func HasDamagedFiles(fileSystem vfs.FS, directory string) bool {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.Contains(names, corruptionFileName) || slices.ContainsFunc(names, isQuarantineName)
+}
+
+func isQuarantineName(name string) bool { return strings.HasPrefix(name, quarantineNamePrefix) }
 
 func (l *lifecycle) getPath(name string) string {
 	return l.config.FS.PathJoin(l.config.Directory, name)
@@ -156,7 +176,7 @@ func (l *lifecycle) hasFile(name string) bool {
 // hasQuarantinedFiles reports whether the operator has yet to delete damaged files that the store set aside.
 func (l *lifecycle) hasQuarantinedFiles() bool {
 	names, err := l.config.FS.List(l.config.Directory)
-	return err != nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, quarantineNamePrefix) })
+	return err != nil || slices.ContainsFunc(names, isQuarantineName)
 }
 
 // quarantine moves the named files of directory, in order, to a new subdirectory.

@@ -146,7 +146,7 @@ func (s *Store) findDamage() error {
 	if _, err := s.config.FS.Stat(s.getPath(corruptionFileName)); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, errors.New("an earlier process has found a corrupt table file"))
 	}
-	isRebuilding := s.hasQuarantinedFiles()
+	isRebuilding := s.hasQuarantinedFiles() && !s.mayHaveLostSoleVoter()
 	for _, partitionID := range s.log.ListGroups() {
 		var applied protocol.AppliedState
 		hasReplica, err := getRecord(s.db, partitionID, kindApplied, &applied)

@@ -86,7 +86,7 @@ func (v *salvager) copyReplicas() error {
 		}
 	}
 	if damage != nil && v.hasFile(soleVoterFileName) {
-		return fmt.Errorf("%w; a partition has no other voter: %w", damage, ErrSoleCopyDamaged)
+		return fmt.Errorf("%w; a partition may have no other voter: %w", damage, ErrSoleCopyDamaged)
 	}
 	for _, partitionID := range partitionIDs {
 		if err := v.copyPartition(partitionID); err != nil {
