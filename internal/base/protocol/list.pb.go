@@ -296,7 +296,7 @@ type ListResult struct {
 	KeyStates []byte `protobuf:"bytes,3,opt,name=key_states,json=keyStates,proto3" json:"key_states,omitempty"`
 	// Packed values, one for each key with KeyHasValue.
 	Rows []byte `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The writes after the cursor are unknown, so the phantom checks prove nothing.
+	// The table's writes after the cursor are unknown, so the phantom checks prove nothing.
 	IsCursorLost bool `protobuf:"varint,5,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
 	// The partition answers so many steps that routers should forward their lists to a relay.
 	IsBusy bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
@@ -305,8 +305,10 @@ type ListResult struct {
 	SharedWrites []byte `protobuf:"bytes,7,opt,name=shared_writes,json=sharedWrites,proto3" json:"shared_writes,omitempty"`
 	// If the step has scans: the two-phase commits with an applied write since the cursor, in any table.
 	TwoPhaseWriterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=two_phase_writer_ids,json=twoPhaseWriterIds,proto3" json:"two_phase_writer_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Some writes of other tables since the cursor are unknown, so two_phase_writer_ids is incomplete.
+	LacksWriterIds bool `protobuf:"varint,9,opt,name=lacks_writer_ids,json=lacksWriterIds,proto3" json:"lacks_writer_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListResult) Reset() {
@@ -395,6 +397,13 @@ func (x *ListResult) GetTwoPhaseWriterIds() []uint64 {
 	return nil
 }
 
+func (x *ListResult) GetLacksWriterIds() bool {
+	if x != nil {
+		return x.LacksWriterIds
+	}
+	return false
+}
+
 var File_list_proto protoreflect.FileDescriptor
 
 const file_list_proto_rawDesc = "" +
@@ -424,7 +433,7 @@ const file_list_proto_rawDesc = "" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xae\x02\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xd8\x02\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +
@@ -435,7 +444,8 @@ const file_list_proto_rawDesc = "" +
 	"\x0eis_cursor_lost\x18\x05 \x01(\bR\fisCursorLost\x12\x17\n" +
 	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12#\n" +
 	"\rshared_writes\x18\a \x01(\fR\fsharedWrites\x12/\n" +
-	"\x14two_phase_writer_ids\x18\b \x03(\x06R\x11twoPhaseWriterIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x14two_phase_writer_ids\x18\b \x03(\x06R\x11twoPhaseWriterIds\x12(\n" +
+	"\x10lacks_writer_ids\x18\t \x01(\bR\x0elacksWriterIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_list_proto_rawDescOnce sync.Once

@@ -133,6 +133,7 @@ func (m *ListResult) CloneVT() *ListResult {
 	r := new(ListResult)
 	r.IsCursorLost = m.IsCursorLost
 	r.IsBusy = m.IsBusy
+	r.LacksWriterIds = m.LacksWriterIds
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ListKeys, len(rhs))
 		for k, v := range rhs {
@@ -377,6 +378,9 @@ func (this *ListResult) EqualVT(that *ListResult) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LacksWriterIds != that.LacksWriterIds {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -657,6 +661,16 @@ func (m *ListResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksWriterIds {
+		i--
+		if m.LacksWriterIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.TwoPhaseWriterIds) > 0 {
 		for iNdEx := len(m.TwoPhaseWriterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -870,6 +884,9 @@ func (m *ListResult) SizeVT() (n int) {
 	}
 	if len(m.TwoPhaseWriterIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TwoPhaseWriterIds)*8)) + len(m.TwoPhaseWriterIds)*8
+	}
+	if m.LacksWriterIds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1765,6 +1782,26 @@ func (m *ListResult) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TwoPhaseWriterIds", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksWriterIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksWriterIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2652,6 +2689,26 @@ func (m *ListResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TwoPhaseWriterIds", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksWriterIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksWriterIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
