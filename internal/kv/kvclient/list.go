@@ -32,6 +32,8 @@ type list struct {
 	byteLimit  int // Of the watched rows; 0 selects maxQueryBytes.
 	done       chan error
 	isCanceled atomic.Bool
+	// hasSeenChanges tells the caller, after a timeout, that writes have delayed the list.
+	hasSeenChanges atomic.Bool
 
 	// The result. The cursors of firstPieces precede the instant, and rows are current at those of lastPieces.
 	rows                    []scannedRow

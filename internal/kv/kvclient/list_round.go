@@ -306,6 +306,9 @@ func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) erro
 		l.isShared = l.isShared || len(g.lists) > 1
 		l.hasBusyPiece = l.hasBusyPiece || result.IsBusy
 	}
+	if result.LacksWriterIds {
+		g.scanWriters = nil
+	}
 	return g.takeWriters(result)
 }
 
@@ -329,6 +332,7 @@ func (g *listGroup) advanceLists() {
 				l.lastPieces = cursors
 			}
 		}
+		l.hasSeenChanges.Store(l.changeCount > 0)
 		if isDone = isDone || err != nil || l.isCanceled.Load(); isDone {
 			l.done <- err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -115,7 +116,12 @@ func (s *listSource) waitForList(l *list, start func()) error {
 	l.selection, l.done = s.selection.CloneVT(), make(chan error, 1)
 	s.client.lists.listCount.Inc()
 	start()
-	return l.waitForResult(&s.op)
+	err := l.waitForResult(&s.op)
+	if reads := s.list.reads; reads.requiresSnapshot && l.hasSeenChanges.Load() && sqlerror.HasCode(err, sqlerror.Retryable) {
+		reads.Abandon() // A list does not fail because rows change.
+		return errNewSnapshot
+	}
+	return err
 }
 
 // readPages finds the rows of l with an ordered scan. Unless they are the result, it returns a

@@ -57,6 +57,7 @@ type changeLog struct {
 	start             uint64 // The position of previous.
 	segmentTime       int64  // When current began.
 	segmentKeyBytes   int
+	listedTables      []listedTable
 }
 
 // recordChange must be called for each key that a request sets, or deletes with a nil value.
@@ -111,6 +112,9 @@ func (l *changeLog) addChange(changed change, timestamp int64) {
 		l.start += uint64(len(l.previous))
 		l.previous, l.current, l.segmentTime, l.segmentKeyBytes = l.current, nil, timestamp, 0
 		l.valueSegmentCount.Store(max(0, l.valueSegmentCount.Load()-1))
+		for index := range l.listedTables {
+			l.listedTables[index].startSegment()
+		}
 	}
 	l.segmentKeyBytes += len(key)
 	l.current = changed.writer.AppendTo(append(binary.AppendUvarint(l.current, uint64(len(key))), key...))
@@ -123,6 +127,11 @@ func (l *changeLog) addChange(changed change, timestamp int64) {
 		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
 	}
 	l.end.Store(l.start + uint64(len(l.previous)+len(l.current)))
+	for index := range l.listedTables {
+		if listed := &l.listedTables[index]; isRowKey(listed.table, key) {
+			listed.end = l.end.Load()
+		}
+	}
 }
 
 // requestValues makes the log hold the values of the next writes.

@@ -45,15 +45,16 @@ func (s *State) planList(
 	// The writes of the table's rows in the span: first those that are prepared, then those since the cursor.
 	var changes []change
 	addChange := func(changed change) {
-		id, _ := rowcodec.GetIndexID(schema.Table.Layout, changed.key)
-		if id == span.TableId && isInSpan(span, changed.key) {
+		if isRowKey(schema.Table, changed.key) && isInSpan(span, changed.key) {
 			changes = append(changes, changed)
 		}
 	}
 	s.visitPreparedWrites(addChange)
 	preparedCount := len(changes)
 	if len(step.Keys)+len(step.PhantomChecks) > 0 || step.ReportsWriters {
-		result.IsCursorLost = !s.changes.visitChanges(step.LogId, step.Position, func(changed change) {
+		position := s.skipDiscardedChanges(schema.Table, step.Position)
+		result.LacksWriterIds = position != step.Position
+		result.IsCursorLost = !s.changes.visitChanges(step.LogId, position, func(changed change) {
 			addChange(changed)
 			p.addTwoPhaseWriter(changed.writer)
 		})
