@@ -210,7 +210,8 @@ func (c Code) GetSQLState() string {
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
 		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
 		CollationMismatch, WrongFieldTerminators, NoMatchingAccount, IllegalGrant, NoSuchTableGrant,
-		GrantToUnknownAccount, WrongOptionPlacement, WrongLockName:
+		GrantToUnknownAccount, WrongOptionPlacement, WrongLockName,
+		UngroupedColumn, ColumnBesideAggregate:
 		return "42000"
 	case TableExists:
 		return "42S01"
