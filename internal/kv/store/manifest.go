@@ -26,7 +26,10 @@ const (
 
 // checkManifest fails if a record of the current MANIFEST is invalid and another one follows. Pebble
 // would take it for the end of the file, and delete the table files that the later records name.
-func checkManifest(fileSystem vfs.FS, directory string) error {
+//
+// It also fails if db has table files and only the first record is valid. That one lists the files without
+// their sequence numbers, so Pebble would reuse those, and old values would hide newer ones.
+func checkManifest(db *pebble.DB, fileSystem vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fileSystem)
 	if err != nil {
 		return err
@@ -38,7 +41,25 @@ func checkManifest(fileSystem vfs.FS, directory string) error {
 	if offset, isDamaged := findDamagedRecord(data); isDamaged {
 		return fmt.Errorf("%s has an invalid record at offset %d: %w", description.ManifestFilename, offset, pebble.ErrCorruption)
 	}
+	if db.Metrics().Total().TablesCount > 0 && !hasSecondRecord(data) {
+		return fmt.Errorf("%s has lost its second record: %w", description.ManifestFilename, pebble.ErrCorruption)
+	}
 	return nil
+}
+
+// hasSecondRecord is true of every MANIFEST but a new database's: Pebble syncs two records before it uses another.
+func hasSecondRecord(data []byte) bool {
+	reader := record.NewReader(bytes.NewReader(data), 0)
+	return skipRecord(reader) == nil && skipRecord(reader) == nil //nolint:staticcheck // Each call reads another record.
+}
+
+// skipRecord reads the next record to verify its checksums.
+func skipRecord(reader *record.Reader) error {
+	payload, err := reader.Next()
+	if err == nil {
+		_, err = io.Copy(io.Discard, payload)
+	}
+	return err
 }
 
 // findDamagedRecord accepts a torn last record. Pebble syncs each record before it writes the next.
@@ -46,11 +67,8 @@ func findDamagedRecord(data []byte) (offset int64, isDamaged bool) {
 	reader := record.NewReader(bytes.NewReader(data), 0)
 	for err := error(nil); err == nil; {
 		offset = reader.Offset()
-		var payload io.Reader
-		if payload, err = reader.Next(); errors.Is(err, io.EOF) {
+		if err = skipRecord(reader); errors.Is(err, io.EOF) {
 			return 0, false
-		} else if err == nil {
-			_, err = io.Copy(io.Discard, payload)
 		}
 	}
 	// The padding before the invalid record's own first chunk is shorter than a header.

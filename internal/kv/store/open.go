@@ -99,7 +99,7 @@ func (s *Store) openTablesReadOnly() error {
 	if db == nil {
 		return damage
 	}
-	if err := checkManifest(fileSystem, directory); err != nil {
+	if err := checkManifest(db, fileSystem, directory); err != nil {
 		return errors.Join(err, db.Close())
 	}
 	s.db = db
