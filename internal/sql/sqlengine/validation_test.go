@@ -79,13 +79,18 @@ func testSkipLockedDescending(c *client) {
 // A statement that is planned with the catalog from before an ALTER TABLE must be planned again.
 func testWidenedColumn(t *testing.T, f *fixture, c *client) {
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, status ENUM('paid'), note CHAR(1), KEY (status))")
+	c.mustRun("CREATE TABLE exhausted (id TINYINT AUTO_INCREMENT PRIMARY KEY)")
+	c.mustRun("INSERT INTO exhausted VALUES (127)")
+	c.expect("INSERT INTO exhausted VALUES (NULL)", "error 1467")
 	outdated := f.engines[0].watcher.Get()
 	c.expect("SELECT id FROM t WHERE id = 5000000000", "no rows")
 	c.expect("INSERT INTO t VALUES (5000000000, 'paid', '')", "error 1264")
 	for _, clause := range []string{"id BIGINT", "status ENUM('paid', 'refunded')", "note CHAR(2)"} {
 		c.mustRun("ALTER TABLE t MODIFY " + clause)
 	}
+	c.mustRun("ALTER TABLE exhausted MODIFY id INT AUTO_INCREMENT")
 	for _, text := range []string{
+		"INSERT INTO exhausted VALUES (NULL)",
 		"SELECT id FROM t WHERE id = 5000000000", "SELECT COUNT(*) FROM t WHERE id > 5000000000",
 		"SELECT id FROM t WHERE status = 'refunded'", "DELETE FROM t WHERE id = 5000000000",
 		"INSERT INTO t VALUES (5000000000, 'paid', '')", "INSERT INTO t VALUES (1, 'refunded', '')", "INSERT INTO t VALUES (1, 'paid', 'ab')",
