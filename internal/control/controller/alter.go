@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -48,7 +47,7 @@ func (u *update) renameTable(record *protocol.JobRecord, request *protocol.Renam
 	return u.alterTable(record, request.TableId, func(table *protocol.Table) error {
 		record.Description = fmt.Sprintf("rename table %s to %s.%s", table.FormatName(), request.Database, request.Name)
 		record.PreviousName = &protocol.RenameTable{Database: table.Database, Name: table.Name}
-		table.Database, table.Name = request.Database, request.Name
+		catalog.RenameTable(table, request.Database, request.Name)
 		if err := u.state.claimTableName(table); err != nil {
 			return err
 		}
@@ -138,8 +137,8 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 		if err := catalog.ValidateRedefinition(table, requested); err != nil {
 			return err
 		}
-		if u.state.getClusterVersion() < clusterversion.V2 && slices.ContainsFunc(requested.Columns, (*protocol.Column).HasGuard) {
-			return sqlerror.New(sqlerror.NotSupported, "Can't narrow a column or make it NOT NULL until every node is upgraded")
+		if err := catalog.ValidateGuards(requested, u.state.getClusterVersion()); err != nil {
+			return err
 		}
 		table.Comment, table.Columns, table.Indexes = requested.Comment, requested.Columns, requested.Indexes
 		record.Description = "alter table " + table.FormatName()

@@ -2,9 +2,9 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/json"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -59,7 +59,7 @@ func LacksMissingValue(column *protocol.Column) bool {
 func violatesCheck(column *protocol.Column) bool {
 	var value rowcodec.Value
 	_, ok := rowcodec.ReadValue(&value, column.MissingValue)
-	return column.RequiresValidJSON() && ok && !value.IsNull() && !json.Valid([]byte(value.Text()))
+	return column.RequiresValidJSON() && ok && !value.IsNull() && !rowcodec.IsValidJSON(value.Text())
 }
 
 // RestrictWrites returns a copy of current under which no write can add a row that fails one of checks.
@@ -73,6 +73,14 @@ func RestrictWrites(current *protocol.Table, checks []RowCheck) *protocol.Table 
 		}
 	}
 	return restricted
+}
+
+// ValidateGuards returns an error if table restricts writes in a way that the stores of version ignore.
+func ValidateGuards(table *protocol.Table, version clusterversion.Version) error {
+	if version < clusterversion.V2 && slices.ContainsFunc(table.Columns, (*protocol.Column).HasGuard) {
+		return sqlerror.New(sqlerror.NotSupported, "Can't narrow a column or make it NOT NULL until every node is upgraded")
+	}
+	return nil
 }
 
 // NewTransitionalTable returns the definition under which the rows of current are checked, and the

@@ -1,7 +1,6 @@
 package rowcodec
 
 import (
-	"encoding/json"
 	"math"
 	"strconv"
 	"strings"
@@ -33,10 +32,16 @@ func (c *Column) Convert(value Value, rowNumber int) (Value, error) {
 		}
 		return Value{}, c.newConversionError(code, value, rowNumber)
 	}
-	if check := c.Definition.FindJSONCheck(); check != nil && !json.Valid([]byte(converted.text)) {
+	if check := c.Definition.FindJSONCheck(); check != nil && !IsValidJSON(converted.text) {
 		return Value{}, sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", check.Name)
 	}
 	return converted, nil
+}
+
+// IsValidJSON reports whether JSON_VALID accepts text. The invariant of Convert applies to it.
+func IsValidJSON(text string) bool {
+	_, err := NewString(text).ParseJSON()
+	return err == nil
 }
 
 func (c *Column) newConversionError(code sqlerror.Code, value Value, rowNumber int) error {

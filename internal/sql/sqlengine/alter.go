@@ -59,14 +59,15 @@ func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) 
 			request.MinAutoIncrement = *options.AutoIncrement
 		}
 	}
+	database, name := current.Database, current.Name
 	for _, clause := range ddl.ListClauses[*syntax.RenameTable](node.Clauses) {
 		if err := x.checkRenamePrivileges(node.Table, clause.To); err != nil {
 			return nil, err
 		}
-		final.Database, final.Name = x.qualifyName(clause.To)
+		database, name = x.qualifyName(clause.To)
 	}
-	if strings.EqualFold(final.Database, current.Database) && strings.EqualFold(final.Name, current.Name) {
-		final.Database, final.Name = current.Database, current.Name
+	if !strings.EqualFold(database, current.Database) || !strings.EqualFold(name, current.Name) {
+		catalog.RenameTable(final, database, name)
 	}
 	return request, nil
 }
@@ -76,7 +77,7 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 	switch {
 	case !isRedefined:
 	case x.engine.kv.GetClusterVersion() < clusterversion.V3:
-		err = x.alterInSteps(stored, request.Table)
+		err = x.alterInSteps(stored, request.Table, x.engine.kv.GetClusterVersion())
 	default:
 		err = x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AlterTable{AlterTable: request}}, false, 0)
 	}

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,10 @@ func TestAlter(t *testing.T) {
 	f := startFixture(t)
 	t.Run("QueryIsPlannedAgain", func(t *testing.T) { testQueryIsPlannedAgain(t, f, f.connectToNewDatabase(t, "replanning")) })
 	t.Run("StepsReachTheSameDefinition", func(t *testing.T) { testStepsReachTheSameDefinition(t, f, f.connectToNewDatabase(t, "steps")) })
+	t.Run("StepsAreRefusedTogether", func(t *testing.T) { testStepsAreRefusedTogether(t, f.connectToNewDatabase(t, "refused")) })
+	t.Run("StepsKeepConcurrentChanges", func(t *testing.T) { testStepsKeepConcurrentChanges(t, f.connectToNewDatabase(t, "concurrent")) })
+	t.Run("CheckNamesAreUnique", func(t *testing.T) { testCheckNamesAreUnique(f.connectToNewDatabase(t, "names")) })
+	t.Run("CheckRefusesDeepJSON", func(t *testing.T) { testCheckRefusesDeepJSON(f.connectToNewDatabase(t, "deep")) })
 	t.Run("PendingColumnIsHidden", func(t *testing.T) { testPendingColumnIsHidden(t, f, f.connectToNewDatabase(t, "pending")) })
 }
 
@@ -83,7 +88,7 @@ func testStepsReachTheSameDefinition(t *testing.T, _ *fixture, c *client) {
 		expected := c.mustRun("SHOW COLUMNS FROM t") + c.mustRun(listIndexColumns)
 		reset()
 		x, stored, final := c.deriveTable(clauses)
-		require.NoError(t, x.alterInSteps(stored, final))
+		require.NoError(t, x.alterInSteps(stored, final, clusterversion.V2))
 		require.Equal(t, expected, c.mustRun("SHOW COLUMNS FROM t")+c.mustRun(listIndexColumns))
 	}
 	reset()
@@ -91,11 +96,55 @@ func testStepsReachTheSameDefinition(t *testing.T, _ *fixture, c *client) {
 	expected := c.mustRun("SHOW CREATE TABLE t")
 	for clauses, code := range map[string]sqlerror.Code{"DROP COLUMN b": sqlerror.DuplicateKey, "MODIFY c INT NOT NULL": sqlerror.InvalidNull} {
 		x, stored, final := c.deriveTable(clauses)
-		err := x.alterInSteps(stored, final)
+		err := x.alterInSteps(stored, final, clusterversion.V2)
 		require.True(t, sqlerror.HasCode(err, code), "%v", err)
 		c.expect("SHOW CREATE TABLE t", expected)
 	}
 	c.expect("INSERT INTO t VALUES (3, 1, 3, NULL)", "affected 1")
+}
+
+func testStepsAreRefusedTogether(t *testing.T, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, LOCAL KEY l (id, a)) PARTITION BY KEY (id) PARTITIONS 1")
+	expected := c.mustRun("SHOW CREATE TABLE t")
+	for _, clauses := range []string{"MODIFY a INT NOT NULL, DROP INDEX l, DROP COLUMN b", "ADD d DATE NOT NULL"} {
+		x, stored, final := c.deriveTable(clauses)
+		err := x.alterInSteps(stored, final, clusterversion.V1)
+		require.True(t, sqlerror.HasCode(err, sqlerror.NotSupported), "%v", err)
+		c.expect("SHOW CREATE TABLE t", expected)
+	}
+}
+
+func testStepsKeepConcurrentChanges(t *testing.T, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, n INT, LOCAL KEY l (n)) PARTITION BY KEY (id) PARTITIONS 1")
+	x, stored, final := c.deriveTable("ADD a INT FIRST, ADD b INT AFTER id, ADD KEY k (b, a)")
+	c.mustRun("ALTER TABLE t ADD other INT, MODIFY n BIGINT, RENAME INDEX l TO m, COMMENT 'kept'")
+	require.NoError(t, x.alterInSteps(stored, final, clusterversion.V2))
+	actual := c.mustRun("SHOW CREATE TABLE t")
+	c.mustRun("DROP TABLE t")
+	c.mustRun("CREATE TABLE t (a INT, id INT PRIMARY KEY, b INT, n BIGINT, other INT, LOCAL KEY m (n), KEY k (b, a)) " +
+		"COMMENT 'kept' PARTITION BY KEY (id) PARTITIONS 1")
+	c.expect("SHOW CREATE TABLE t", actual)
+}
+
+func testCheckNamesAreUnique(c *client) {
+	const source = " FROM information_schema.check_constraints WHERE constraint_schema = DATABASE()"
+	c.mustRun("CREATE TABLE t (document LONGTEXT CHECK (json_valid(document)), n INT UNSIGNED, " +
+		"CONSTRAINT t_chk_1 CHECK (n >= 0), CONSTRAINT u_chk_2 CHECK (n >= 0))")
+	c.expect("SELECT constraint_name"+source+" AND check_clause LIKE 'json%'", "t_chk_2")
+	c.mustRun("RENAME TABLE t TO u")
+	c.expect("SELECT GROUP_CONCAT(constraint_name ORDER BY constraint_name)"+source, "u_chk_1,u_chk_2,u_chk_3")
+	for _, suffix := range []string{"a", "b"} {
+		c.mustRun("CREATE TABLE " + strings.Repeat("x", 63) + suffix + " (n INT UNSIGNED CHECK (n >= 0))")
+	}
+	c.expect("SELECT COUNT(DISTINCT constraint_name)"+source, "5")
+}
+
+func testCheckRefusesDeepJSON(c *client) {
+	document := "'" + strings.Repeat("[", 150) + strings.Repeat("]", 150) + "'"
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, document LONGTEXT CHECK (json_valid(document)))")
+	c.mustRun("INSERT INTO t VALUES (1, '1')")
+	c.expect("INSERT INTO t VALUES (2, "+document+")", "error 3819")
+	c.expect("ALTER TABLE t ADD other TEXT DEFAULT "+document+" CHECK (json_valid(other))", "error 1067")
 }
 
 const listIndexColumns = "SELECT index_name, column_name, non_unique FROM information_schema.statistics " +

@@ -3,9 +3,11 @@ package sqlengine
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -16,15 +18,24 @@ import (
 type stepwiseAlter struct {
 	*execution
 	// original is the definition from which final was derived, and table the result of the latest step.
-	// The indexes of final get their ids as they are created.
+	// The new columns and indexes of final get their ids as they are created.
 	original, table, final *protocol.Table
-	// expectedColumns holds the columns as the steps have left them, in any order.
+	addedColumns           []*protocol.Column
+	// expectedColumns holds the columns as the steps have left them, without those of other statements.
 	expectedColumns []*protocol.Column
 	appliedCount    int
 }
 
-func (x *execution) alterInSteps(stored, final *protocol.Table) error {
+func (x *execution) alterInSteps(stored, final *protocol.Table, version clusterversion.Version) error {
 	a := &stepwiseAlter{execution: x, original: catalog.RevertTransition(stored), table: stored, final: final.CloneVT(), expectedColumns: stored.Columns}
+	if err := catalog.ValidateGuards(catalog.RestrictWrites(a.original, catalog.ListRowChecks(a.original, final)), version); err != nil {
+		return err
+	}
+	for id := stored.NextColumnId; id < final.NextColumnId; id++ {
+		column := a.final.FindColumnByID(id)
+		a.addedColumns = append(a.addedColumns, column)
+		a.setColumnID(column, math.MaxUint32-id) // Another statement's column can take the predicted id.
+	}
 	err := convertChangeError(a.run())
 	if err == nil || a.appliedCount == 0 {
 		return err
@@ -103,12 +114,11 @@ func (a *stepwiseAlter) dropIndexes() error {
 
 // addColumns adds a column without a value for the existing rows as a nullable one, which redefine then checks.
 func (a *stepwiseAlter) addColumns() error {
-	for id := a.original.NextColumnId; id < a.final.NextColumnId; id++ {
-		column := a.final.FindColumnByID(id).CloneVT()
+	for _, final := range a.addedColumns {
+		column := final.CloneVT()
 		column.Nullable = column.Nullable || catalog.LacksMissingValue(column)
-		a.expectedColumns = append(slices.Clip(a.expectedColumns), column)
 		addition := &protocol.AddColumn{TableId: a.table.Id, Column: column, First: true}
-		for _, previous := range a.final.Columns[:slices.Index(a.final.Columns, a.final.FindColumnByID(id))] {
+		for _, previous := range a.final.Columns[:slices.Index(a.final.Columns, final)] {
 			if a.table.FindColumnByID(previous.Id) != nil {
 				addition.First, addition.AfterColumnId = false, &previous.Id
 			}
@@ -116,36 +126,60 @@ func (a *stepwiseAlter) addColumns() error {
 		if err := a.applyStep(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AddColumn{AddColumn: addition}}); err != nil {
 			return err
 		}
-		if !column.EqualVT(a.table.FindColumnByID(id)) { // Another statement's column has taken the id.
+		position := slices.IndexFunc(a.table.Columns, func(added *protocol.Column) bool { return added.Name == column.Name })
+		if position < 0 {
 			return errConcurrentAlter
 		}
+		column.Id = a.table.Columns[position].Id
+		a.setColumnID(final, column.Id)
+		previousPosition := slices.IndexFunc(a.expectedColumns, func(previous *protocol.Column) bool {
+			return !addition.First && previous.Id == *addition.AfterColumnId
+		})
+		a.expectedColumns = slices.Insert(slices.Clip(a.expectedColumns), previousPosition+1, column)
 	}
 	return nil
+}
+
+// setColumnID changes the id of a column of a.final, also in the indexes.
+func (a *stepwiseAlter) setColumnID(column *protocol.Column, id uint32) {
+	for _, index := range a.final.Indexes {
+		for _, columnIDs := range [][]uint32{index.ColumnIds, index.Global.GetCoveringColumnIds()} {
+			if position := slices.Index(columnIDs, column.Id); position >= 0 {
+				columnIDs[position] = id
+			}
+		}
+	}
+	column.Id = id
 }
 
 var errConcurrentAlter = sqlerror.New(sqlerror.TableDefinitionChanged, "Table definition has changed, please retry")
 
 // redefine gives the columns and indexes that exist their final definitions, and drops the other columns.
+// What the statement does not change stays as other statements have left it.
 func (a *stepwiseAlter) redefine() error {
 	changed := a.table.CloneVT()
-	changed.Comment = a.final.Comment
-	changed.Columns = slices.DeleteFunc(slices.Clone(a.final.Columns), func(column *protocol.Column) bool {
+	if a.final.Comment != a.original.Comment {
+		changed.Comment = a.final.Comment
+	}
+	columns := slices.DeleteFunc(slices.Clone(a.final.Columns), func(column *protocol.Column) bool {
 		return a.table.FindColumnByID(column.Id) == nil
 	})
+	if !slices.EqualFunc(columns, a.expectedColumns, (*protocol.Column).EqualVT) {
+		// final lacks whatever another statement has done to the columns since it was derived.
+		isUnexpected := func(column *protocol.Column) bool { return !slices.ContainsFunc(a.expectedColumns, column.EqualVT) }
+		if slices.ContainsFunc(a.table.Columns, isUnexpected) {
+			return errConcurrentAlter
+		}
+		changed.Columns, a.expectedColumns = columns, columns
+	}
 	for _, index := range changed.Indexes {
-		if final := a.final.FindIndexByID(index.Id); final != nil {
+		if final := a.final.FindIndexByID(index.Id); final != nil && final.Name != a.original.FindIndexByID(index.Id).GetName() {
 			index.Name = final.Name
 		}
 	}
 	if changed.EqualVT(a.table) {
 		return nil
 	}
-	// final lacks whatever another statement has done to the columns since it was derived.
-	isUnexpected := func(column *protocol.Column) bool { return !slices.ContainsFunc(a.expectedColumns, column.EqualVT) }
-	if slices.ContainsFunc(a.table.Columns, isUnexpected) {
-		return errConcurrentAlter
-	}
-	a.expectedColumns = changed.Columns
 	checks := catalog.ListRowChecks(a.table, changed)
 	if checks == nil {
 		return a.applyStep(newTableUpdate(changed))

@@ -26,3 +26,18 @@ ALTER TABLE t DROP COLUMN document, RENAME TO missing_database.t; -- error
 SELECT * FROM t ORDER BY id;
 ALTER TABLE t RENAME TO renamed, ADD COLUMN m INT DEFAULT 4, ADD KEY (m), DROP INDEX k;
 SELECT * FROM renamed WHERE m = 4 ORDER BY id;
+-- The constraint refuses whatever JSON_VALID refuses.
+CREATE TABLE documents (id INT PRIMARY KEY, document LONGTEXT CHECK (json_valid(document)));
+INSERT INTO documents VALUES (1, '"\\ud83c\\udf81"'), (2, '[1e99]');
+INSERT INTO documents VALUES (3, '"\\ud83c"'); -- error
+INSERT INTO documents VALUES (4, '[1e999]'); -- error
+UPDATE documents SET document = '[1e999]' WHERE id = 2; -- error
+SELECT * FROM documents ORDER BY id;
+-- Generated names follow the name of their table, and continue after the highest number.
+CREATE TABLE a (id INT PRIMARY KEY, m INT UNSIGNED CHECK (m >= 0), n INT UNSIGNED CHECK (n >= 0), CONSTRAINT explicit CHECK (n >= 0));
+RENAME TABLE a TO b;
+ALTER TABLE b DROP CHECK b_chk_1;
+ALTER TABLE b ADD CHECK (m >= 0);
+ALTER TABLE b ADD COLUMN o INT, RENAME TO c;
+CREATE TABLE a (id INT PRIMARY KEY, o INT UNSIGNED CHECK (o >= 0));
+SELECT constraint_name, check_clause FROM information_schema.check_constraints WHERE constraint_schema = DATABASE() ORDER BY 1;

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -17,6 +16,8 @@ import (
 // addChecks accepts CHECK (json_valid(c)), which is how MariaDB writes a JSON column, and CHECK (c >= 0),
 // which Django adds to an unsigned integer. It also checks that table can keep its present constraints.
 func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterversion.Version) error {
+	var unnamedChecks []*protocol.ColumnCheck
+	firstNumber := catalog.GetHighestCheckNumber(table) + 1
 	for _, node := range checks {
 		column, kind := classifyCheck(table, node.Condition)
 		if column == nil || !canEnforce(column, kind) {
@@ -30,13 +31,16 @@ func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterver
 		}
 		check := &protocol.ColumnCheck{Name: node.Name, Kind: kind}
 		if node.Name == "" {
-			check.Name = chooseCheckName(table)
+			unnamedChecks = append(unnamedChecks, check)
 		} else if err := catalog.ValidateName(node.Name, sqlerror.WrongIndexName); err != nil {
 			return err
 		} else if findCheckOwner(table, node.Name) != nil {
 			return sqlerror.New(sqlerror.DuplicateCheckName, "Duplicate check constraint name '%s'.", node.Name)
 		}
 		column.Checks = append(column.Checks, check)
+	}
+	for _, check := range unnamedChecks { // The explicit names take precedence.
+		check.Name = catalog.GenerateCheckName(table, firstNumber)
 	}
 	for _, column := range table.Columns {
 		for _, check := range column.Checks {
@@ -93,13 +97,7 @@ func findCheckOwner(table *protocol.Table, name string) *protocol.Column {
 	return nil
 }
 
-func chooseCheckName(table *protocol.Table) string {
-	for number := 1; ; number++ {
-		if name := fmt.Sprintf("%.54s_chk_%d", table.Name, number); findCheckOwner(table, name) == nil {
-			return name
-		}
-	}
-}
+func chooseCheckName(table *protocol.Table) string { return catalog.GenerateCheckName(table, 1) }
 
 // FormatCheckCondition returns the condition of a constraint of column.
 func FormatCheckCondition(column *protocol.Column, check *protocol.ColumnCheck) string {

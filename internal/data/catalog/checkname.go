@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// A generated name of a CHECK constraint is <table>_chk_<number>. It must be unique in its
+// database, because clients join the tables of information_schema by that name.
+
+// getCheckNamePrefix leaves 5 characters for the number. It ends a shortened tableName with a hash of the whole.
+func getCheckNamePrefix(tableName string) string {
+	if utf8.RuneCountInString(tableName) > 54 {
+		tableName = fmt.Sprintf("%.45s_%08x", tableName, crc32.ChecksumIEEE([]byte(tableName)))
+	}
+	return tableName + "_chk_"
+}
+
+// parseCheckNumber returns 0 unless name has the form of the names that are generated for tableName.
+func parseCheckNumber(name, tableName string) int {
+	suffix, hasPrefix := strings.CutPrefix(name, getCheckNamePrefix(tableName))
+	if number, err := strconv.ParseUint(suffix, 10, 16); hasPrefix && err == nil {
+		return int(number)
+	}
+	return 0
+}
+
+// ListChecks returns the CHECK constraints of all columns of table.
+func ListChecks(table *protocol.Table) (checks []*protocol.ColumnCheck) {
+	for _, column := range table.Columns {
+		checks = append(checks, column.Checks...)
+	}
+	return checks
+}
+
+// GetHighestCheckNumber returns the highest number among the generated names of table, or 0.
+func GetHighestCheckNumber(table *protocol.Table) (number int) {
+	for _, check := range ListChecks(table) {
+		number = max(number, parseCheckNumber(check.Name, table.Name))
+	}
+	return number
+}
+
+// GenerateCheckName returns the first name that table does not use, from firstNumber on.
+func GenerateCheckName(table *protocol.Table, firstNumber int) string {
+	checks := ListChecks(table)
+	for number := firstNumber; ; number++ {
+		name := getCheckNamePrefix(table.Name) + strconv.Itoa(number)
+		if !slices.ContainsFunc(checks, func(check *protocol.ColumnCheck) bool { return strings.EqualFold(check.Name, name) }) {
+			return name
+		}
+	}
+}
+
+// RenameTable changes the name of table and, as in MySQL, the generated names of its CHECK constraints.
+func RenameTable(table *protocol.Table, database, name string) {
+	previousName := table.Name
+	table.Database, table.Name = database, name
+	for _, check := range ListChecks(table) {
+		if number := parseCheckNumber(check.Name, previousName); number > 0 {
+			check.Name = ""
+			check.Name = GenerateCheckName(table, number)
+		}
+	}
+}
