@@ -7,7 +7,7 @@
 **Cause.** The reserve applied only to leaders. Every deletion needs a flush first, and every start writes a MANIFEST. A removed replica also waited
 for committed entries that its full log could not save.
 
-**Fix.** `diskSpace` in `store` keeps the space of one flush by refusing log entries, apart from 1 MiB for elections and drops. Before that, leaders refuse with 1021 the
+**Fix.** `diskSpace` in `store` keeps the space of one flush by [dropping appends with rows](bug-two_full_followers_block_reads_and_drop.md). Before that, leaders refuse with 1021 the
 writes that have no majority with space, so a majority never stalls. Two ballast files cover a disk that another program fills: one for deletions and
 one for the start. `EDQUOT` counts as a full disk, and a write to the MANIFEST waits for space.
 

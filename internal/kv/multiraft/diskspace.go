@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 // DiskState is what a store tells its peers about its free space.
@@ -47,6 +49,25 @@ func (g *Group) NeedsExhaustedDisk() bool {
 	}
 	g.node.mu.Lock()
 	defer g.node.mu.Unlock()
-	hasSpace := func(m *member) bool { return m.peer == nil || (m.peer.live && !m.peer.performance.disk.IsExhausted) }
-	return hasQuorum(g.members, (*member).isLive) && !hasQuorum(g.members, hasSpace)
+	return hasQuorum(g.members, (*member).isLive) && !hasQuorum(g.members, func(m *member) bool { return m.peer == nil || m.isPeerWithSpace() })
+}
+
+func (m *member) isPeerWithSpace() bool {
+	return m.peer != nil && m.peer.live && !m.peer.performance.disk.IsExhausted
+}
+
+// hasSpaceForAppend decides before Raft sees an append, so a refused one is neither saved nor
+// acknowledged, and the log writer, which all groups share, does not wait for it.
+func (g *Group) hasSpaceForAppend(wire *protocol.RaftMessage) bool {
+	if !g.node.performance.disk.IsExhausted || g.node.config.AdmitWrites == nil {
+		return true
+	}
+	var writes [][]byte
+	for _, entry := range decodeMessage(wire).Entries {
+		var payload protocol.LogEntry
+		if decodeEntry(entry, &payload) == nil { // The applier reports an invalid entry.
+			writes = append(writes, payload.Writes...)
+		}
+	}
+	return g.node.config.AdmitWrites(writes, !hasQuorum(g.members, (*member).isPeerWithSpace))
 }

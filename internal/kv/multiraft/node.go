@@ -65,6 +65,9 @@ type Config struct {
 	GetCPUUtilization func() float64
 	// GetClusterVersion, if set, makes the Node ignore peers whose binaries are too old.
 	GetClusterVersion func() clusterversion.Version
+	// AdmitWrites, if set, receives the writes of each append while DiskState.IsExhausted is set. If it returns
+	// false, the append is dropped like a lost message. It runs under the Node's lock and must not block.
+	AdmitWrites func(writes [][]byte, isNeededForQuorum bool) bool
 	// GetWorkload must not block. If it is nil, the Node keeps its leaderships however slow it is.
 	GetWorkload func() Workload
 	// LeaseReads lets one confirmation cover a partition's reads for 400 ms, which saves

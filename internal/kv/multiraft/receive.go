@@ -143,7 +143,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	switch messageType {
 	case raftpb.MsgApp:
 		g.leaderHint = LeaderHint{wire.Applied, wire.Hint}
-		return !g.node.stalled.Load()
+		return !g.node.stalled.Load() && g.hasSpaceForAppend(wire)
 	case raftpb.MsgAppResp:
 		g.sendEmptyAppends = g.sendEmptyAppends || wire.Reject
 		if wire.Reject {

@@ -58,8 +58,6 @@ type Options struct {
 	SegmentBytes int64
 	// OnSync, if set, receives the number of each record after its sync and before its Write returns.
 	OnSync func(recordNumber uint64)
-	// AdmitEntries, if set, receives the size of each batch with entries. If it returns false, Write returns ErrDiskFull.
-	AdmitEntries func(recordBytes int64) bool
 }
 
 // Log is an open Raft log.

@@ -80,10 +80,6 @@ func (l *Log) Write(batch *Batch) error {
 	if err != nil || len(w.changes) == 0 {
 		return err
 	}
-	if admit := l.directory.options.AdmitEntries; class == reserveHalf && admit != nil && !admit(getMaxRecordBytes(w.changes)) {
-		wait.Notify(l.wakeReclaimer)
-		return fmt.Errorf("%w: the remaining space is kept for deletions; not applied, free disk space and retry", ErrDiskFull)
-	}
 	if batch.requiresSeal {
 		if err := l.openSeal(); err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 const (
@@ -15,8 +17,9 @@ const (
 	flushSlackBytes = 16 << 20
 	// startBallastBytes covers the MANIFEST, the OPTIONS file and the log records of a start.
 	startBallastBytes = 4 << 20
-	// entryAllowanceBytes is what the log still accepts below the floor, for elections, schema changes and drops.
-	entryAllowanceBytes = 1 << 20
+	// Below the floor, rows that a quorum needs may take minAllowanceBytes, or 1/allowanceDivisor of the free space.
+	minAllowanceBytes = 1 << 20
+	allowanceDivisor  = 4
 	// failedWriteTimeout is how long a disk counts as exhausted after it has refused a write. Free space does not show a quota.
 	failedWriteTimeout = 5 * time.Second
 )
@@ -29,14 +32,16 @@ const (
 //   - Below Config.DiskReserveBytes the store is full, and refuses writes as a leader.
 //   - Below four floors it is exhausted. It deletes its ballast of two floors, which no other
 //     program could take, and leaders refuse the writes that they cannot commit without it.
-//   - Below one floor its log refuses entries, so that it falls behind as a follower.
+//   - Below one floor it drops the appends that add rows, so that those replicas fall behind. It saves all other entries and votes.
 type diskSpace struct {
 	lifecycle  *lifecycle
 	floorBytes uint64 // Zero without Config.KeepsBallast.
 
-	isExhausted, isRefusingEntries atomic.Bool
-	// admittedBytes counts the entries since the free space fell below the floor. Owned by the log's writer.
-	admittedBytes int64
+	isExhausted atomic.Bool
+	// freeBytes is the free space at the last update, less the rows that were admitted since.
+	freeBytes atomic.Int64
+	// allowanceUsedBytes counts the rows that were admitted since the free space fell below the floor.
+	allowanceUsedBytes atomic.Int64
 	// failedUntil is the end of failedWriteTimeout, since lifecycle.start.
 	failedUntil atomic.Int64
 
@@ -112,6 +117,7 @@ func (d *diskSpace) update(availableBytes uint64) (isExhausted bool, err error) 
 		err = d.startBallast.allocate(sizeBytes)
 	}
 	totalBytes := availableBytes + d.ballast.sizeBytes
+	d.setFreeBytes(availableBytes)
 	isExhausted = totalBytes < 4*d.floorBytes || d.hasFailedWrite()
 	if isExhausted && d.ballast.sizeBytes > 0 {
 		err = errors.Join(err, d.ballast.release())
@@ -126,18 +132,33 @@ func (d *diskSpace) update(availableBytes uint64) (isExhausted bool, err error) 
 	return isExhausted, err
 }
 
-// admitEntries implements raftlog.Options.AdmitEntries.
-func (d *diskSpace) admitEntries(recordBytes int64) bool {
-	usedBytes := int64(0)
-	if d.isExhausted.Load() { // The floor can be passed between two updates.
-		config := &d.lifecycle.config
-		if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < d.floorBytes {
-			usedBytes = d.admittedBytes + recordBytes
+func (d *diskSpace) setFreeBytes(freeBytes uint64) {
+	if d.freeBytes.Store(int64(freeBytes)); freeBytes >= d.floorBytes {
+		d.allowanceUsedBytes.Store(0)
+	}
+}
+
+// admitRows reports whether an exhausted follower may save rowBytes more. Leaders propose no rows that
+// need such a follower, so isNeededForQuorum covers the ones that were proposed before they knew.
+func (d *diskSpace) admitRows(rowBytes int64, isNeededForQuorum bool) bool {
+	if freeBytes := d.freeBytes.Load(); freeBytes-rowBytes < int64(d.floorBytes) {
+		if !isNeededForQuorum || d.allowanceUsedBytes.Load()+rowBytes > max(minAllowanceBytes, freeBytes/allowanceDivisor) {
+			return false
+		}
+		d.allowanceUsedBytes.Add(rowBytes)
+	}
+	d.freeBytes.Add(-rowBytes)
+	return true
+}
+
+// admitFollowerWrites implements multiraft.Config.AdmitWrites.
+func (s *Store) admitFollowerWrites(writes [][]byte, isNeededForQuorum bool) bool {
+	rowBytes := int64(0)
+	for _, payload := range writes {
+		var request protocol.WriteRequest
+		if request.UnmarshalVTUnsafe(payload) != nil || !isAllowedOnFullDisk(&request) {
+			rowBytes += int64(len(payload))
 		}
 	}
-	isAdmitted := usedBytes <= entryAllowanceBytes
-	if d.isRefusingEntries.Store(!isAdmitted); isAdmitted {
-		d.admittedBytes = usedBytes
-	}
-	return isAdmitted
+	return rowBytes == 0 || s.config.WritesBelowReserve || s.diskSpace.admitRows(rowBytes, isNeededForQuorum)
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -130,7 +131,10 @@ func TestFollowerKeepsTheSpaceToDeleteItsReplica(t *testing.T) {
 		_, _ = rand.Read(value) // Never fails.
 		c.put(makeKey(number), string(value))
 	}
-	c.waitUntil("the follower refuses entries", follower.diskSpace.isRefusingEntries.Load)
+	c.waitUntil("the follower refuses entries", func() bool {
+		leader, _ := c.findLeader(makeKey(0))
+		return leader != nil && slices.Contains(leader.replicas.get(1).group.GetLaggingStoreIDs(), follower.config.Identity.StoreId)
+	})
 	require.Greater(t, disks[2].getFreeBytes(), floorBytes/2)
 
 	c.move(makeKey(0), 0, 1, 3)
@@ -138,6 +142,57 @@ func TestFollowerKeepsTheSpaceToDeleteItsReplica(t *testing.T) {
 	follower.destroyer.learnDescriptor(partition.PartitionId, partition, false) // As a controller would.
 	tables := limitedDisk{directory: follower.getPath(tablesDirectoryName)}
 	c.waitUntil("the rows are deleted", func() bool { return tables.getUsedBytes() < valueBytes && !follower.node.IsLogFull() })
+}
+
+// exhaustDisk leaves a store without its ballast and with less than its floor.
+func (c *testCluster) exhaustDisk(index int, disk *limitedDisk) {
+	space := &c.stores[index].diskSpace
+	disk.setFreeBytes(0)
+	c.waitUntil("the ballast is released", space.isExhausted.Load)
+	disk.setFreeBytes(int64(space.floorBytes / 2))
+}
+
+func TestFollowersThatRefuseRowsServeTheirOtherPartitions(t *testing.T) {
+	const valueBytes, valueCount = 256 << 10, 48
+	c, disks := startLimitedCluster(t, 5)
+	c.split(makeKey(100), 2)
+	c.split(makeKey(200), 3)
+	c.move(makeKey(100), 0, 1, 3)
+	c.move(makeKey(200), 0, 2, 4)
+	c.exhaustDisk(1, disks[1])
+	c.exhaustDisk(2, disks[2])
+	c.waitForRefusal("the partition with both followers refuses writes")
+	for number := range valueCount {
+		value := make([]byte, valueBytes)
+		_, _ = rand.Read(value) // Never fails.
+		c.put(makeKey(100+number), string(value))
+		c.put(makeKey(200+number), string(value))
+	}
+	c.stop(0) // The election needs a vote and an entry on both disks.
+	c.expectValue(makeKey(0), "first")
+	c.split(makeKey(50), 4)
+	for index := 1; index < 3; index++ {
+		require.False(t, c.stores[index].node.IsLogFull())
+		disks[index].setFreeBytes(1 << 30)
+	}
+	c.start(0)
+	c.expectEqualReplicas(makeKey(100))
+	c.expectEqualReplicas(makeKey(200))
+}
+
+func TestRowsBelowTheFloorAreAdmittedOnlyForAQuorum(t *testing.T) {
+	space := diskSpace{floorBytes: 80 << 20}
+	space.setFreeBytes(81 << 20)
+	require.True(t, space.admitRows(1<<20, false))
+	require.False(t, space.admitRows(1, false))
+	space.setFreeBytes(40 << 20)
+	require.True(t, space.admitRows(6<<20, true))
+	space.setFreeBytes(34 << 20)
+	require.False(t, space.admitRows(6<<20, true))
+	space.setFreeBytes(80 << 20)
+	space.setFreeBytes(0)
+	require.True(t, space.admitRows(minAllowanceBytes, true))
+	require.False(t, space.admitRows(1, true))
 }
 
 func TestMajorityWithoutAFreeByteRestartsAndServesReads(t *testing.T) {

@@ -103,7 +103,7 @@ func (m *maintainer) checkDiskSpace() {
 	}
 	m.availableBytes = logUsage.AvailBytes
 	availableBytes := min(tableUsage.AvailBytes, m.availableBytes)
-	if m.isLogOutOfSpace() {
+	if m.node.IsLogFull() {
 		m.diskSpace.recordFailedWrite()
 	}
 	isExhausted, err := m.diskSpace.update(tableUsage.AvailBytes)
@@ -117,14 +117,9 @@ func (m *maintainer) checkDiskSpace() {
 	}
 }
 
-// isLogOutOfSpace reports whether the log waits for a file, and not for diskSpace to admit its entries.
-func (m *maintainer) isLogOutOfSpace() bool {
-	return m.node.IsLogFull() && !m.diskSpace.isRefusingEntries.Load()
-}
-
 // releaseSpareLogFiles gives the space of truncated entries back, unless the log waits for it.
 func (m *maintainer) releaseSpareLogFiles() {
-	if m.isLogOutOfSpace() {
+	if m.node.IsLogFull() {
 		return
 	}
 	if err := m.log.RemoveSpareFiles(); err != nil {

@@ -130,7 +130,7 @@ func Open(config Config) (*Store, error) {
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
-		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion,
+		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion, AdmitWrites: s.admitFollowerWrites,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 	})
 	s.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
