@@ -88,7 +88,8 @@ type Scanner struct {
 	err    error
 	list   *descendingList
 
-	memory scanMemory
+	transaction *Transaction // Nil in autocommit.
+	memory      scanMemory
 
 	limit, returnedCount int
 	// The transaction's writes when the scan began: the rows that the scan
@@ -123,7 +124,7 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 			return c.newGlobalIndexScanner(ctx, transaction, scan, index)
 		}
 	}
-	s := &Scanner{order: scan.Order, limit: scan.Limit, memory: scanMemory{account: scan.Memory}}
+	s := &Scanner{order: scan.Order, limit: scan.Limit, transaction: transaction, memory: scanMemory{account: scan.Memory}}
 	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)
 	if !isNonEmpty {
 		return s
@@ -298,6 +299,9 @@ func (s *Scanner) Next() (Row, bool) {
 		}
 		if s.list != nil && !s.list.reads.IsAbandoned() {
 			s.list.rows = append(s.list.rows, next.Row)
+		}
+		if s.err = s.cacheListedRow(next.Row); s.err != nil {
+			break
 		}
 		s.returnedCount++
 		return next.Row, true

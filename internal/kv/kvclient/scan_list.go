@@ -61,11 +61,6 @@ func (s *listSource) recordInTransaction(rows []scannedRow) error {
 	if s.transaction == nil {
 		return nil
 	}
-	for _, row := range rows { // Reading one of them again then returns the listed version.
-		if err := s.transaction.recordRead(s.schema, row.Row, rowcodec.AllColumns, false); err != nil {
-			return err
-		}
-	}
 	var frontier []byte
 	if len(rows) >= s.limit || s.rest != nil {
 		frontier = rows[len(rows)-1].sortKey
@@ -75,6 +70,15 @@ func (s *listSource) recordInTransaction(rows []scannedRow) error {
 		keyCount = MaxScannedKeys
 	}
 	return s.recordOrderedRows(rows, frontier, keyCount)
+}
+
+// cacheListedRow makes a later read of the returned row in the transaction give the listed version. A row
+// that the list has only prefetched must not be cached, because the query's validation leaves it out.
+func (s *Scanner) cacheListedRow(row Row) error {
+	if s.transaction == nil || s.list == nil || s.list.result == nil || s.returnedCount >= len(s.list.result.rows) {
+		return nil
+	}
+	return s.transaction.recordRead(s.list.schema, row, rowcodec.AllColumns, false)
 }
 
 func (s *listSource) close() {}
