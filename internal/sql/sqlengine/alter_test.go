@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -24,6 +28,8 @@ func TestAlter(t *testing.T) {
 	t.Run("StepsKeepConcurrentChanges", func(t *testing.T) { testStepsKeepConcurrentChanges(t, f.connectToNewDatabase(t, "concurrent")) })
 	t.Run("CheckNamesAreUnique", func(t *testing.T) { testCheckNamesAreUnique(f.connectToNewDatabase(t, "names")) })
 	t.Run("CheckRefusesDeepJSON", func(t *testing.T) { testCheckRefusesDeepJSON(f.connectToNewDatabase(t, "deep")) })
+	t.Run("ReplacedIndexCausesNoScan", func(t *testing.T) { testReplacedIndexCausesNoScan(t, f.connectToNewDatabase(t, "replaced")) })
+	t.Run("BatchedLoadContinues", func(t *testing.T) { testBatchedLoadContinues(t, f, f.connectToNewDatabase(t, "batches")) })
 	t.Run("PendingColumnIsHidden", func(t *testing.T) { testPendingColumnIsHidden(t, f, f.connectToNewDatabase(t, "pending")) })
 }
 
@@ -145,6 +151,69 @@ func testCheckRefusesDeepJSON(c *client) {
 	c.mustRun("INSERT INTO t VALUES (1, '1')")
 	c.expect("INSERT INTO t VALUES (2, "+document+")", "error 3819")
 	c.expect("ALTER TABLE t ADD other TEXT DEFAULT "+document+" CHECK (json_valid(other))", "error 1067")
+}
+
+// fixedTables resolves every name to schema.
+type fixedTables struct {
+	query.Tables
+	schema *rowcodec.Schema
+}
+
+func (f fixedTables) ResolveTable(ast.TableName, Privilege) (*rowcodec.Schema, error) {
+	return f.schema, nil
+}
+
+func testReplacedIndexCausesNoScan(t *testing.T, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, UNIQUE u (a, b))")
+	runWhileRetiring := func(clauses, condition string) error {
+		x, stored, final := c.deriveTable(clauses)
+		for _, index := range final.Indexes {
+			index.Id = stored.Indexes[0].Id + 1
+		}
+		table := catalog.NewTransitionalTable(stored, final)
+		table.Indexes[0].Public, table.Indexes[0].IsRetiring = false, true
+		schema, err := rowcodec.NewSchema(table)
+		require.NoError(t, err)
+		parsed, err := syntax.Parse("SELECT * FROM t WHERE "+condition, syntax.Options{})
+		require.NoError(t, err)
+		defer x.releaseMemory()
+		statement := x.newStatement()
+		statement.Tables = fixedTables{x, schema}
+		relation, err := statement.CompileSelect(parsed.Node.(ast.Query))
+		require.NoError(t, err)
+		return relation.Run(func([]rowcodec.Value) error { return nil })
+	}
+	require.ErrorIs(t, runWhileRetiring("DROP COLUMN b", "a = 1"), kvclient.ErrStaleSchema)
+	require.NoError(t, runWhileRetiring("DROP COLUMN b", "a = 1 AND id = 1"))
+	require.NoError(t, runWhileRetiring("DROP COLUMN b", "b = 1"))
+	require.NoError(t, runWhileRetiring("DROP INDEX u", "a = 1"))
+}
+
+// callbackReader is an empty input that calls itself when it is read.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+// loadDuringAlter loads four rows into a new table t. The other engine applies clauses after two are read.
+func (c *client) loadDuringAlter(f *fixture, clauses, expected string) {
+	c.mustRun("DROP TABLE IF EXISTS t")
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT) PARTITION BY KEY (id) PARTITIONS 1")
+	alter := callbackReader(func() { f.connect(c.t, 1, "root").mustRun("ALTER TABLE " + c.database + ".t " + clauses) })
+	c.options.OpenLocalFile = func(string) (io.ReadCloser, error) {
+		return io.NopCloser(io.MultiReader(strings.NewReader("100\n200\n"), alter, strings.NewReader("300\n400\n"))), nil
+	}
+	c.expect("LOAD DATA LOCAL INFILE 'rows' INTO TABLE t (n)", expected)
+}
+
+func testBatchedLoadContinues(t *testing.T, f *fixture, c *client) {
+	c.mustRun("SET hotsplit_load_batch_rows = 1")
+	c.loadDuringAlter(f, "ADD UNIQUE (n)", "affected 4, id 1")
+	c.expect("SELECT SUM(n) FROM t WHERE n IN (100, 200, 300, 400)", "1000")
+	c.loadDuringAlter(f, "MODIFY n INT FIRST", "error 1412")
+	c.expect("SELECT MIN(n), MAX(n) < 300 FROM t", "100 | 1")
 }
 
 const listIndexColumns = "SELECT index_name, column_name, non_unique FROM information_schema.statistics " +

@@ -69,6 +69,12 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	return schema, nil
 }
 
+// RefreshTable implements query.Tables.
+func (x *execution) RefreshTable(tableID uint32) *rowcodec.Schema {
+	snapshot, _ := x.engine.tryRefresh(x.ctx)
+	return snapshot.GetTableByID(tableID)
+}
+
 func (s *Session) newUnknownTableError(name ast.TableName) error {
 	database, table := s.qualifyName(name)
 	return sqlerror.New(sqlerror.UnknownTable, "Table '%.100s.%.100s' doesn't exist", database, table)

@@ -2,11 +2,13 @@ package query
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -53,6 +55,9 @@ type accessPath struct {
 // planAccess chooses the cheapest index for the current values of conditions.
 func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*accessPath, error) {
 	path, err := t.choosePath(conditions, usesHints)
+	if err == nil && !path.index.Public { // The statement waits for the final definition.
+		return nil, fmt.Errorf("index '%s' is being replaced: %w", path.index.Name, kvclient.ErrStaleSchema)
+	}
 	if err == nil && t.hasUnstorableKey {
 		err = t.confirmVersion()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -61,8 +62,8 @@ func (w *batchWriter) insertInBatches(addRows func() error) (WriteResult, error)
 	return w.finishResult(w.kind, w.counts), nil
 }
 
-// writeBatch writes the buffered rows. The input cannot be read again, so after a revocation
-// of AUTO_INCREMENT blocks the batch continues with the table's new version.
+// writeBatch writes the buffered rows. The input cannot be read again, so the batch
+// continues with a new version of the table if findCompatibleSchema returns one.
 func (w *batchWriter) writeBatch() error {
 	rows, generatedID := w.rows, w.result.GeneratedID
 	if w.ids = (generatedIDs{}); w.commitsBatches {
@@ -83,10 +84,11 @@ func (w *batchWriter) writeBatch() error {
 		return write(w.Transaction)
 	}
 	err := attempt()
-	for revoked := (*RevokedError)(nil); errors.As(err, &revoked); err = attempt() {
-		if w.schema = revoked.Schema; w.onDuplicate != nil {
-			w.onDuplicate.schema = revoked.Schema
+	for schema := w.findCompatibleSchema(err); schema != nil; schema = w.findCompatibleSchema(err) {
+		if w.schema = schema; w.onDuplicate != nil {
+			w.onDuplicate.schema = schema
 		}
+		err = attempt()
 	}
 	if err != nil {
 		return err
@@ -98,6 +100,24 @@ func (w *batchWriter) writeBatch() error {
 	}
 	w.reservation.Release()
 	return nil
+}
+
+// findCompatibleSchema returns the newer version of the table with which a batch that failed with err can be repeated, or nil.
+func (w *batchWriter) findCompatibleSchema(err error) *rowcodec.Schema {
+	if revoked, isRevoked := errors.AsType[*RevokedError](err); isRevoked {
+		return revoked.Schema
+	}
+	// The earlier writes of an open transaction have the old version, and an upsert is compiled for the old indexes.
+	if !errors.Is(err, kvclient.ErrStaleSchema) || !w.commitsBatches || w.onDuplicate != nil {
+		return nil
+	}
+	previous := w.schema.Table
+	latest := w.Tables.RefreshTable(previous.Id)
+	if latest == nil || latest.Table.Version <= previous.Version || latest.Table.FormatName() != previous.FormatName() ||
+		!slices.EqualFunc(latest.Table.Columns, previous.Columns, (*protocol.Column).EqualVT) {
+		return nil
+	}
+	return latest
 }
 
 // newPartialWriteError appends progress to the error of a statement that has committed some batches.

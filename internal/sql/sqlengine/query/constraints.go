@@ -150,14 +150,21 @@ func (t *table) isKeyColumn(operand *scalar.Expression) bool {
 	})
 }
 
+// listIndexes returns the indexes that a plan considers. One that ALTER TABLE is replacing counts,
+// although it cannot be read, so that no plan falls back to a scan of the table; see planAccess.
 func (t *table) listIndexes() []*rowcodec.Index {
 	indexes := []*rowcodec.Index{t.schema.Primary}
 	for _, index := range t.schema.AllIndexes {
-		if index.Public {
+		if index.Public || t.schema.IsDefined(index) && t.hasNewIndex() {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
+}
+
+// hasNewIndex reports whether an unfinished ALTER TABLE adds an index.
+func (t *table) hasNewIndex() bool {
+	return slices.ContainsFunc(t.schema.AllIndexes, func(index *rowcodec.Index) bool { return !t.schema.IsDefined(index) })
 }
 
 func (t *table) analyzeComparison(operator expression.Operator, column, operand *scalar.Expression) ([]alternative, error) {

@@ -32,6 +32,8 @@ func (memorySession) ResolveSystemTable(ast.TableName) (*scalar.Relation, error)
 	}), nil
 }
 
+func (memorySession) RefreshTable(uint32) *rowcodec.Schema { return nil }
+
 func (memorySession) GetUserVariable(string) scalar.Variable { return scalar.Variable{} }
 
 func (memorySession) GetVariable(string, ast.VariableScope) (rowcodec.Value, error) {

@@ -33,6 +33,8 @@ type Tables interface {
 	ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error)
 	// ResolveSystemTable returns nil, nil unless name is in a system database.
 	ResolveSystemTable(name ast.TableName) (*scalar.Relation, error)
+	// RefreshTable returns the latest definition of a resolved table, or nil.
+	RefreshTable(tableID uint32) *rowcodec.Schema
 }
 
 // AutoIncrement generates AUTO_INCREMENT values.

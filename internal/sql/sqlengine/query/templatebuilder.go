@@ -94,6 +94,9 @@ func (b *templateBuilder) ResolveSystemTable(ast.TableName) (*scalar.Relation, e
 	return nil, nil
 }
 
+// RefreshTable finds nothing, because a template belongs to one version of its table.
+func (b *templateBuilder) RefreshTable(uint32) *rowcodec.Schema { return nil }
+
 // require reports whether condition holds and nothing has failed before.
 func (b *templateBuilder) require(condition bool) bool {
 	if !condition {

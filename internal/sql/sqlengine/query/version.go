@@ -45,7 +45,7 @@ func (s *Statement) ConfirmError(err error) error {
 	}
 	switch refusal.Code {
 	case sqlerror.NullNotAllowed, sqlerror.OutOfRange, sqlerror.DataTruncated, sqlerror.DataTooLong,
-		sqlerror.IncorrectTemporalValue, sqlerror.IncorrectValue, sqlerror.InvalidJSON, sqlerror.AutoIncrementExhausted:
+		sqlerror.IncorrectTemporalValue, sqlerror.IncorrectValue, sqlerror.InvalidJSON, sqlerror.AutoIncrementExhausted, sqlerror.CheckViolated:
 		for _, schema := range s.resolvedSchemas {
 			if _, probeErr := s.Client.Get(s.Context, schema, buildProbeKey(schema)); probeErr != nil {
 				return probeErr
