@@ -18,8 +18,8 @@ FILE "x,y\n>5,Flo\n>6,Gus\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' LINES STARTING BY '>' IGNORE 1 LINES (a, b);
 FILE "\"x\n(EUR)\",y\r\n7,ring\ntwice\r\n8,\"a\r\nb\"\r\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' LINES TERMINATED BY '\r\n' IGNORE 1 LINES (a, b);
--- Empty strings are a record.
-FILE "\"\",\"\"\n\" \",\" \"\n,\n , \n\\t,\\n\n"
+-- Quoted or escaped empty strings are a record.
+FILE "\"\",\"\"\n\" \",\" \"\n\\t,\\n\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE notes FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' (a, b);
 SELECT HEX(a), HEX(b) FROM notes ORDER BY id;
 -- The character set applies only to text.

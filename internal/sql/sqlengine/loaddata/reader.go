@@ -1,7 +1,8 @@
 // Package loaddata splits the file of LOAD DATA into records.
 //
 // It follows MySQL's FIELDS and LINES clauses. For files that spreadsheets save
-// it also honours a byte order mark, takes CRLF for LF, and takes LF for CRLF in a file that has no CRLF.
+// it also honours a byte order mark, takes CRLF for LF, takes LF for CRLF at the end of a file and in a file
+// that has no CRLF, and ignores a heading with a line break as a whole.
 package loaddata
 
 import (
@@ -55,6 +56,8 @@ func (f Format) encodeAsLatin1() Format {
 type Field struct {
 	Text   string
 	IsNull bool
+	// HasLineFeed says that the field has an LF that is neither quoted nor escaped, although lines end with CRLF.
+	HasLineFeed bool
 	// isLiteral says that the field has quotes or an escape, and isLatin1 that Text is decoded from latin1.
 	isLiteral, isLatin1 bool
 }
@@ -81,14 +84,17 @@ type Reader struct {
 	isLatin1        bool
 	// refusesCRLF is set if LF stands for CRLF. A CRLF then shows that the earlier LFs were text.
 	refusesCRLF bool
+	// refusesInnerQuotes makes it an error if a quote within a quoted field is neither doubled nor escaped.
+	refusesInnerQuotes bool
 	// specialBytes marks the bytes that can start a delimiter or an escape.
-	specialBytes [256]bool
-	text         []byte
-	recordBytes  int
-	newlineCount int
-	lineNumber   int
-	advice       string
-	err          error
+	specialBytes     [256]bool
+	text             []byte
+	recordBytes      int
+	newlineCount     int
+	lineNumber       int
+	ignoredLineCount int
+	advice           string
+	err              error
 }
 
 // NewReader validates format and returns a Reader of input.
@@ -115,13 +121,19 @@ func NewReader(input io.Reader, format Format) (*Reader, error) {
 	if format.Escape == format.Enclosure {
 		reader.format.Escape = ""
 	}
-	for _, special := range append([]string{format.FieldTerminator, format.Enclosure, format.Escape}, reader.lineTerminators...) {
+	for _, special := range append([]string{format.FieldTerminator, format.Enclosure, format.Escape, "\n"}, reader.lineTerminators...) {
 		if special != "" {
 			reader.specialBytes[special[0]] = true
 		}
 	}
 	return reader, nil
 }
+
+// IsLatin1 reports whether the file is read as latin1, which a byte order mark overrides.
+func (r *Reader) IsLatin1() bool { return r.isLatin1 }
+
+// GetIgnoredLineCount returns the number of lines that SkipLine has consumed.
+func (r *Reader) GetIgnoredLineCount() int { return r.ignoredLineCount }
 
 // GetLineNumber returns the line, from 1, on which the latest record starts.
 func (r *Reader) GetLineNumber() int { return r.lineNumber }
@@ -148,8 +160,8 @@ func (r *Reader) readFields(fields []Field) []Field {
 	return fields
 }
 
-// SkipLine consumes a line for IGNORE n LINES. As in MySQL, quotes and the line prefix mean nothing for
-// that. It appends the fields that the line would have as a header, and returns io.EOF at the end.
+// SkipLine consumes a line for IGNORE n LINES, and the following lines of a well-formed quoted field
+// that starts in it. It appends the fields that they have as a header, and returns io.EOF at the end.
 func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
 	if r.lineNumber = r.newlineCount + 1; r.isAtEnd() && r.err == nil {
 		return nil, io.EOF
@@ -166,12 +178,15 @@ func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
 			r.fail("the ignored line is longer than %d bytes; check LINES TERMINATED BY", MaxRecordBytes)
 		}
 	}
-	header := Reader{
-		format: r.format, input: bufio.NewReader(bytes.NewReader(line)), lineTerminators: r.lineTerminators,
-		isLatin1: r.isLatin1, specialBytes: r.specialBytes,
+	r.ignoredLineCount++
+	header := r.newHeaderReader(bytes.NewReader(line))
+	headings := header.readFields(nil)
+	if header.err != nil && isTerminated && r.err == nil {
+		if wrapped := r.skipWrappedHeader(line); wrapped != nil {
+			return append(fields, wrapped...), r.err
+		}
 	}
-	header.accept(r.format.LinePrefix)
-	fields = header.readFields(fields)
+	fields = append(fields, headings...)
 	// With the wrong terminator, one line holds many records.
 	for _, lineEnd := range []string{"\r", "\n"} {
 		hasLineEnd := func(field Field) bool { return !field.isLiteral && strings.Contains(field.Text, lineEnd) }
@@ -181,6 +196,34 @@ func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
 		}
 	}
 	return fields, r.err
+}
+
+func (r *Reader) newHeaderReader(input io.Reader) *Reader {
+	header := &Reader{
+		format: r.format, input: bufio.NewReader(input), lineTerminators: r.lineTerminators,
+		isLatin1: r.isLatin1, specialBytes: r.specialBytes,
+	}
+	header.accept(r.format.LinePrefix)
+	return header
+}
+
+// skipWrappedHeader consumes the rest of the record whose firstLine ends within a quoted field, and
+// returns its fields. It consumes nothing and returns nil if the quotes of that record do not pair up.
+func (r *Reader) skipWrappedHeader(firstLine []byte) []Field {
+	terminator, following := []byte(r.lineTerminators[len(r.lineTerminators)-1]), r.peek(bufferBytes)
+	rest := bytes.NewReader(following)
+	header := r.newHeaderReader(io.MultiReader(bytes.NewReader(firstLine), bytes.NewReader(terminator), rest))
+	header.refusesInnerQuotes = true
+	fields := header.readFields(nil)
+	byteCount := len(following) - rest.Len() - header.input.Buffered()
+	if header.err != nil || byteCount <= 0 || byteCount == bufferBytes {
+		return nil
+	}
+	r.ignoredLineCount += 1 + bytes.Count(bytes.TrimSuffix(following[:byteCount], terminator), terminator)
+	for range byteCount {
+		r.readByte()
+	}
+	return fields
 }
 
 func (r *Reader) readField() (field Field, isLast bool) {
@@ -206,7 +249,9 @@ func (r *Reader) readField() (field Field, isLast bool) {
 			// A doubled quote, or one that no terminator follows, is text.
 			isDoubled := r.accept(r.format.Enclosure)
 			if isOpen = isDoubled || !r.isAtFieldEnd(); isOpen {
-				if !isDoubled {
+				if !isDoubled && r.refusesInnerQuotes {
+					r.fail("a quote within a field is not doubled")
+				} else if !isDoubled {
 					r.guessTerminator()
 				}
 				r.text = append(r.text, r.format.Enclosure...)
@@ -214,6 +259,7 @@ func (r *Reader) readField() (field Field, isLast bool) {
 		} else if isLast = !isOpen && r.acceptLineTerminator(); isLast || !isOpen && r.accept(r.format.FieldTerminator) {
 			break
 		} else {
+			field.HasLineFeed = field.HasLineFeed || !isOpen && r.format.LineTerminator == "\r\n" && r.isAt("\n")
 			r.text = append(r.text, r.readByte())
 		}
 	}
@@ -272,7 +318,17 @@ func (r *Reader) isAt(text string) bool {
 }
 
 func (r *Reader) isAtFieldEnd() bool {
-	return r.isAtEnd() || r.isAt(r.format.FieldTerminator) || r.isAt(r.lineTerminators[0]) || r.isAt(r.lineTerminators[len(r.lineTerminators)-1])
+	return r.isAtEnd() || r.isAt(r.format.FieldTerminator) || r.isAt(r.lineTerminators[0]) ||
+		r.isAt(r.lineTerminators[len(r.lineTerminators)-1]) || r.isAtFinalLineFeed()
+}
+
+// isAtFinalLineFeed reports whether only a few LFs are left of a file whose lines end with CRLF.
+func (r *Reader) isAtFinalLineFeed() bool {
+	if r.format.LineTerminator != "\r\n" || !r.isAt("\n") {
+		return false
+	}
+	rest := r.peek(maxDelimiterBytes)
+	return len(rest) < maxDelimiterBytes && len(bytes.TrimLeft(rest, "\n")) == 0
 }
 
 // readByte consumes a byte that peek has returned.
@@ -301,5 +357,6 @@ func (r *Reader) acceptLineTerminator() bool {
 		}
 		r.refusesCRLF, r.lineTerminators = false, r.lineTerminators[:1]
 	}
-	return r.accept(r.lineTerminators[0]) || r.accept(r.lineTerminators[len(r.lineTerminators)-1])
+	return r.accept(r.lineTerminators[0]) || r.accept(r.lineTerminators[len(r.lineTerminators)-1]) ||
+		r.isAtFinalLineFeed() && r.accept("\n")
 }

@@ -93,6 +93,24 @@ func FuzzSkipLine(f *testing.F) {
 	})
 }
 
+// FuzzSkipWrappedHeading checks that a quoted heading is ignored as a whole.
+func FuzzSkipWrappedHeading(f *testing.F) {
+	f.Add("Product", "\"SKU\"\r\n")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		heading := strings.ReplaceAll(first+"\n"+second, `"`, `""`)
+		reader, err := NewReader(strings.NewReader(`"`+heading+"\",b\r\na\n"), csvFormat)
+		if err != nil || len(heading) > bufferBytes/2 {
+			t.Skip()
+		}
+		if _, err := reader.SkipLine(nil); err != nil || reader.GetIgnoredLineCount() != 1+strings.Count(heading, "\n") {
+			t.Fatalf("%d ignored lines, error %v", reader.GetIgnoredLineCount(), err)
+		}
+		if fields, err := reader.ReadRecord(nil); err != nil || len(fields) != 1 || fields[0].Text != "a" {
+			t.Errorf("record %v, error %v; expected the field a", fields, err)
+		}
+	})
+}
+
 func FuzzReadRecord(f *testing.F) {
 	f.Add("a\"", ",\r\n\\")
 	f.Fuzz(func(t *testing.T, first, second string) {

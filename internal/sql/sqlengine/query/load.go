@@ -22,6 +22,7 @@ import (
 // Load is a compiled LOAD DATA statement.
 type Load struct {
 	batchWriter
+	node   *syntax.Load
 	format loaddata.Format
 	// refusesQuotes is set if quoted CSV would be loaded with its quotes.
 	refusesQuotes    bool
@@ -34,15 +35,16 @@ type Load struct {
 	current   *target
 	variables *table
 	isSet     []bool
-	// emptyRecordCount counts the records that are skipped as the empty rows of a spreadsheet.
-	emptyRecordCount int
+	// lineNumber is that of the current record.
+	lineNumber int
+	warnings   [len(loadWarningMessages)]struct{ count, firstLineNumber int }
 }
 
 // CompileLoad compiles LOAD DATA.
 func (s *Statement) CompileLoad(node *syntax.Load) (*Load, error) {
 	s.IsWrite, s.IsLoad = true, true
 	// As in MySQL, LOCAL implies IGNORE.
-	load, privilege := &Load{batchWriter: batchWriter{kind: kvclient.InsertIgnore}, format: node.Format}, accounts.PrivilegeInsert
+	load, privilege := &Load{batchWriter: batchWriter{kind: kvclient.InsertIgnore}, node: node, format: node.Format}, accounts.PrivilegeInsert
 	if node.IsReplace {
 		load.kind, privilege = kvclient.Replace, privilege|accounts.PrivilegeDelete
 	}
@@ -53,11 +55,13 @@ func (s *Statement) CompileLoad(node *syntax.Load) (*Load, error) {
 	load.rowBuilder, load.isSet = s.newRowBuilder(schema), make([]bool, len(schema.Columns))
 	load.refusesQuotes = !node.HasEnclosedBy && load.format.FieldTerminator != "\t"
 	load.ignoredLineCount = node.IgnoredLineCount
-	load.compileColumns(s.newScope(), node)
+	load.compileColumns(strings.EqualFold(load.format.CharacterSet, "latin1"))
 	return load, s.Err()
 }
 
-func (l *Load) compileColumns(block *scope, node *syntax.Load) {
+func (l *Load) compileColumns(isLatin1 bool) {
+	block, node := l.newScope(), l.node
+	l.columnIndexes, l.names = nil, nil
 	var columnNames []string
 	for _, field := range node.Targets {
 		if column, isColumn := field.(*ast.Column); isColumn {
@@ -84,7 +88,7 @@ func (l *Load) compileColumns(block *scope, node *syntax.Load) {
 	}
 	l.current = &target{table: l.newStoredTable(node.Table.Name, l.schema)}
 	variables := scalar.NewTable(l.names, nil)
-	if strings.EqualFold(l.format.CharacterSet, "latin1") {
+	if isLatin1 {
 		for _, field := range variables.Fields {
 			field.Collation = loaddata.Latin1 // An assignment to a binary column then restores the file's bytes.
 		}
@@ -125,25 +129,33 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 	if err != nil {
 		return WriteResult{}, err
 	}
+	if strings.EqualFold(l.format.CharacterSet, "latin1") && !reader.IsLatin1() {
+		if l.compileColumns(false); l.Err() != nil {
+			return WriteResult{}, l.Err()
+		}
+	}
 	if l.isBatched = batchRowCount > 0; l.isBatched {
 		if err := l.enableBatches("hotsplit_load_batch_rows"); err != nil {
 			return WriteResult{}, err
 		}
 	}
 	var fields []loaddata.Field
-	for lineCount := 1; ; lineCount++ {
+	for {
 		read, process := reader.ReadRecord, l.addRecord
-		if lineCount <= l.ignoredLineCount {
+		if reader.GetIgnoredLineCount() < l.ignoredLineCount {
 			read, process = reader.SkipLine, l.checkHeaderOrder
 		}
 		if fields, err = read(fields[:0]); errors.Is(err, io.EOF) {
 			break
 		}
-		if err == nil {
+		if l.lineNumber = reader.GetLineNumber(); err == nil {
 			err = process(fields)
 		}
+		if reader.GetIgnoredLineCount() > l.ignoredLineCount && l.warnings[skippedWrappedHeading].count == 0 {
+			l.recordWarning(skippedWrappedHeading)
+		}
 		if err != nil {
-			return WriteResult{}, l.explainError(fmt.Errorf("line %d: %w", reader.GetLineNumber(), err))
+			return WriteResult{}, l.explainError(fmt.Errorf("line %d: %w", l.lineNumber, err))
 		}
 		if batchRowCount > 0 && len(l.rows) == batchRowCount {
 			if err := l.writeBatch(); err != nil {
@@ -156,10 +168,9 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 	}
 	result := l.finishResult(l.kind, l.counts)
 	deletedCount, skippedCount := max(int(l.counts.AffectedRows)-l.rowCount, 0), max(l.rowCount-int(l.counts.AffectedRows), 0)
-	if skippedCount += l.emptyRecordCount; l.emptyRecordCount > 0 {
-		l.Session.AddWarnings(l.emptyRecordCount, sqlerror.New(sqlerror.TooFewFields, "A record has only empty fields, also for its key or for a NOT NULL column; it was skipped"))
-	}
-	result.Info = fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d", l.rowCount+l.emptyRecordCount, deletedCount, skippedCount, skippedCount)
+	emptyCount, warningCount := l.warnings[skippedEmptyRecord].count, skippedCount+l.reportWarnings()
+	result.Info = fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d",
+		l.rowCount+emptyCount, deletedCount, skippedCount+emptyCount, warningCount)
 	return result, nil
 }
 
@@ -180,14 +191,21 @@ func (l *Load) explainError(err error) error {
 	return err
 }
 
-// isEmptyRow reports whether fields are an empty row of a spreadsheet: none has a value, and one of them
-// belongs to the primary key or cannot be stored. Otherwise they are a record of empty strings or NULLs.
+// isEmptyRow reports whether fields are an empty row of a spreadsheet: they are only separators, or they
+// are quoted but empty, and the file supplies the primary key or a column that cannot store an empty field.
 func (l *Load) isEmptyRow(fields []loaddata.Field) bool {
-	return !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return !field.IsBlank() }) &&
+	if !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return !field.IsBlank() }) {
+		return true
+	}
+	return areEmpty(fields) && (slices.ContainsFunc(l.schema.Primary.Columns, l.current.assigns) ||
 		slices.ContainsFunc(l.columnIndexes, func(index int) bool {
 			return index >= 0 && (slices.Contains(l.schema.Primary.Columns, index) ||
 				!l.schema.Columns[index].Nullable && !holdsEmptyString(l.schema.Columns[index]))
-		})
+		}))
+}
+
+func areEmpty(fields []loaddata.Field) bool {
+	return !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return field.Text != "" })
 }
 
 func holdsEmptyString(column *rowcodec.Column) bool {
@@ -196,16 +214,25 @@ func holdsEmptyString(column *rowcodec.Column) bool {
 
 func (l *Load) addRecord(fields []loaddata.Field) (err error) {
 	hasText := func(field loaddata.Field) bool { return strings.TrimSpace(field.Text) != "" }
+	hasLineFeed := slices.ContainsFunc(fields, func(field loaddata.Field) bool { return field.HasLineFeed })
 	switch {
 	case len(l.names) > 1 && len(fields) == 1 && fields[0].IsBlank():
 		return nil
 	case len(l.names) > 1 && l.isEmptyRow(fields):
-		l.emptyRecordCount++
+		l.recordWarning(skippedEmptyRecord)
 		return nil
 	case len(fields) < len(l.names) || slices.ContainsFunc(fields[len(l.names):], hasText):
 		return l.newFieldCountError(fields)
 	case l.rowCount == 0 && l.isHeader(fields):
 		return sqlerror.New(sqlerror.IncorrectValue, "the record holds the column names; skip it with IGNORE n LINES")
+	case fields[0].HasLineFeed && (len(l.names) == 1 || strings.HasPrefix(fields[0].Text, "\n")):
+		// The field count cannot tell such an LF from a line end.
+		return sqlerror.New(sqlerror.DataTruncated, `the field %.40q has an LF, but lines end with CRLF; `+
+			`use LINES TERMINATED BY '\n' to accept both, or quote or escape an LF that is text`, fields[0].Text)
+	case hasLineFeed:
+		l.recordWarning(storedLineFeed)
+	case len(l.names) > 1 && areEmpty(fields):
+		l.recordWarning(storedEmptyRecord)
 	}
 	row := l.current.source.Row
 	clear(row)

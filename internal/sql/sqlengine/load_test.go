@@ -1,0 +1,57 @@
+package sqlengine
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// TestLoadSavedFiles loads the same two records in the forms in which spreadsheets and scripts save them.
+func TestLoadSavedFiles(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "TestLoadSavedFiles")
+	c.mustRun("CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY, name VARCHAR(20))")
+	c.mustRun("CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, sku VARCHAR(20) NOT NULL, name VARCHAR(20))")
+	const (
+		lf           = ` FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' `
+		crlf         = lf + `LINES TERMINATED BY '\r\n' `
+		records      = "A,a\r\nB,b\r\n"
+		expectedRows = "A | a\nB | b"
+	)
+	for _, test := range []struct {
+		table, clauses, content, expectedRows string
+		warningCount                          int
+	}{
+		{"products", lf + "IGNORE 1 LINES", "\"Product\nSKU\",Title\r\n" + records, expectedRows, 1},
+		{"products", lf + "IGNORE 1 LINES", "sku,\"name\r\n\"\"full\"\"\r\n\"\r\n" + records, expectedRows, 1},
+		{"products", lf + "IGNORE 3 LINES", "\"Product\nSKU\",Title\nX,x\n" + records, expectedRows, 0},
+		{"products", crlf + "IGNORE 2 LINES", "Sale\r\n\"Product\r\nSKU\",Title\r\n" + records, expectedRows, 1},
+		{"products", lf + "IGNORE 1 LINES", "\"Sale\nA,a\nB,\"b\"\n", expectedRows, 0},
+		{"products", crlf, "A,a\r\nB,b\n", expectedRows, 0},
+		{"products", crlf, "A,a\r\nB,\"b\"\n\n", expectedRows, 0},
+		{"products", crlf, "A,a\r\nB,b\\\n", "A | a\nB | b\n", 0},
+		{"products", crlf, "A,a\nx\r\n", "A | a\nx", 1},
+		{"items", crlf + "(sku, name)", records + ",\r\n , \r\n", expectedRows, 2},
+		{"products", crlf + "(@sku, name) SET sku = TRIM(@sku)", records + ",\r\n\"\",\"\"\r\n", expectedRows, 2},
+		{"products", crlf, records + "\"\",\"\"\r\n", expectedRows, 1},
+		{"items", crlf + "(sku, name)", "\"\",\"\"\r\n", "'' | ''", 1},
+	} {
+		c.mustRun("DELETE FROM " + test.table)
+		c.fileContent = test.content
+		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE " + test.table + test.clauses)
+		assert.NoError(t, err, "%q", test.content)
+		assert.Equal(t, strconv.Itoa(test.warningCount), c.mustRun("SHOW COUNT(*) WARNINGS"), "%q", test.content)
+		assert.Equal(t, test.expectedRows, c.mustRun("SELECT sku, name FROM "+test.table+" ORDER BY sku"), "%q", test.content)
+	}
+
+	for content, columns := range map[string]string{"A\r\nB\nC\n": "(sku)", "A,a\r\n\nB,b\r\n": "", "A,a\r\nB,b\nC,c\r\n": ""} {
+		c.fileContent = content
+		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE products" + crlf + columns)
+		assert.ErrorContains(t, err, `LINES TERMINATED BY '\n'`, "%q", content)
+	}
+
+	c.mustRun("CREATE TABLE tokens (id INT PRIMARY KEY, token VARBINARY(8), label VARCHAR(8))")
+	c.fileContent = "\ufeff1\tł\n"
+	c.mustRun("LOAD DATA LOCAL INFILE 'f' INTO TABLE tokens CHARACTER SET latin1 (id, @text) SET token = @text, label = @text")
+	c.expect("SELECT HEX(token), label FROM tokens", "C582 | ł")
+}
