@@ -5,3 +5,9 @@ SET time_zone = '+08:00';
 INSERT INTO t (id) VALUES (2);
 ALTER TABLE t ADD COLUMN d FLOAT DEFAULT 7654321;
 SELECT id, a + 0e0, b + 0e0, c + 0e0, d + 0e0, MICROSECOND(whole), fixed, local_noon FROM t ORDER BY id;
+-- A quotient keeps the digits that its column has.
+CREATE TABLE rates (id INT PRIMARY KEY, exact DECIMAL(10,6) DEFAULT (1/3), inexact DOUBLE DEFAULT (2/3), label VARCHAR(20) DEFAULT (1/3));
+INSERT INTO rates (id) VALUES (1);
+INSERT INTO rates VALUES (2, DEFAULT, DEFAULT, DEFAULT), (3, 0, 0, '');
+UPDATE rates SET exact = DEFAULT, inexact = DEFAULT, label = DEFAULT WHERE id = 3;
+SELECT * FROM rates ORDER BY id;

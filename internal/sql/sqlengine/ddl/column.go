@@ -247,17 +247,29 @@ func formatFloatExactly(value rowcodec.Value) string {
 	return rowcodec.NewDouble(value.ToDouble()).String()
 }
 
-// LocalizeDefault returns the default of column for a session in location.
+// parseDefaultInstant returns the default of a TIMESTAMP column in UTC, if it is a literal.
+func parseDefaultInstant(column *protocol.Column) (instant rowcodec.Value, isLiteral bool) {
+	if column.Type.Kind != protocol.TypeKind_TYPE_TIMESTAMP {
+		return instant, false
+	}
+	return rowcodec.ParseDateTime(strings.Trim(column.DefaultSql, "'"))
+}
+
+// LocalizeDefault returns the default of column as a session in location shows it.
 func LocalizeDefault(column *protocol.Column, location *time.Location) string {
-	if column.Type.Kind != protocol.TypeKind_TYPE_TIMESTAMP || location == time.UTC {
-		return column.DefaultSql
+	if instant, isLiteral := parseDefaultInstant(column); isLiteral && location != time.UTC {
+		return ast.QuoteString(rowcodec.NewLocalDateTime(instant.Time(), location, instant.Scale()).String())
 	}
-	instant, isLiteral := rowcodec.ParseDateTime(strings.Trim(column.DefaultSql, "'"))
-	if !isLiteral {
-		return column.DefaultSql
+	return column.DefaultSql
+}
+
+// FormatDefaultForInsert returns SQL that stores the default of column in a session in location. A
+// TIMESTAMP literal gets a UTC offset, because its local time may be one that the clock repeats.
+func FormatDefaultForInsert(column *protocol.Column, location *time.Location) string {
+	if instant, isLiteral := parseDefaultInstant(column); isLiteral && location != time.UTC {
+		return ast.QuoteString(instant.String() + "+00:00")
 	}
-	_, offset := instant.Time().In(location).Zone()
-	return ast.QuoteString(rowcodec.NewDateTime(instant.Time().Add(time.Duration(offset)*time.Second), instant.Scale()).String())
+	return column.DefaultSql
 }
 
 func classifyDefault(node ast.Expr) (isLiteral bool, err error) {

@@ -81,11 +81,11 @@ func (s *scope) resolveColumnList(schema *rowcodec.Schema, names []string) []int
 func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
 	switch {
 	case column.Definition.DefaultSql != "":
-		node, err := syntax.ParseExpression(ddl.LocalizeDefault(column.Definition, s.Location))
+		node, err := syntax.ParseExpression(ddl.FormatDefaultForInsert(column.Definition, s.Location))
 		if err != nil {
 			return scalar.NewFailure(err)
 		}
-		return s.newScope().compile(node)
+		return s.newScope().compile(node).GetUnrounded()
 	case column.Nullable || column.Definition.AutoIncrement:
 		return scalar.NewNull()
 	case column.Kind == protocol.TypeKind_TYPE_ENUM:

@@ -167,7 +167,7 @@ func (a *Aggregate) defineExtreme(isMaximum bool) {
 	a.hasExtraDigits, a.operands[0] = a.operands[0].unrounded != nil, a.operands[0].GetUnrounded()
 	a.add = func(state *accumulator, values []Value) error {
 		if state.rowCount > 1 {
-			order, _ := rowcodec.Compare(values[0], state.value, a.Collation)
+			order, _ := rowcodec.Compare(a.toUTC(values[0]), a.toUTC(state.value), a.Collation)
 			if a.IsJSON {
 				trees := state.reservation.environment.NewReservation(jsonOperation)
 				defer trees.Release()

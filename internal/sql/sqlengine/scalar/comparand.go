@@ -44,7 +44,9 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*dominant, *other = c.compareAsStored(*dominant, *other)
 		*other, *dominant = c.compareAsStored(*other, *dominant)
 	case (*dominant).isTemporal() && (*dominant).isColumn() && (*other).isKnown():
-		*dominant, *other = c.convertTemporalConstant(*dominant, *other)
+		if *dominant, *other = c.convertTemporalConstant(*dominant, *other); (*other).Kind.HasDate() {
+			*dominant, *other = c.compareAsStored(*dominant, *other)
+		}
 	case kind.IsNumber() && otherKind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), (*other).GetUnrounded()
 	case comparesExactly(*dominant, *other) && (kind == rowcodec.KindDecimal || !c.isBlankLiteral(*other)):
@@ -146,7 +148,7 @@ func (c Compiler) toDateComparand(operand *Expression) *Expression {
 		converted, err := c.readDateTime(value)
 		switch {
 		case err != nil || !converted.IsNull():
-			return converted, err
+			return c.keepInstant(value, converted), err
 		case operand.IsConstant():
 			return Value{}, sqlerror.New(sqlerror.InvalidLiteral, "Incorrect DATETIME value: '%.60s'", value)
 		}
@@ -154,27 +156,43 @@ func (c Compiler) toDateComparand(operand *Expression) *Expression {
 	})
 }
 
-// compareAsStored moves the time zone conversion from a TIMESTAMP column to a constant, so
-// that keys and stores can be used. That is exact unless the clock skips or repeats the constant.
-func (c Compiler) compareAsStored(column, constant *Expression) (_, _ *Expression) {
+// keepInstant returns local, which was read from input, with the instant that a UTC offset in input names.
+func (e *Environment) keepInstant(input, local Value) Value {
+	if !e.IsUTC() && input.Kind().IsString() && !local.IsNull() {
+		if parsed, _ := temporal.ParseDateTime(input.Text(), time.UTC); parsed.HasOffset {
+			return rowcodec.NewLocalDateTime(parsed.WallClock, e.Location, local.Scale())
+		}
+	}
+	return local
+}
+
+// hasInstant reports whether constant is a TIMESTAMP, or a local time that the clock does not skip.
+func (c Compiler) hasInstant(constant *Expression) bool {
+	return constant.location != nil || inspectConstant(c, constant, func(value Value) bool {
+		_, exists := value.ToInstant(c.Location)
+		return !value.IsNull() && exists
+	})
+}
+
+// compareAsStored converts a TIMESTAMP and a constant to UTC, so that they compare as instants and
+// keys and stores can be used. A constant that the clock skips has no instant, and stays a local time.
+func (c Compiler) compareAsStored(timestamp, constant *Expression) (_, _ *Expression) {
+	if timestamp.location == nil || !constant.IsConstant() || !c.hasInstant(constant) {
+		return timestamp, constant
+	}
+	convertToUTC := func(operand *Expression) *Expression {
+		return newUnaryFunction(fullDateTimeType, operand, func(value Value) (Value, error) {
+			instant, _ := value.ToInstant(c.Location)
+			return rowcodec.NewDateTime(instant, temporal.MaxScale), nil
+		})
+	}
 	// The row of LOAD DATA holds unconverted fields.
-	if !column.isConverted || c.IsLoad {
-		return column, constant
+	if !timestamp.isConverted || c.IsLoad {
+		return convertToUTC(timestamp), convertToUTC(constant)
 	}
-	isUnambiguous := inspectConstant(c, constant, func(value Value) bool {
-		first, exists := temporal.ToInstant(value.Time(), c.Location, false)
-		second, _ := temporal.ToInstant(value.Time(), c.Location, true)
-		return !value.IsNull() && exists && first.Equal(second)
-	})
-	if !isUnambiguous {
-		return column, constant
-	}
-	stored := NewColumn(column.Source, column.ColumnIndex, column.Type)
+	stored := NewColumn(timestamp.Source, timestamp.ColumnIndex, timestamp.Type)
 	stored.location = nil
-	return stored, newUnaryFunction(fullDateTimeType, constant, func(value Value) (Value, error) {
-		instant, _ := temporal.ToInstant(value.Time(), c.Location, false)
-		return rowcodec.NewDateTime(instant, temporal.MaxScale), nil
-	})
+	return stored, convertToUTC(constant)
 }
 
 // convertTemporalConstant converts a number that is compared with a date or time column, or a

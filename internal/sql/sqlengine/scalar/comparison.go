@@ -243,6 +243,13 @@ func (c Compiler) hashCandidates(in *Expression, left []*Expression, candidates 
 			return
 		}
 	}
+	for index, subject := range left {
+		lacksInstant := func(candidate []*Expression) bool { return !c.hasInstant(candidate[index]) }
+		if subject.location != nil && slices.ContainsFunc(candidates, lacksInstant) {
+			return
+		}
+		hashTypes[index].location = subject.location
+	}
 	in.Evaluate = c.newMembershipTest(left, ListTypes(candidates[0]), memoize(c.Environment, func() (*rowSet, error) {
 		set := c.newRowSet(hashTypes)
 		row := make([]Value, len(left))
