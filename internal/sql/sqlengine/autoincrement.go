@@ -45,6 +45,8 @@ type sequence struct {
 	horizon, blocksStart, blocksEnd uint64
 	// explicitCount is the number of explicit values since the latest generated one.
 	explicitCount uint64
+	// countAtRaise is explicitCount at the latest controller call for explicit values.
+	countAtRaise uint64
 }
 
 // skipTo discards the block's values below minimum.
@@ -60,7 +62,7 @@ func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Tabl
 	}
 	defer func() { <-state.lock }()
 	state.skipTo(table.AutoIncrementFloor)
-	state.explicitCount = 0
+	state.explicitCount, state.countAtRaise = 0, 0
 	if state.end-state.next < uint64(count) {
 		if err := e.reserveBlock(ctx, table, state, uint64(count)); err != nil {
 			return 0, err

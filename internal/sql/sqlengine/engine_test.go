@@ -27,6 +27,7 @@ func TestEngine(t *testing.T) {
 		{"ExplicitValuesKeepBlocks", testExplicitValuesKeepBlocks},
 		{"ConsecutiveGeneratedValues", testConsecutiveGeneratedValues},
 		{"RevocationsKeepValuesSmall", testRevocationsKeepValuesSmall},
+		{"RetriesAfterImportKeepValuesSmall", testRetriesAfterImportKeepValuesSmall},
 		{"RefusedExplicitValueKeepsBlock", testRefusedExplicitValueKeepsBlock},
 		{"UpsertBesideNewDuplicate", testUpsertBesideNewDuplicate},
 		{"BatchedLoadWithSubquery", testBatchedLoadWithSubquery},

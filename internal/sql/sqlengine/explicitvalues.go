@@ -20,6 +20,9 @@ const (
 	// needs a logarithmic number of controller calls, and leaves a gap of that size.
 	exactValueCount = 64
 	marginDivisor   = 4
+	// The margin is at most maxMarginPerValue for each explicit value since the previous
+	// call, so that all gaps together are proportional to the number of explicit values.
+	maxMarginPerValue = 32
 )
 
 // isFree reports whether no other router can generate a value in [low, high].
@@ -48,6 +51,8 @@ func (e *Engine) raiseAboveValues(ctx context.Context, table *protocol.Table, lo
 			return
 		}
 		margin := (max(state.explicitCount, exactValueCount) - exactValueCount) / marginDivisor
+		margin = min(margin, (state.explicitCount-state.countAtRaise)*maxMarginPerValue)
+		state.countAtRaise = state.explicitCount
 		minimum = high + 1 + min(margin, (getMaxAutoIncrement(table)-high)/minBlocksPerRange)
 	})
 	if err != nil || minimum == 0 {

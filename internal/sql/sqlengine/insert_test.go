@@ -45,6 +45,23 @@ func testRevocationsKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 	require.Less(t, c.lastInsertID, uint64(2*initialBlockSize+retryCount*minBlockSize))
 }
 
+func testRetriesAfterImportKeepValuesSmall(t *testing.T, f *fixture, c *client) {
+	const importedRowCount, retryCount = 4000, 20
+	other := c.connectToOtherEngine(f)
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+	for start := 0; start < importedRowCount; start += 500 {
+		other.mustRun(fmt.Sprintf("INSERT INTO t %sSELECT %d + i FROM n", formatSequence(500), start))
+	}
+	for range retryCount {
+		c.getTable("t")
+		c.mustRun("BEGIN")
+		c.mustRun("INSERT INTO t VALUES (NULL)")
+		c.mustRun("ROLLBACK")
+		other.mustRun(fmt.Sprintf("INSERT INTO t VALUES (%d)", c.lastInsertID))
+	}
+	require.Less(t, c.lastInsertID, uint64(2*importedRowCount+2*initialBlockSize+retryCount*(minBlockSize+maxMarginPerValue)))
+}
+
 func testRefusedExplicitValueKeepsBlock(t *testing.T, f *fixture, c *client) {
 	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
 	c.mustRun("INSERT INTO t VALUES (NULL)")
