@@ -11,3 +11,10 @@ INSERT INTO t (id, seller, code) VALUES (NULL, 1, 10), (10, 1, 2), (NULL, 1, 1),
 COMMIT;
 SELECT code, id - LAST_INSERT_ID() FROM t WHERE code >= 10 ORDER BY id;
 SELECT code, n FROM t ORDER BY code;
+-- A row keeps its id if a later row of the statement changes its primary key.
+CREATE TABLE items (seller_id INT, id INT AUTO_INCREMENT, sku CHAR(1) NOT NULL UNIQUE, PRIMARY KEY (seller_id, id), KEY (id));
+INSERT INTO items (seller_id, sku) VALUES (1, 'a'), (2, 'a'), (1, 'b'), (3, 'b'), (1, 'c') ON DUPLICATE KEY UPDATE seller_id = VALUES(seller_id);
+SELECT sku, seller_id, id - LAST_INSERT_ID() FROM items ORDER BY sku;
+CREATE TABLE codes (sku CHAR(2) PRIMARY KEY, id INT AUTO_INCREMENT, KEY (id));
+INSERT INTO codes (sku) VALUES ('a'), ('a'), ('b'), ('a') ON DUPLICATE KEY UPDATE sku = CONCAT(sku, 'x');
+SELECT sku, id - LAST_INSERT_ID() FROM codes ORDER BY sku;

@@ -19,3 +19,9 @@ INSERT IGNORE INTO orders VALUES (1, 13), (4, 15) ON DUPLICATE KEY UPDATE paymen
 INSERT IGNORE INTO orders VALUES (1, 20) ON DUPLICATE KEY UPDATE id = 3;
 COMMIT;
 SELECT * FROM orders ORDER BY id;
+-- A change of nullability keeps the order of keys that it makes alike.
+CREATE TABLE members (id INT PRIMARY KEY, phone INT UNIQUE, login INT NOT NULL UNIQUE, visits INT);
+INSERT INTO members VALUES (1, 1, 1, 0), (2, 2, 2, 0);
+ALTER TABLE members MODIFY phone INT NOT NULL;
+INSERT INTO members VALUES (9, 1, 2, 0) ON DUPLICATE KEY UPDATE visits = visits + 1;
+SELECT * FROM members ORDER BY id;

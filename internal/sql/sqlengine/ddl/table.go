@@ -85,6 +85,7 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded
 			return err
 		}
 	}
+	sortUniqueIndexes(table)
 	if isUpgraded {
 		reserveNullMarkers(table, table.Columns...)
 	}
@@ -180,13 +181,37 @@ func chooseIndexName(table *protocol.Table, baseName string) string {
 	return name
 }
 
+func hasNullableColumn(table *protocol.Table, index *protocol.Index) bool {
+	return slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool {
+		return column.Nullable && slices.Contains(index.ColumnIds, column.Id)
+	})
+}
+
+// sortUniqueIndexes moves the unique indexes without a nullable column before the other unique ones.
+// As in MySQL, an upsert keeps searching them in that order when a change of nullability makes them alike.
+func sortUniqueIndexes(table *protocol.Table) {
+	var positions []int
+	var required, nullable []*protocol.Index
+	for position, index := range table.Indexes {
+		if !index.Unique {
+			continue
+		}
+		if positions = append(positions, position); hasNullableColumn(table, index) {
+			nullable = append(nullable, index)
+		} else {
+			required = append(required, index)
+		}
+	}
+	for rank, index := range append(required, nullable...) {
+		table.Indexes[positions[rank]] = index
+	}
+}
+
 // promoteUniqueIndex makes the first NOT NULL unique index the primary key of a
 // table that has none, as InnoDB does.
 func promoteUniqueIndex(table *protocol.Table) {
 	position := slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool {
-		return index.Unique && !slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool {
-			return column.Nullable && slices.Contains(index.ColumnIds, column.Id)
-		})
+		return index.Unique && !hasNullableColumn(table, index)
 	})
 	if table.PrimaryKeyColumnIds == nil && position >= 0 {
 		table.PrimaryKeyColumnIds, table.HasPromotedKey = table.Indexes[position].ColumnIds, true

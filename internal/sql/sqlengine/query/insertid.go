@@ -19,6 +19,9 @@ type generatedIDs struct {
 	runs [][][]rowcodec.Value
 	// [next, end) is reserved for the pending rows.
 	next, end uint64
+	// inserted holds the values of the buffered rows that the router has inserted for an upsert.
+	// A later row may have changed their keys.
+	inserted map[uint64]bool
 }
 
 // hasKeyWithoutID reports whether a row can be the duplicate of one with another AUTO_INCREMENT
@@ -35,9 +38,19 @@ func (b *rowBuilder) recordLastRow(row []rowcodec.Value) {
 	}
 }
 
+func (b *rowBuilder) recordInsertedRow(row []rowcodec.Value) {
+	if len(b.ids.runs) == 0 {
+		return
+	}
+	if b.ids.inserted == nil {
+		b.ids.inserted = map[uint64]bool{}
+	}
+	b.ids.inserted[row[b.autoIncrementIndex].Uint()] = true
+}
+
 // assignAutoIncrement gives a value to each buffered row that has none, above every explicit value before it.
 func (b *rowBuilder) assignAutoIncrement() error {
-	if b.ids.runs = nil; b.autoIncrementIndex < 0 || len(b.rows) == 0 {
+	if b.ids.runs, b.ids.inserted = nil, nil; b.autoIncrementIndex < 0 || len(b.rows) == 0 {
 		return nil
 	}
 	var explicitRows, run [][]rowcodec.Value
@@ -139,6 +152,9 @@ func (b *rowBuilder) compactGeneratedValues() (firstID uint64, isChanged bool, e
 
 // isInserted sends no request, because the transaction has read or written the key of row.
 func (b *rowBuilder) isInserted(row []rowcodec.Value) (bool, error) {
+	if b.ids.inserted[row[b.autoIncrementIndex].Uint()] {
+		return true, nil
+	}
 	encoded, err := b.Transaction.Get(b.Context, b.schema, b.schema.AppendKey(nil, row))
 	if err != nil || encoded == nil {
 		return false, err

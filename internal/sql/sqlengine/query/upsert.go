@@ -110,7 +110,7 @@ func (u *upsert) compileForStores(rows [][]rowcodec.Value) []byte {
 func (u *upsert) applyRows(builder *rowBuilder, mutations []kvclient.Mutation) (total kvclient.Result, err error) {
 	rows := builder.rows
 	assertionCount, batchRowCount := len(mutations)-len(rows), 0
-	if mutations[assertionCount].Assignments != nil {
+	if mutations[assertionCount].Assignments != nil && !u.assigns(builder.autoIncrementIndex) {
 		batchRowCount = len(rows) - 1
 	}
 	builder.skippedUpdateCount = 0
@@ -125,6 +125,8 @@ func (u *upsert) applyRows(builder *rowBuilder, mutations []kvclient.Mutation) (
 		counts, err := u.Transaction.Mutate(u.Context, toInsertIgnore(mutations[assertionCount+index]))
 		if err == nil && counts.AffectedRows == 0 {
 			counts, stored, err = u.updateDuplicate(builder, rows[index], builder.rowCount-len(rows)+index+1)
+		} else if err == nil {
+			builder.recordInsertedRow(stored)
 		}
 		if err != nil {
 			return total, err
