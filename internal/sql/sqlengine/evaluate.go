@@ -25,7 +25,7 @@ func (x *execution) evaluateAll(nodes ...ast.Expr) (values []rowcodec.Value, typ
 		}
 		return values, types, err
 	}
-	wrapper := &ast.Select{QueryClauses: ast.QueryClauses{IsAssigned: true}}
+	wrapper := &ast.Select{IsOutsideQuery: true, QueryClauses: ast.QueryClauses{IsAssigned: true}}
 	for _, node := range nodes {
 		wrapper.Items = append(wrapper.Items, ast.SelectItem{Expr: node})
 	}

@@ -21,3 +21,9 @@ SET @rate = (SELECT AVG(id = 2) / 3 FROM coupons), @sum = (SELECT 1) / 3;
 SELECT @rate, @sum;
 SET @weight = CAST(1.1 AS FLOAT), @angle = PI();
 SELECT @weight, @angle;
+-- SET has no rows to aggregate, also beside a subquery.
+SET @a = COUNT(*), @b = (SELECT 1); -- error
+SET @a = SUM((SELECT 1)); -- error
+SET @a = ROW_NUMBER() OVER (), @b = (SELECT 1); -- error
+SET @a = (SELECT COUNT(*)), @b = (SELECT 1);
+SELECT @a, @b;

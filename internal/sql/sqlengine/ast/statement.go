@@ -34,6 +34,8 @@ type SortItem struct {
 
 // Select is a query block.
 type Select struct {
+	// IsOutsideQuery says that the items are the expressions of a statement such as SET, which has no rows to aggregate.
+	IsOutsideQuery bool
 	QueryClauses
 	// CountsAllRows is SQL_CALC_FOUND_ROWS.
 	IsDistinct, CountsAllRows bool

@@ -53,6 +53,11 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		s.groupingCheck = &groupingCheck{anyValueDepth: s.AnyValueDepth}
 	}
 	s.compileSelectList(node.Items)
+	if node.IsOutsideQuery && s.grouping.isNeeded() {
+		s.Fail(sqlerror.New(sqlerror.InvalidGroupFunction, "Invalid use of group function"))
+	} else if node.IsOutsideQuery && len(s.windows.functions) > 0 {
+		s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use a window function in this context"))
+	}
 	s.compileGroupBy(node.GroupBy)
 	var having []*scalar.Expression
 	if node.Having != nil {
