@@ -83,3 +83,14 @@ func samplePartitions(partitions []*protocol.PartitionStatus) (samples []partiti
 	}
 	return samples
 }
+
+// ExceedsRowCount reports whether a table has more than rowCount rows. No query validates that.
+func (c *Client) ExceedsRowCount(ctx context.Context, schema *rowcodec.Schema, rowCount int) (bool, error) {
+	all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+	scanner := c.Scan(detachReadSet(ctx), Scan{Schema: schema, Range: all, Limit: rowCount + 1})
+	defer scanner.Close()
+	for _, hasRow := scanner.Next(); hasRow; _, hasRow = scanner.Next() {
+		rowCount--
+	}
+	return rowCount < 0, scanner.Err()
+}

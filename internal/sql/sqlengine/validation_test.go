@@ -136,6 +136,18 @@ func testSmallStatements(t *testing.T, c *client) {
 
 	c.expect("DELETE FROM events WHERE status = 1 AND created_at < 3 LIMIT 5000", "affected 3")
 
+	// The filter on the large table gives no key range, and the small one supplies the rest of its key.
+	c.mustRun("CREATE TABLE picks (seller_id BIGINT, order_id INT, PRIMARY KEY (seller_id, order_id))")
+	c.mustRun("INSERT INTO picks VALUES (1, 7), (1, 8), (2, 7)")
+	c.expect("UPDATE picks p JOIN items i ON i.seller_id = p.seller_id AND i.order_id = 9 SET n = 2", "affected 1")
+	const pickedItemsQuery = "SELECT COUNT(*) FROM items JOIN picks USING (seller_id, order_id) WHERE n = 0"
+	c.expect(pickedItemsQuery, "2") // The transaction must not reuse this plan.
+	c.expect(pickedItemsQuery, "2")
+	c.mustRun("BEGIN")
+	c.expect(pickedItemsQuery, "2")
+	c.mustRun("DELETE FROM picks WHERE seller_id = 2")
+	c.expect("COMMIT", "affected 0")
+
 	knownissue.Expect(t, "acceptance_depends_on_partitioning", func() error {
 		_, err := c.run("DELETE FROM details WHERE seller_id = 1 AND order_id < 10")
 		if sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {

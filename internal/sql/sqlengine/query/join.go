@@ -52,6 +52,9 @@ func (g *joinGroup) plan(isRepeated bool) {
 				bestIndex, bestScore = index, score
 			}
 		}
+		if !isRepeated {
+			bestIndex = g.chooseOuterTable(pending, bestIndex)
+		}
 		member := pending[bestIndex]
 		pending = slices.Delete(slices.Clone(pending), bestIndex, bestIndex+1)
 		var ready []*scalar.Expression
