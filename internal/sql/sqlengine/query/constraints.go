@@ -253,6 +253,9 @@ func (a alternative) listFixedValues(schema *rowcodec.Schema, columnIndexes []in
 	return values
 }
 
+// wholeKeyScore is the result of scoreKeyAccess for a whole unique key.
+const wholeKeyScore = 100
+
 // scoreKeyAccess rates, without evaluating anything, how far the equalities
 // among conditions narrow the keys to read. Zero means every partition.
 func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
@@ -279,7 +282,6 @@ func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
 		}
 		return len(columnIndexes)
 	}
-	const wholeKeyScore = 100
 	partitionScore, indexScore := countFixed(t.schema.PartitionColumns), 0
 	for _, index := range t.listIndexes() {
 		if partitionScore == 0 && index.Global == nil {

@@ -2,9 +2,6 @@ package query
 
 import "slices"
 
-// wholeKeyScore is the result of scoreKeyAccess for a whole unique key.
-const wholeKeyScore = 100
-
 // chooseOuterTable returns the index of the member of pending to read first, given the best one by scoreMember.
 //
 // A score knows no table's size. If the best member is a large table without a key to read it by, and a small one
