@@ -30,6 +30,7 @@ func TestAlter(t *testing.T) {
 	t.Run("CheckRefusesDeepJSON", func(t *testing.T) { testCheckRefusesDeepJSON(f.connectToNewDatabase(t, "deep")) })
 	t.Run("ReplacedIndexCausesNoScan", func(t *testing.T) { testReplacedIndexCausesNoScan(t, f.connectToNewDatabase(t, "replaced")) })
 	t.Run("BatchedLoadContinues", func(t *testing.T) { testBatchedLoadContinues(t, f, f.connectToNewDatabase(t, "batches")) })
+	t.Run("UncommittedLoadIsRetryable", func(t *testing.T) { testUncommittedLoadIsRetryable(f, f.connectToNewDatabase(t, "atomic")) })
 	t.Run("PendingColumnIsHidden", func(t *testing.T) { testPendingColumnIsHidden(t, f, f.connectToNewDatabase(t, "pending")) })
 }
 
@@ -139,6 +140,9 @@ func testCheckNamesAreUnique(c *client) {
 	c.expect("SELECT constraint_name"+source+" AND check_clause LIKE 'json%'", "t_chk_2")
 	c.mustRun("RENAME TABLE t TO u")
 	c.expect("SELECT GROUP_CONCAT(constraint_name ORDER BY constraint_name)"+source, "u_chk_1,u_chk_2,u_chk_3")
+	c.mustRun("CREATE DATABASE copies")
+	c.mustRun("CREATE TABLE copies.u LIKE u")
+	c.mustRun("ALTER TABLE copies.u DROP CHECK u_chk_1, DROP CHECK u_chk_2, DROP CHECK u_chk_3")
 	for _, suffix := range []string{"a", "b"} {
 		c.mustRun("CREATE TABLE " + strings.Repeat("x", 63) + suffix + " (n INT UNSIGNED CHECK (n >= 0))")
 	}
@@ -214,6 +218,14 @@ func testBatchedLoadContinues(t *testing.T, f *fixture, c *client) {
 	c.expect("SELECT SUM(n) FROM t WHERE n IN (100, 200, 300, 400)", "1000")
 	c.loadDuringAlter(f, "MODIFY n INT FIRST", "error 1412")
 	c.expect("SELECT MIN(n), MAX(n) < 300 FROM t", "100 | 1")
+}
+
+func testUncommittedLoadIsRetryable(f *fixture, c *client) {
+	for _, batchRowCount := range []string{"0", "10"} {
+		c.mustRun("SET hotsplit_load_batch_rows = " + batchRowCount)
+		c.loadDuringAlter(f, "ADD other INT", "error 1213")
+		c.expect("SELECT COUNT(*) FROM t", "0")
+	}
 }
 
 const listIndexColumns = "SELECT index_name, column_name, non_unique FROM information_schema.statistics " +

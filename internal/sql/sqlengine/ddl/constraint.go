@@ -97,8 +97,6 @@ func findCheckOwner(table *protocol.Table, name string) *protocol.Column {
 	return nil
 }
 
-func chooseCheckName(table *protocol.Table) string { return catalog.GenerateCheckName(table, 1) }
-
 // FormatCheckCondition returns the condition of a constraint of column.
 func FormatCheckCondition(column *protocol.Column, check *protocol.ColumnCheck) string {
 	if check.Kind == protocol.ColumnCheck_VALID_JSON {

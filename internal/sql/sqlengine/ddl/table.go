@@ -105,10 +105,12 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded
 func CopyTable(original *protocol.Table, group *protocol.TableGroup, database, name string) *protocol.CreateTable {
 	request := &protocol.CreateTable{Table: catalog.RevertTransition(original)}
 	request.Table.Database, request.Table.Name = database, name
-	for _, column := range request.Table.Columns {
-		for _, check := range column.Checks {
-			check.Name = chooseCheckName(request.Table)
-		}
+	checks := catalog.ListChecks(request.Table)
+	for _, check := range checks {
+		check.Name = ""
+	}
+	for _, check := range checks {
+		check.Name = catalog.GenerateCheckName(request.Table, 1)
 	}
 	if !group.Implicit {
 		request.GroupName = group.Name

@@ -177,10 +177,10 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 // explainError says what was loaded and how to load a large file.
 func (l *Load) explainError(err error) error {
 	code, message := sqlerror.From(err).Code, err.Error()
-	if errors.Is(err, kvclient.ErrStaleSchema) {
-		code = sqlerror.TableDefinitionChanged
-	} else if code == sqlerror.Unknown && (!l.commitsBatches || l.writtenRowCount == 0) {
+	if code == sqlerror.Unknown && (!l.commitsBatches || l.writtenRowCount == 0) {
 		return err
+	} else if errors.Is(err, kvclient.ErrStaleSchema) {
+		code = sqlerror.TableDefinitionChanged
 	}
 	if code == sqlerror.CapacityExceeded || code == sqlerror.TransactionTooLarge {
 		message += "; to load the file in batches, SET hotsplit_load_batch_rows = 10000"
