@@ -12,7 +12,7 @@ applied somewhere while round 1 ran, and watches that writer's other rows too. A
 follow a stream of inserts.
 
 The same gap lay between a list and the query's other reads, such as the rows of a global index. The router now asks for the writers that the list
-has left out, and then whether one of them wrote what the query read. The commit of last resort checks the listed range, not only its rows.
+has left out, and then whether one of them wrote what the query read. If that cannot be excluded, the commit of last resort checks the listed range, not only its rows.
 
 | Option | Why not |
 |---|---|

@@ -3,22 +3,16 @@ package kvclient
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-const (
-	// cursorRefreshPeriod is far below the time that a log of changes lasts.
-	cursorRefreshPeriod = 50 * time.Millisecond
-	maxRememberedLogs   = 16_384
-)
-
 // omitsWholeTransactions reports whether no other read of s shows a write of a transaction that a
-// truncated list has left out. It requires that the reads from listValidatedReads are unchanged.
-func (s *ReadSet) omitsWholeTransactions(ctx context.Context) (bool, error) {
+// truncated list has left out. The reads from listValidatedReads must be unchanged, or be passed as
+// committedReads: a commit compares only values, which may result from such a write and a later one.
+func (s *ReadSet) omitsWholeTransactions(ctx context.Context, committedReads ...*recordedRead) (bool, error) {
 	if s.client.GetClusterVersion() < clusterversion.V3 { // Older stores name no writers.
 		return true, nil
 	}
@@ -30,19 +24,26 @@ func (s *ReadSet) omitsWholeTransactions(ctx context.Context) (bool, error) {
 		if len(writerIDs) == 0 {
 			continue
 		}
+		checkedReads := slices.Clone(committedReads)
 		// A transaction that was applied anywhere before the list began is in the list.
-		var laterReads []*recordedRead
 		for _, read := range s.reads[d.readCount:] {
 			if read.list != d {
-				read.cursor, read.version = s.client.lists.cursors.exchange(read.cursor, d.result.startTime), partitionVersion{}
-				laterReads = append(laterReads, &read)
+				read.cursor, read.version = s.client.lists.cursors.findCursor(read.cursor.GetLogId(), d.result.startTime), partitionVersion{}
+				checkedReads = append(checkedReads, &read)
 			}
 		}
-		if changed, _, err := s.client.findChangedReads(ctx, laterReads, writerIDs...); err != nil || len(changed) > 0 {
+		if changed, _, err := s.client.findChangedReads(ctx, checkedReads, writerIDs...); err != nil || len(changed) > 0 {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// rememberCursors saves the cursors that omitsWholeTransactions needs in the next attempt or query.
+func (s *ReadSet) rememberCursors() {
+	if len(s.listTruncatedLists()) > 0 {
+		s.client.lists.cursors.addCursors(s.reads, time.Now())
+	}
 }
 
 // listTruncatedLists returns the lists of s that may lack rows which have entered their ranges.
@@ -122,38 +123,4 @@ func (s *ReadSet) getNextOpenListRows() int {
 		}
 	}
 	return rowCount
-}
-
-// cursorHistory remembers cursors that a router has seen, for the partitions
-// that a query reads only after its list. The zero value is ready to use.
-type cursorHistory struct {
-	mu      sync.Mutex
-	byLogID map[uint64][2]seenCursor // The newer one first. Guarded by mu.
-}
-
-type seenCursor struct {
-	position uint64
-	time     time.Time // The cursor was returned before it.
-}
-
-// exchange remembers current, and returns a cursor of the same log that was returned before limit, or nil.
-func (h *cursorHistory) exchange(current *protocol.ChangeCursor, limit time.Time) (earlier *protocol.ChangeCursor) {
-	if current == nil {
-		return nil
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	seen := h.byLogID[current.LogId]
-	if time.Since(seen[0].time) > cursorRefreshPeriod {
-		if h.byLogID == nil || len(h.byLogID) >= maxRememberedLogs {
-			h.byLogID = map[uint64][2]seenCursor{}
-		}
-		h.byLogID[current.LogId] = [2]seenCursor{{current.Position, time.Now()}, seen[0]}
-	}
-	for _, cursor := range seen {
-		if !cursor.time.IsZero() && cursor.time.Before(limit) {
-			return &protocol.ChangeCursor{LogId: current.LogId, Position: cursor.position}
-		}
-	}
-	return nil
 }

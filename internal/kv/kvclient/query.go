@@ -76,6 +76,7 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		if attemptCount == 1 {
 			op, start = c.newOperation(ctx), time.Now()
 		}
+		set.rememberCursors()
 		reads, isList := set.listValidatedReads()
 		changed, unchanged, err := c.findChangedReads(ctx, reads)
 		isConsistent := err == nil && len(changed) == 0
@@ -95,21 +96,16 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		if set.anchor.list.isTruncated() && time.Since(start) < starvationTime {
 			continue // The rows that a list is joined with.
 		}
-		hasLists := len(set.listTruncatedLists()) > 0
-		if hasLists { // A commit cannot tell which transactions a list may leave out.
-			reads = set.listRangeReads()
-			if changed, unchanged, err = c.findChangedReads(ctx, reads); err != nil || len(changed) == 0 {
-				return true, err
-			}
-		}
-		if err := c.validateChangedReads(ctx, changed, unchanged); !errors.Is(err, errConflict) {
+		conflictingReads, err := set.validateByCommit(ctx, changed, unchanged)
+		if !errors.Is(err, errConflict) {
 			return true, err
 		}
 		if err = op.checkDeadline("other transactions kept changing the rows"); err == nil {
 			var added []*commitAttempt
-			added, err = c.lockRanges(&op, reads)
+			added, err = c.lockRanges(&op, conflictingReads)
 			locks = append(locks, added...)
 		}
+		hasLists := len(set.listTruncatedLists()) > 0
 		if hasLists && set.requiresSnapshot && sqlerror.HasCode(err, sqlerror.Retryable) { // A list does not fail because rows change.
 			releaseLocks()
 			return true, c.runOnSnapshot(ctx, set, body)
@@ -118,6 +114,27 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 			return false, err
 		}
 	}
+}
+
+// validateByCommit validates the reads from listValidatedReads, which findChangedReads has separated.
+// If none has changed, omitsWholeTransactions must have failed. With errConflict it returns the reads to lock.
+//
+// Those include a list's range only if the list may omit part of a transaction, because new rows enter that range.
+func (s *ReadSet) validateByCommit(ctx context.Context, changed, unchanged []*recordedRead) (reads []*recordedRead, err error) {
+	if len(changed) > 0 {
+		reads = slices.Concat(changed, unchanged)
+		if err := s.client.validateChangedReads(ctx, changed, unchanged); err != nil {
+			return reads, err
+		}
+		if isWhole, err := s.omitsWholeTransactions(ctx, reads...); isWhole || err != nil {
+			return reads, err
+		}
+	}
+	reads = s.listRangeReads()
+	if changed, unchanged, err = s.client.findChangedReads(ctx, reads); err != nil || len(changed) == 0 {
+		return reads, err
+	}
+	return reads, s.client.validateChangedReads(ctx, changed, unchanged)
 }
 
 // isTruncated reports whether the scan has stopped early, or began with a full list, which may omit rows.

@@ -72,6 +72,7 @@ func (s *ReadSet) isConsistent(ctx context.Context) bool {
 	if isCurrent, _ := s.holdsAtAnchor(ctx); isCurrent {
 		return true
 	}
+	s.rememberCursors()
 	reads, _ := s.listValidatedReads()
 	if changed, _, err := s.client.findChangedReads(ctx, reads); err != nil || len(changed) > 0 {
 		return false
