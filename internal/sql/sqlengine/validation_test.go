@@ -22,6 +22,7 @@ func TestValidation(t *testing.T) {
 	t.Run("SkipLockedBesideMovedRow", func(t *testing.T) { testSkipLockedBesideMovedRow(t, f, f.connectToNewDatabase(t, "moved")) })
 	t.Run("SkipLockedDescending", func(t *testing.T) { testSkipLockedDescending(f.connectToNewDatabase(t, "descending")) })
 	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
+	t.Run("EqualityAfterManyBounds", func(t *testing.T) { testEqualityAfterManyBounds(f.connectToNewDatabase(t, "bounds")) })
 	t.Run("SmallStatements", func(t *testing.T) { testSmallStatements(t, f.connectToNewDatabase(t, "small")) })
 }
 

@@ -30,8 +30,14 @@ type alternative []constraint
 
 var unconstrained = []alternative{nil}
 
-// findAlternatives returns a superset of the rows that satisfy conditions.
+// findAlternatives returns a superset of the rows that satisfy conditions. Each alternative
+// has the equalities among conditions, which splitKeyEqualities removes from the filter.
 func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative, error) {
+	return t.intersectAlternatives(conditions, true)
+}
+
+// intersectAlternatives leaves out the conditions beyond the limits, except equalities if keepsEqualities.
+func (t *table) intersectAlternatives(conditions []*scalar.Expression, keepsEqualities bool) ([]alternative, error) {
 	result := unconstrained
 	for _, condition := range conditions {
 		if !t.binding.isTemplate() { // A template has no environment.
@@ -45,7 +51,8 @@ func (t *table) findAlternatives(conditions []*scalar.Expression) ([]alternative
 		}
 		constraintCount := getMaxLength(result) + getMaxLength(factor)
 		isTooWide := len(result) > 1 && len(factor) > 1 && len(result)*len(factor) > maxAlternativeCount
-		if isTooWide || constraintCount > maxConstraintCount {
+		isRequired := keepsEqualities && condition.Operator == expression.Equal
+		if !isRequired && (isTooWide || constraintCount > maxConstraintCount) {
 			continue
 		}
 		const constraintsPerCharge = 8
@@ -100,7 +107,7 @@ func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, e
 	}
 	switch condition.Operator {
 	case expression.And:
-		return t.findAlternatives(operands)
+		return t.intersectAlternatives(operands, false)
 	case expression.Or:
 		return uniteAlternatives(operands, t.analyzeCondition)
 	case expression.In:
