@@ -121,7 +121,7 @@ func (s *Store) openTables(damage error) (err error) {
 	} else if damage == nil {
 		damage = s.findDamage()
 	}
-	if err = damage; isDamage(damage) {
+	if err = cmp.Or(s.checkLogsOfEmptyTables(), damage); isDamage(err) && !errors.Is(err, ErrSoleCopyDamaged) {
 		err = s.salvageTables(damage)
 	}
 	err, s.db = errors.Join(err, s.closeTables()), nil
@@ -157,6 +157,22 @@ func (s *Store) findDamage() error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkLogsOfEmptyTables fails if the tables of a sole voter show no replica although a log has writes.
+// No split can then explain that log, and an interrupted creation leaves only the entry of its election.
+func (s *Store) checkLogsOfEmptyTables() error {
+	if s.db == nil || !s.mayHaveLostSoleVoter() {
+		return nil
+	}
+	for _, partitionID := range s.log.ListGroups() {
+		stored, _ := s.log.GetState(partitionID)
+		isDestroyed, err := getRecord(s.db, partitionID, kindTombstone, &protocol.Descriptor{})
+		if err == nil && !isDestroyed && stored.LastIndex > initialIndex+1 {
+			return fmt.Errorf("the tables show no replica, and the log of partition %d ends at entry %d: %w", partitionID, stored.LastIndex, ErrSoleCopyDamaged)
 		}
 	}
 	return nil
