@@ -98,8 +98,8 @@ type PinStep struct {
 	HoldNanoseconds int64 `protobuf:"varint,6,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
 	// For PIN: the steps of transactions that started at or before this time are not held.
 	ExemptStartedAt int64 `protobuf:"fixed64,7,opt,name=exempt_started_at,json=exemptStartedAt,proto3" json:"exempt_started_at,omitempty"`
-	// For PIN: only prepared writes from the request's key up to this one prevent the pin. Empty means all.
-	EndKey        []byte `protobuf:"bytes,8,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// For PIN: the starts and ends, in order, of the spans whose prepared writes prevent the pin. Empty means all keys.
+	SpanBounds    [][]byte `protobuf:"bytes,8,rep,name=span_bounds,json=spanBounds,proto3" json:"span_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,9 +183,9 @@ func (x *PinStep) GetExemptStartedAt() int64 {
 	return 0
 }
 
-func (x *PinStep) GetEndKey() []byte {
+func (x *PinStep) GetSpanBounds() [][]byte {
 	if x != nil {
-		return x.EndKey
+		return x.SpanBounds
 	}
 	return nil
 }
@@ -194,7 +194,7 @@ var File_querypin_proto protoreflect.FileDescriptor
 
 const file_querypin_proto_rawDesc = "" +
 	"\n" +
-	"\x0equerypin.proto\x12\bhotsplit\"\xf9\x02\n" +
+	"\x0equerypin.proto\x12\bhotsplit\"\x81\x03\n" +
 	"\aPinStep\x120\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x18.hotsplit.PinStep.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -203,8 +203,9 @@ const file_querypin_proto_rawDesc = "" +
 	"\fchange_index\x18\x04 \x01(\x04R\vchangeIndex\x12\x14\n" +
 	"\x05table\x18\x05 \x01(\fR\x05table\x12)\n" +
 	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\x12*\n" +
-	"\x11exempt_started_at\x18\a \x01(\x10R\x0fexemptStartedAt\x12\x17\n" +
-	"\aend_key\x18\b \x01(\fR\x06endKey\"O\n" +
+	"\x11exempt_started_at\x18\a \x01(\x10R\x0fexemptStartedAt\x12\x1f\n" +
+	"\vspan_bounds\x18\b \x03(\fR\n" +
+	"spanBounds\"O\n" +
 	"\x06Action\x12\b\n" +
 	"\x04READ\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +

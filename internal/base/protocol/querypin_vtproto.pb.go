@@ -36,10 +36,14 @@ func (m *PinStep) CloneVT() *PinStep {
 		copy(tmpBytes, rhs)
 		r.Table = tmpBytes
 	}
-	if rhs := m.EndKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.EndKey = tmpBytes
+	if rhs := m.SpanBounds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SpanBounds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -79,8 +83,14 @@ func (this *PinStep) EqualVT(that *PinStep) bool {
 	if this.ExemptStartedAt != that.ExemptStartedAt {
 		return false
 	}
-	if string(this.EndKey) != string(that.EndKey) {
+	if len(this.SpanBounds) != len(that.SpanBounds) {
 		return false
+	}
+	for i, vx := range this.SpanBounds {
+		vy := that.SpanBounds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -122,12 +132,14 @@ func (m *PinStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.EndKey) > 0 {
-		i -= len(m.EndKey)
-		copy(dAtA[i:], m.EndKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndKey)))
-		i--
-		dAtA[i] = 0x42
+	if len(m.SpanBounds) > 0 {
+		for iNdEx := len(m.SpanBounds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SpanBounds[iNdEx])
+			copy(dAtA[i:], m.SpanBounds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpanBounds[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.ExemptStartedAt != 0 {
 		i -= 8
@@ -199,9 +211,11 @@ func (m *PinStep) SizeVT() (n int) {
 	if m.ExemptStartedAt != 0 {
 		n += 9
 	}
-	l = len(m.EndKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.SpanBounds) > 0 {
+		for _, b := range m.SpanBounds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -368,7 +382,7 @@ func (m *PinStep) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndKey", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanBounds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -395,10 +409,8 @@ func (m *PinStep) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.EndKey = append(m.EndKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.EndKey == nil {
-				m.EndKey = []byte{}
-			}
+			m.SpanBounds = append(m.SpanBounds, make([]byte, postIndex-iNdEx))
+			copy(m.SpanBounds[len(m.SpanBounds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -580,7 +592,7 @@ func (m *PinStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndKey", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanBounds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -607,7 +619,7 @@ func (m *PinStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.EndKey = dAtA[iNdEx:postIndex]
+			m.SpanBounds = append(m.SpanBounds, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -126,7 +126,7 @@ func (s *snapshot) pinSpans(ctx context.Context, step *protocol.PinStep) ([]*par
 	workerCount := max(maxParallelRequests, len(pieces)/pinsPerWorker)
 	err = runOnWorkers(len(pieces), workerCount, func(index int) error {
 		pieceStep := step.CloneVT()
-		pieceStep.EndKey = []byte(pieces[index].end)
+		pieceStep.SpanBounds = s.listSpanBounds(pieces[index])
 		for key := []byte(pieces[index].start); string(key) < pieces[index].end; {
 			response, err := s.client.read(ctx, nil, &protocol.ReadRequest{Key: key, Pin: pieceStep})
 			if err != nil {
@@ -214,10 +214,26 @@ func (s *snapshot) findPin(key []byte) *partitionPin {
 	return nil
 }
 
+// findSpan returns the index of the first span that ends after key.
+func (s *snapshot) findSpan(key string) int {
+	return sort.Search(len(s.spans), func(index int) bool { return s.spans[index].end > key })
+}
+
+// listSpanBounds returns the starts and ends of the spans that overlap piece.
+func (s *snapshot) listSpanBounds(piece keySpan) (bounds [][]byte) {
+	for _, span := range s.spans[s.findSpan(piece.start):] {
+		if span.start >= piece.end {
+			break
+		}
+		bounds = append(bounds, []byte(span.start), []byte(span.end))
+	}
+	return bounds
+}
+
 // hasSpans reports whether every key of spans may be read.
 func (s *snapshot) hasSpans(spans ...keySpan) bool {
 	return !slices.ContainsFunc(spans, func(span keySpan) bool {
-		index := sort.Search(len(s.spans), func(index int) bool { return s.spans[index].end > span.start })
+		index := s.findSpan(span.start)
 		return span.start < span.end && (index == len(s.spans) || s.spans[index].start > span.start || s.spans[index].end < span.end)
 	})
 }

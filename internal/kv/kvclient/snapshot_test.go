@@ -19,6 +19,8 @@ func TestSnapshotCoversOnlyReadsWithinItsSpans(t *testing.T) {
 		scan := &protocol.ScanRequest{Selection: &protocol.Selection{Start: []byte(span.start), End: []byte(span.end)}}
 		assert.Equal(t, isCovered, s.coversRead(&protocol.ReadRequest{Key: []byte(span.start), Scan: scan}, partition), span)
 	}
+	assert.Equal(t, [][]byte{[]byte("c"), []byte("e"), []byte("g"), []byte("p")}, s.listSpanBounds(keySpan{"d", "k"}))
+	assert.Equal(t, [][]byte{[]byte("g"), []byte("p")}, s.listSpanBounds(keySpan{"k", "p"}))
 	for key, isCovered := range map[string]bool{"b": false, "c": true, "dz": true, "e": false, "g": true, "z": true} {
 		assert.Equal(t, isCovered, s.coversRead(&protocol.ReadRequest{Key: []byte(key)}, partition), key)
 		assert.Equal(t, isCovered, s.coversRead(&protocol.ReadRequest{Key: []byte("c"), MoreKeys: [][]byte{[]byte(key)}}, partition), key)

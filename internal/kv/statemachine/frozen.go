@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -15,12 +16,13 @@ type FrozenState struct {
 	tables    map[uint32]table
 }
 
-// AddPreparedWriters adds to result the transactions with prepared writes from start to end, which
-// may be empty for no bound. Without any, the current rows of that span lack no committed transaction.
-func (s *State) AddPreparedWriters(start, end []byte, result *protocol.PinResult) {
+// AddPreparedWriters adds to result the transactions with prepared writes in spanBounds, which is as
+// in PinStep. Without any, the current rows of those spans lack no committed transaction.
+func (s *State) AddPreparedWriters(spanBounds [][]byte, result *protocol.PinResult) {
 	for _, fragment := range s.prepared {
 		index := slices.IndexFunc(fragment.Writes, func(write *protocol.PreparedWrite) bool {
-			return bytes.Compare(write.Key, start) >= 0 && (len(end) == 0 || bytes.Compare(write.Key, end) < 0)
+			boundCount := sort.Search(len(spanBounds), func(index int) bool { return bytes.Compare(spanBounds[index], write.Key) > 0 })
+			return boundCount%2 == 1 || len(spanBounds) == 0
 		})
 		if index < 0 {
 			continue

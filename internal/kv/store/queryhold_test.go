@@ -41,8 +41,11 @@ func TestPinWaitsOnlyForPreparedWritesOfItsKeys(t *testing.T) {
 	c := startTestCluster(t, 1, 1, nil)
 	c.put(makeKey(1), "old")
 	c.sendStep(protocol.TransactionStep_PREPARE, statemachine.NewRawWrite([]statemachine.RawPair{{Key: makeKey(5), Value: []byte("new")}}))
-	for bounds, expectedHolderCount := range map[[2]int]int{{1, 5}: 0, {6, 9}: 0, {1, 6}: 1, {5, 6}: 1} {
-		step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: 1, EndKey: makeKey(bounds[1])}
+	for bounds, expectedHolderCount := range map[[4]int]int{{1, 5, 6, 9}: 0, {6, 7, 8, 9}: 0, {1, 6, 7, 8}: 1, {1, 2, 5, 6}: 1} {
+		step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: 1}
+		for _, number := range bounds {
+			step.SpanBounds = append(step.SpanBounds, makeKey(number))
+		}
 		response := c.stores[0].Read(t.Context(), &protocol.ReadRequest{Key: makeKey(bounds[0]), Pin: step})
 		require.Nil(t, response.Failure)
 		require.Len(t, response.Pin.Holders, expectedHolderCount, bounds)

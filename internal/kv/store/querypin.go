@@ -108,7 +108,7 @@ func (q *read) planPin() plannedRead {
 	result := &protocol.PinResult{
 		Partition: r.getPartition(), StoreId: r.store.config.Identity.StoreId, HoldDelayNanoseconds: int64(q.holdDelay),
 	}
-	r.machine.AddPreparedWriters(q.request.Key, q.request.Pin.EndKey, result)
+	r.machine.AddPreparedWriters(q.request.Pin.SpanBounds, result)
 	if len(result.Holders) == 0 && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r) {
 		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLimitFailure()}}
 	}
