@@ -9,7 +9,8 @@
 **Fix.** A literal counts 4 bytes and 1/64 of its text. That alone let the statement pass in 1.8 s, but 900 UUIDs outlasted the timeout. So in a validated
 scan the router evaluates conditions beyond 256 values. Now 500 UUIDs take 0.2 s, and 0.4 s over 240,000 rows.
 
-**Cost.** Such a transaction reads the rows that the list rejects, and depends on them.
+**Cost.** Such a transaction reads the rows that the list rejects, and depends on them. A [binary search](bug-long_in_list_conflicts_with_other_rows.md) has
+since returned lists of constants to the stores.
 
 **Not covered.** An `INSERT IGNORE` over 800 MB of existing rows takes 0.4 to 0.9 s on idle stores, and gets 1180 on starved ones, as at 55885d9. The stores
 read each row, and the router, which sets the timeout, cannot know their sizes.

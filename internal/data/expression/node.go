@@ -79,6 +79,9 @@ func NewCall(operator Operator, operands ...*Node) *Node {
 
 // CountValues returns the most values that one evaluation of n computes.
 func (n *Node) CountValues() int {
+	if n.operator == If && hasOperandCount(If, len(n.operands)) { // One branch is evaluated, inside an opRescale.
+		return 2 + n.operands[0].CountValues() + max(n.operands[1].CountValues(), n.operands[2].CountValues())
+	}
 	count := 1
 	for _, operand := range n.operands {
 		count += operand.CountValues()

@@ -65,6 +65,7 @@ func isKeyValue(column *rowcodec.Column, operand *scalar.Expression) bool {
 func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scalar.Expression, err error) {
 	_, conditions := t.splitKeyEqualities(path.index, path.conditions, isKeyValue)
 	var accepted []*expression.Node
+	isRepeated := !path.isLookup && t.isValidated()
 	for _, condition := range conditions {
 		node, err := condition.ToStoreNode(t.source, nil)
 		if err != nil {
@@ -73,8 +74,11 @@ func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scal
 		if node != nil && len(accepted) < expression.MaxDepth {
 			extended := append(slices.Clip(accepted), node)
 			conjunction := expression.NewCall(expression.And, extended...)
+			if isRepeated && conjunction.CountValues() > maxValidatedFilterValues {
+				conjunction = conjunction.RewriteLongLists(t.schema)
+			}
 			if code, err := expression.CompileFilter(nil, t.schema, conjunction, nil); err == nil &&
-				(path.isLookup || !t.isValidated() || conjunction.CountValues() <= maxValidatedFilterValues) &&
+				(!isRepeated || conjunction.CountValues() <= maxValidatedFilterValues) &&
 				(len(code) <= smallFilterBytes || len(code)*len(path.ranges) <= maxTotalFilterBytes) {
 				filter, accepted = code, extended
 				continue
