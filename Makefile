@@ -2,7 +2,7 @@ PROTOS ?= $(notdir $(wildcard internal/base/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: simulate build install dist compare demo test test-race test-chaos lint generate
+.PHONY: simulate build install dist compare demo test test-race test-race-controller test-chaos lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/hotsplit ./cmd/hotsplit
@@ -33,13 +33,21 @@ test:
 	go -C peers test ./...
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
-RACE_PACKAGES := base/transport base/workerpool control/controlclient control/controller kv/admission kv/kvclient \
+RACE_PACKAGES := base/transport base/workerpool control/controlclient kv/admission kv/kvclient \
 	kv/hotspot kv/multiraft kv/partitionmap kv/raftlog kv/restartmarker kv/rowlock kv/slowness kv/statemachine kv/store \
 	sql/mysqlserver
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
-test-race:
+test-race: test-race-controller
 	go test -race -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
+
+# The race detector can crash if two threads run timers of one synctest bubble (https://go.dev/issue/78156).
+# The controller's tests have thousands of those, so each gets a process with one thread.
+RACE_BINARY := $(CURDIR)/.cache/controller-race.test
+test-race-controller:
+	go test -race -c -o $(RACE_BINARY) ./internal/control/controller
+	cd internal/control/controller && names=$$($(RACE_BINARY) -test.list '^Test') && printf '^%s$$\n' $$names | \
+		GOMAXPROCS=1 xargs -P "$$(nproc)" -n 1 $(RACE_BINARY) -test.timeout 15m -test.run
 
 test-chaos:
 	HOTSPLIT_ALL_FAULTS=1 go test -timeout 15m -run '^TestAllFaults$$' ./test/chaos
