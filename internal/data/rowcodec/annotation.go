@@ -13,6 +13,9 @@ import (
 // repeatedHourMark is the text of a datetime in the second pass through an hour that the clock repeats.
 const repeatedHourMark = "r"
 
+// firstPassMark is the text of a datetime that is known to be in the first pass through such an hour.
+const firstPassMark = "f"
+
 // NewJSON returns a KindString value that has the SQL type JSON. text must be from jsondoc.Node.Encode.
 func NewJSON(text string) Value { return Value{kind: KindString, number: 1, text: text} }
 
@@ -33,6 +36,22 @@ func NewLocalDateTime(instant time.Time, location *time.Location, scale int) Val
 		local.text = repeatedHourMark
 	}
 	return local
+}
+
+// NewUnambiguousDateTime is NewLocalDateTime for a result that IsAmbiguous tells from a plain local time.
+func NewUnambiguousDateTime(instant time.Time, location *time.Location, scale int) Value {
+	local := NewLocalDateTime(instant, location, scale)
+	if local.IsAmbiguous(location) {
+		local.text = firstPassMark
+	}
+	return local
+}
+
+// IsAmbiguous reports whether a clock in location shows the datetime v twice, and v names neither pass.
+func (v Value) IsAmbiguous(location *time.Location) bool {
+	first, exists := temporal.ToInstant(v.Time(), location, false)
+	second, _ := temporal.ToInstant(v.Time(), location, true)
+	return v.text == "" && exists && !first.Equal(second)
 }
 
 // ToInstant returns the moment at which a clock in location shows the datetime v.

@@ -160,24 +160,27 @@ func (c Compiler) toDateComparand(operand *Expression) *Expression {
 func (e *Environment) keepInstant(input, local Value) Value {
 	if !e.IsUTC() && input.Kind().IsString() && !local.IsNull() {
 		if parsed, _ := temporal.ParseDateTime(input.Text(), time.UTC); parsed.HasOffset {
-			return rowcodec.NewLocalDateTime(parsed.WallClock, e.Location, local.Scale())
+			return rowcodec.NewUnambiguousDateTime(parsed.WallClock, e.Location, local.Scale())
 		}
 	}
 	return local
 }
 
-// hasInstant reports whether constant is a TIMESTAMP, or a local time that the clock does not skip.
-func (c Compiler) hasInstant(constant *Expression) bool {
+// hasInstant reports whether constant names one instant in a comparison with timestamp. A local time
+// that the clock repeats does so only for the first column of a primary key, where MySQL seeks the first.
+func (c Compiler) hasInstant(timestamp, constant *Expression) bool {
+	isKeyPrefix := timestamp.isColumn() && len(timestamp.Schema.Primary.Columns) > 0 &&
+		timestamp.Schema.Primary.Columns[0] == timestamp.SchemaColumnIndex
 	return constant.location != nil || inspectConstant(c, constant, func(value Value) bool {
 		_, exists := value.ToInstant(c.Location)
-		return !value.IsNull() && exists
+		return !value.IsNull() && exists && (isKeyPrefix || !value.IsAmbiguous(c.Location))
 	})
 }
 
 // compareAsStored converts a TIMESTAMP and a constant to UTC, so that they compare as instants and
-// keys and stores can be used. A constant that the clock skips has no instant, and stays a local time.
+// keys and stores can be used. With a constant that names no single instant, both stay local times.
 func (c Compiler) compareAsStored(timestamp, constant *Expression) (_, _ *Expression) {
-	if timestamp.location == nil || !constant.IsConstant() || !c.hasInstant(constant) {
+	if timestamp.location == nil || !constant.IsConstant() || !c.hasInstant(timestamp, constant) {
 		return timestamp, constant
 	}
 	convertToUTC := func(operand *Expression) *Expression {

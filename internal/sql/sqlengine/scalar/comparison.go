@@ -244,7 +244,7 @@ func (c Compiler) hashCandidates(in *Expression, left []*Expression, candidates 
 		}
 	}
 	for index, subject := range left {
-		lacksInstant := func(candidate []*Expression) bool { return !c.hasInstant(candidate[index]) }
+		lacksInstant := func(candidate []*Expression) bool { return !c.hasInstant(subject, candidate[index]) }
 		if subject.location != nil && slices.ContainsFunc(candidates, lacksInstant) {
 			return
 		}

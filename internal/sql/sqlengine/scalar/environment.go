@@ -96,7 +96,7 @@ func (e *Environment) IsUTC() bool { return e.Location == time.UTC }
 
 // GetNow returns the statement's start in the session's time zone.
 func (e *Environment) GetNow(scale int) Value {
-	return rowcodec.NewLocalDateTime(e.Now.Truncate(getScaleUnit(scale)), e.Location, scale)
+	return rowcodec.NewUnambiguousDateTime(e.Now.Truncate(getScaleUnit(scale)), e.Location, scale)
 }
 
 // NewStoredColumn refers to a column of a stored table.
