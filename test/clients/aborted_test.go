@@ -40,6 +40,29 @@ var abortScripts = []struct {
 	{"SET autocommit = 0", []string{"SET autocommit = 1", "INSERT INTO entries VALUES (2)"}, "2"},
 }
 
+// skipScripts follow a transaction that has inserted entry 1, and whose commit will get error 1213.
+var skipScripts = []struct {
+	start           string
+	statements      []string
+	expectedEntries string
+}{
+	{"BEGIN", []string{"COMMIT; BEGIN!", "INSERT INTO entries VALUES (2)!", "ROLLBACK", "INSERT INTO entries VALUES (3)"}, "3"},
+	{"BEGIN", []string{"COMMIT; BEGIN; INSERT INTO entries VALUES (2)!", "INSERT INTO entries VALUES (3); COMMIT!", "INSERT INTO entries VALUES (4)"}, "4"},
+	{"BEGIN", []string{"COMMIT; BEGIN; COMMIT AND CHAIN!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"BEGIN", []string{"COMMIT; BEGIN /*" + strings.Repeat(" ", 8<<10) + "*/!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"BEGIN", []string{"COMMIT; BEGIN; INSERT INTO entries VALUES (2); COMMIT; DO 1!", "INSERT INTO entries VALUES (3)"}, "3"},
+	{"BEGIN", []string{resetCounter + "; COMMIT; DO 1!", "INSERT INTO entries VALUES (2)"}, "2"},
+	{"BEGIN", []string{"COMMIT; SET autocommit = OFF!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"BEGIN", []string{"COMMIT; SET autocommit = 1 - 1!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"SET autocommit = 0", []string{"COMMIT; INSERT INTO entries VALUES (2)!", "INSERT INTO entries VALUES (3); COMMIT!", "INSERT INTO entries VALUES (4); COMMIT"}, "4"},
+	{"SET autocommit = 0", []string{"SET autocommit = 1; SET autocommit = 0; INSERT INTO entries VALUES (2)!", "INSERT INTO entries VALUES (3); COMMIT!"}, ""},
+	{"SET autocommit = 0", []string{"SET autocommit = 1!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"SET autocommit = 0", []string{"SET autocommit = 1!", "SET autocommit = 1", "INSERT INTO entries VALUES (2)"}, "2"},
+	{"SET autocommit = 0", []string{"COMMIT; BEGIN!", "INSERT INTO entries VALUES (2); COMMIT"}, "2"},
+	{"SET autocommit = 0", []string{"COMMIT; SET autocommit = 1!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"SET autocommit = 0", []string{"COMMIT; SET autocommit = 1!", "SET autocommit = 0; INSERT INTO entries VALUES (2); COMMIT; SET autocommit = 1"}, "2"},
+}
+
 func TestFailedTransactionStoresNothing(t *testing.T) {
 	f := startShop(t, cluster.Options{})
 	f.Execute(f.db, "CREATE TABLE counters (id INT PRIMARY KEY, total INT)", "INSERT INTO counters VALUES (1, 0)",
@@ -64,6 +87,31 @@ func TestFailedTransactionStoresNothing(t *testing.T) {
 			runScript(t, db, script.statements...)
 		})
 	}
+	causeConflict := func(t *testing.T, db *sql.DB, start string) {
+		runScript(t, db, start, readCounter, "INSERT INTO entries VALUES (1)")
+		f.Execute(f.db, incrementCounter)
+	}
+	for index, script := range skipScripts {
+		runCase(fmt.Sprint("skip script ", index), script.expectedEntries, func(t *testing.T, db *sql.DB) {
+			causeConflict(t, db, script.start)
+			runScript(t, db, script.statements...)
+		})
+	}
+	for _, commit := range []string{"COMMIT; DO 1", "COMMIT AND CHAIN"} {
+		runCase("repeated "+commit, "2", func(t *testing.T, db *sql.DB) {
+			causeConflict(t, db, "SET autocommit = 0")
+			for attemptCount := 1; getError(db.Exec("INSERT INTO entries VALUES (2); "+commit)) != nil; attemptCount++ {
+				if attemptCount == 10 {
+					t.Fatal("the pool's connection fails every commit")
+				}
+			}
+		})
+	}
+	runCase("BEGIN skipped by a duplicate", "1\n2", func(t *testing.T, db *sql.DB) {
+		runScript(t, db, "INSERT INTO entries VALUES (1)")
+		requireErrorCode(t, getError(db.Exec("INSERT INTO entries VALUES (1); BEGIN")), sqlerror.DuplicateKey)
+		runScript(t, db, "INSERT INTO entries VALUES (2)")
+	})
 	runCase("failed BEGIN", "", func(t *testing.T, db *sql.DB) {
 		runScript(t, db, "BEGIN", readCounter, "INSERT INTO entries VALUES (1)")
 		f.Execute(f.db, incrementCounter)

@@ -288,7 +288,7 @@ func (c *connection) runQuery(query []byte) error {
 		if err := c.finishStatement(result, err, moreResults); len(rest) == 0 {
 			return err
 		} else if err != nil {
-			c.session.SkipStatement(findLastStatement(rest), err)
+			c.session.SkipStatements(splitStatements(rest), err)
 			return err
 		}
 		if err := c.flushIfFull(); err != nil {

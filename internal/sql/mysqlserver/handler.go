@@ -3,6 +3,7 @@ package mysqlserver
 import (
 	"context"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
@@ -53,8 +54,8 @@ type Session interface {
 	UseDatabase(ctx context.Context, name string) error
 	// Query runs one statement. If it returns rows, it writes them to writer.
 	Query(ctx context.Context, statement []byte, writer *ResultWriter) (Result, error)
-	// SkipStatement receives the last statement of a query in which an earlier one has failed with cause.
-	SkipStatement(statement []byte, cause error)
+	// SkipStatements receives the remaining statements of a query in which an earlier one has failed with cause.
+	SkipStatements(statements iter.Seq[[]byte], cause error)
 	Prepare(ctx context.Context, statement string) (Statement, error)
 	// Resume finishes the statement that returned ErrPending.
 	Resume(ctx context.Context, writer *ResultWriter) (Result, error)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"net"
 	"strconv"
@@ -72,7 +73,7 @@ func (s *testSession) Reset(context.Context) error {
 
 func (s *testSession) Close() {}
 
-func (s *testSession) SkipStatement([]byte, error) {}
+func (s *testSession) SkipStatements(iter.Seq[[]byte], error) {}
 
 var textColumn = Column{Name: "text", Type: TypeVarString, CollationID: greetingCollationID}
 

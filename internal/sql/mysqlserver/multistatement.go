@@ -1,6 +1,8 @@
 package mysqlserver
 
 import (
+	"iter"
+
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 )
@@ -13,9 +15,13 @@ func cutStatement(query []byte) (statement, rest []byte) {
 	return query[:end], query[nextStart:]
 }
 
-func findLastStatement(query []byte) (statement []byte) {
-	for len(query) > 0 {
-		statement, query = cutStatement(query)
+func splitStatements(query []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := query; len(rest) > 0; {
+			var statement []byte
+			if statement, rest = cutStatement(rest); !yield(statement) {
+				return
+			}
+		}
 	}
-	return statement
 }

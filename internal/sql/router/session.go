@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -94,7 +95,9 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 	return result, s.finishStatement(isTemplate, err)
 }
 
-func (s *session) SkipStatement(text []byte, cause error) { s.engine.SkipStatement(text, cause) }
+func (s *session) SkipStatements(statements iter.Seq[[]byte], cause error) {
+	s.engine.SkipStatements(statements, cause)
+}
 
 func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
 	result, err := s.fastPath.Resume(s.engine.GetStatementContext(), writer)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // A client that still writes rollbackTimeout after an abort, or that sends one refused write
@@ -23,6 +22,8 @@ var (
 		"an earlier error rolled this transaction back; not applied, send ROLLBACK or BEGIN and retry the whole transaction")
 	errAbortedConnection = sqlerror.New(sqlerror.Retryable,
 		"an earlier error rolled the transaction back, and no ROLLBACK or BEGIN followed; not applied, reconnect and retry")
+	errSkippedAutocommit = sqlerror.New(sqlerror.Retryable,
+		"an earlier error prevented a SET autocommit, which was not repeated; not applied, reconnect and retry")
 )
 
 // abortedTransaction is a transaction that an error has rolled back, and that its client has not ended.
@@ -52,6 +53,20 @@ func (s *Session) markAborted() {
 	}
 }
 
+// abortNextTransaction follows an error that kept a transaction from starting, whose other statements may be queued.
+//
+// A client that starts each transaction in the query that commits the previous one, and sends no
+// ROLLBACK, would fail for ever. So the connection is closed at maxRefusedRepeatCount failures in a row.
+func (s *Session) abortNextTransaction() {
+	if s.aborted != nil {
+		return
+	}
+	s.markAborted()
+	if s.failedStartCount++; s.failedStartCount >= maxRefusedRepeatCount && s.options.CloseAfterResponse != nil {
+		s.options.CloseAfterResponse()
+	}
+}
+
 // acknowledgeAbort serves the statements that commit only as a side effect, which need not
 // fail unless they would discard writes that the client has sent since the error. The commit
 // still validates the reads since then.
@@ -61,26 +76,18 @@ func (s *Session) acknowledgeAbort() {
 	}
 }
 
-// SkipStatement receives the last statement of a query that an earlier one has ended with
-// cause. A COMMIT or ROLLBACK there shows that no later query belongs to the aborted transaction.
-// After any error but 1213 the client may continue its transaction, so that must not end.
-func (s *Session) SkipStatement(text []byte, cause error) {
-	const maxLength = 1 << 10
-	if s.aborted == nil || !sqlerror.HasCode(cause, sqlerror.Retryable) || len(text) > maxLength {
-		return
-	}
-	if statement, err := syntax.Parse(string(text), syntax.Options{Mode: s.settings.mode}); err == nil {
-		if end, isEnd := statement.Node.(*syntax.EndTransaction); isEnd && !end.Chain {
-			s.Rollback()
-		}
-	}
-}
-
 // checkWriteAllowed refuses a write that would commit alone after its transaction was aborted.
 //
 // A queued write cannot be told from one that a client without a ROLLBACK means to commit alone.
 // So neither is ever admitted, and the connection is closed once the refusals would not end.
+// After a skipped SET autocommit, it is unknown whether the client expects the write to commit alone.
 func (x *execution) checkWriteAllowed() error {
+	if x.hasSkippedAutocommit {
+		if x.options.CloseAfterResponse != nil {
+			x.options.CloseAfterResponse()
+		}
+		return errSkippedAutocommit
+	}
 	aborted := x.aborted
 	if aborted == nil || !x.settings.isAutocommit {
 		return nil

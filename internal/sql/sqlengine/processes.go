@@ -52,6 +52,7 @@ func (a *activity) setStartTime(startTime time.Time) {
 // StartStatement returns the context of a statement, which KILL QUERY cancels. All calls must
 // pass the same connection context.
 func (s *Session) StartStatement(connection context.Context, startTime time.Time) context.Context {
+	s.hasFailedCommit = false
 	a := &s.activity
 	a.statementCount++
 	a.runningNumber.Store(a.statementCount)

@@ -67,6 +67,12 @@ type sessionState struct {
 	aborted     *abortedTransaction
 	// hasEndedTransaction is set from a call of Commit to the end of its statement.
 	hasEndedTransaction bool
+	// hasFailedCommit is set from a failed commit to the start of the next statement.
+	hasFailedCommit bool
+	// hasSkippedAutocommit is set from a change of @@autocommit that an error has prevented to the next SET autocommit.
+	hasSkippedAutocommit bool
+	// failedStartCount counts the calls of abortNextTransaction since the last commit attempt or ROLLBACK.
+	failedStartCount int
 	// current belongs to the open transaction. next, if set, overrides the
 	// settings for the next one, which may be an autocommit statement that uses a table.
 	current    characteristics
@@ -154,7 +160,7 @@ func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
 	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
-		!s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
+		!s.hasSkippedAutocommit && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
 }
 
 // GetQueryTimeout returns @@max_execution_time, which is zero without a limit.

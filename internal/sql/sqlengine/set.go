@@ -59,12 +59,23 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 		}
 	}
 	x.next = next
-	return x.installSettings(changed, overrides)
+	if err := x.installSettings(changed, overrides); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(assignments, isAutocommitAssignment) {
+		x.hasSkippedAutocommit = false
+	}
+	return nil
+}
+
+func isAutocommitAssignment(assignment syntax.VariableAssignment) bool {
+	return assignment.Name == "autocommit" && assignment.Scope != ast.ScopeUser
 }
 
 func (x *execution) installSettings(changed settings, overrides map[string]rowcodec.Value) error {
 	if changed.isAutocommit && !x.settings.isAutocommit {
 		if err := x.commitAndKeepAccessMode(x.ctx); err != nil {
+			x.hasSkippedAutocommit = true // The client may have queued writes that it never commits.
 			return err
 		}
 	}

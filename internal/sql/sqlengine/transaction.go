@@ -83,7 +83,7 @@ func (s *Session) GetReadTransaction(isLocking bool) (_ *kvclient.Transaction, i
 // Begin commits the open transaction, if any, and starts another.
 func (s *Session) Begin(ctx context.Context) error {
 	if err := s.commitAndKeepAccessMode(ctx); err != nil {
-		s.markAborted() // The client may have queued the statements of the new transaction.
+		s.abortNextTransaction()
 		return err
 	}
 	s.tableLock = nil
@@ -106,6 +106,7 @@ func (s *Session) Commit(ctx context.Context) error {
 		s.Rollback()
 		return errAbortedCommit
 	}
+	s.failedStartCount = 0
 	transaction := s.transaction
 	if transaction == nil {
 		return nil
@@ -114,6 +115,7 @@ func (s *Session) Commit(ctx context.Context) error {
 	s.transaction = nil
 	s.discardTransaction()
 	err := transaction.Commit(ctx)
+	s.hasFailedCommit = err != nil
 	s.backoff.recordCommit(kvclient.IsConflict(err))
 	if s.engine.DiscardUsedBlocks(ctx, err, generatedKeys) {
 		return errGeneratedIDUsed
@@ -161,9 +163,10 @@ func (x *execution) endTransaction(statement *syntax.EndTransaction) error {
 	previous := x.getCharacteristics()
 	if !statement.IsCommit {
 		x.Rollback()
+		x.failedStartCount = 0
 	} else if err := x.Commit(x.ctx); err != nil {
 		if statement.Chain {
-			x.markAborted() // As in Begin.
+			x.abortNextTransaction()
 		}
 		return err
 	}
