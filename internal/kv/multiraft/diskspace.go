@@ -3,11 +3,21 @@ package multiraft
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
+
+// refusedAppendTimeout is how long the other voters get to commit an append that an exhausted follower has dropped.
+const refusedAppendTimeout = time.Second
+
+// refusedAppend is the first of the dropped appends that follow index.
+type refusedAppend struct {
+	index uint64
+	time  time.Time
+}
 
 // DiskState is what a store tells its peers about its free space.
 type DiskState struct {
@@ -52,8 +62,13 @@ func (g *Group) NeedsExhaustedDisk() bool {
 	return hasQuorum(g.members, (*member).isLive) && !hasQuorum(g.members, func(m *member) bool { return m.peer == nil || m.isPeerWithSpace() })
 }
 
+// isPeerWithSpace excludes a full peer that needs a snapshot, because it pulls none. Only a leader knows that.
 func (m *member) isPeerWithSpace() bool {
-	return m.peer != nil && m.peer.live && !m.peer.performance.disk.IsExhausted
+	if m.peer == nil || !m.peer.live {
+		return false
+	}
+	disk := m.peer.performance.disk
+	return !disk.IsExhausted && (!disk.IsFull || !m.lag.needsSnapshot)
 }
 
 // hasSpaceForAppend decides before Raft sees an append, so a refused one is neither saved nor
@@ -69,5 +84,11 @@ func (g *Group) hasSpaceForAppend(wire *protocol.RaftMessage) bool {
 			writes = append(writes, payload.Writes...)
 		}
 	}
-	return g.node.config.AdmitWrites(writes, !hasQuorum(g.members, (*member).isPeerWithSpace))
+	isRepeated := g.refusedAppend.index == wire.Index
+	isCommitOverdue := isRepeated && wire.Commit <= wire.Index && time.Since(g.refusedAppend.time) > refusedAppendTimeout
+	isAdmitted := g.node.config.AdmitWrites(writes, isCommitOverdue || !hasQuorum(g.members, (*member).isPeerWithSpace))
+	if !isAdmitted && !isRepeated && wire.Index <= g.lastQueued.index {
+		g.refusedAppend = refusedAppend{wire.Index, time.Now()}
+	}
+	return isAdmitted
 }

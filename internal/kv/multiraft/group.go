@@ -133,6 +133,7 @@ type Group struct {
 	applyQueue       groupApplyQueue
 	release          release
 	leaderHint       LeaderHint
+	refusedAppend    refusedAppend
 	writeCount       int // Log writes in progress.
 	substitution     substitution
 	proxy            proxy

@@ -240,3 +240,36 @@ func TestExceededQuotaStopsNoStore(t *testing.T) {
 		})
 	}
 }
+
+func TestFullVoterThatNeedsASnapshotCountsForNoQuorum(t *testing.T) {
+	c, disks := startLimitedCluster(t, 3)
+	c.exhaustDisk(2, disks[2])
+	disks[2].setFreeBytes(2 * minAllowanceBytes)
+	c.waitUntil("the follower has no space for rows", func() bool { return c.stores[2].diskSpace.freeBytes.Load() <= 4*minAllowanceBytes })
+	c.put(makeKey(2), strings.Repeat("x", 2*minAllowanceBytes))
+	disks[0].setFreeBytes(400 << 20)
+	disks[1].setFreeBytes(400 << 20)
+	for _, s := range c.stores[:2] {
+		c.waitUntil("the log for the lagging voter is dropped", func() bool {
+			require.NoError(t, s.flush(t.Context()))
+			stored, _ := s.log.GetState(1)
+			lagging, _ := c.stores[2].log.GetState(1)
+			return s.diskFull.Load() && stored.BaseIndex > lagging.LastIndex
+		})
+	}
+	disks[2].setFreeBytes(400 << 20)
+	c.waitUntil("the lagging voter is only full", func() bool { return c.stores[2].hasFile(ballastFileName) })
+	disks[0].setFreeBytes(1 << 30)
+	c.exhaustDisk(1, disks[1])
+	c.waitUntil("the leader with space finds no majority", func() bool {
+		leader, _ := c.findLeader(makeKey(0))
+		return leader == c.stores[0] && leader.replicas.get(1).group.NeedsExhaustedDisk()
+	})
+
+	// This leader stands for one that has proposed rows before it knew the disks of its peers.
+	configure := c.configure
+	c.configure = func(config *Config) { configure(config); config.WritesBelowReserve = true }
+	c.stop(0)
+	c.start(0)
+	c.put(makeKey(0), "second")
+}
