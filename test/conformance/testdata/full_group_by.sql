@@ -73,6 +73,30 @@ SELECT DISTINCT * FROM sellers s ORDER BY s.name;
 SELECT DISTINCT YEAR(joined) FROM sellers ORDER BY YEAR(joined);
 SELECT DISTINCT region FROM sellers GROUP BY id ORDER BY COUNT(*); -- error
 SELECT DISTINCT COUNT(*) FROM sellers GROUP BY region ORDER BY COUNT(*);
+SELECT DISTINCT region FROM sellers GROUP BY region ORDER BY COUNT(*);
+SELECT DISTINCT YEAR(joined) FROM sellers GROUP BY YEAR(joined) ORDER BY COUNT(*);
+SELECT DISTINCT region FROM sellers GROUP BY region, name ORDER BY COUNT(*); -- error
+-- Clauses that cannot change the result of a subquery.
+SELECT id FROM sellers s WHERE EXISTS (SELECT o.* FROM orders o WHERE o.seller_id = s.id GROUP BY o.code) ORDER BY id;
+SELECT id FROM sellers WHERE EXISTS (SELECT total FROM orders GROUP BY code HAVING COUNT(*) > 1); -- error
+SELECT id FROM sellers WHERE id IN (SELECT DISTINCT seller_id FROM orders ORDER BY total) ORDER BY id;
+SELECT id FROM sellers WHERE id IN (SELECT seller_id FROM orders GROUP BY seller_id ORDER BY total) ORDER BY id;
+SELECT (SELECT seller_id FROM orders GROUP BY seller_id ORDER BY total LIMIT 1); -- error
+SELECT * FROM (SELECT seller_id FROM orders GROUP BY seller_id ORDER BY total) d; -- error
+-- Synonyms.
+CREATE TABLE documents (id INT PRIMARY KEY, body JSON);
+SELECT body->>'$.a' FROM documents GROUP BY JSON_UNQUOTE(JSON_EXTRACT(body, '$.a'));
+SELECT body->>'$.b' FROM documents GROUP BY JSON_UNQUOTE(JSON_EXTRACT(body, '$.a')); -- error
+SELECT joined + INTERVAL 1 DAY FROM sellers GROUP BY DATE_ADD(joined, INTERVAL 1 DAY) ORDER BY 1;
+SELECT INTERVAL 1 DAY + joined FROM sellers GROUP BY ADDDATE(joined, 1) ORDER BY 1;
+SELECT joined + INTERVAL 1 DAY FROM sellers GROUP BY DATE_SUB(joined, INTERVAL 1 DAY); -- error
+SELECT SUBSTR(LCASE(name), 1, 2) FROM sellers GROUP BY SUBSTRING(LOWER(name), 1, 2) ORDER BY 1;
+SELECT UCASE(name) FROM sellers GROUP BY LOWER(name); -- error
+-- A function that rejects NULL makes an outer join an inner one.
+SELECT s.name, COUNT(*) FROM orders o LEFT JOIN sellers s ON s.id = o.seller_id AND o.code = 'a' WHERE s.name LIKE 'a%' GROUP BY o.seller_id;
+SELECT s.name, COUNT(*) FROM orders o LEFT JOIN sellers s ON s.id = o.seller_id AND o.code = 'a' WHERE s.name NOT LIKE 'b%' GROUP BY o.seller_id;
+SELECT s.name, COUNT(*) FROM orders o LEFT JOIN sellers s ON s.id = o.seller_id AND o.code = 'a' WHERE LOWER(s.name) = 'ada' GROUP BY o.seller_id;
+SELECT s.name, COUNT(*) FROM orders o LEFT JOIN sellers s ON s.id = o.seller_id AND o.code = 'a' WHERE COALESCE(s.name, 'a') LIKE 'a%' GROUP BY o.seller_id; -- error
 SET sql_mode = 'ANSI';
 SELECT b FROM notes GROUP BY a; -- error
 SET sql_mode = 'STRICT_ALL_TABLES';

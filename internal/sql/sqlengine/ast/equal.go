@@ -2,9 +2,9 @@ package ast
 
 import "slices"
 
-// Equal reports whether two expressions differ at most in redundant parentheses. areOperandsEqual
-// compares a column, parameter or literal with another expression. A subquery equals only itself.
-func Equal(left, right Expr, areOperandsEqual func(left, right Expr) bool) bool {
+// Equal reports whether two expressions differ at most in redundant parentheses, once canonicalize has replaced
+// each node. areOperandsEqual compares a column, parameter or literal with another expression. A subquery equals only itself.
+func Equal(left, right Expr, canonicalize func(Expr) Expr, areOperandsEqual func(left, right Expr) bool) bool {
 	var areElementsEqual func(left, right any) bool
 	areElementsEqual = func(left, right any) bool {
 		switch left := left.(type) {
@@ -16,7 +16,7 @@ func Equal(left, right Expr, areOperandsEqual func(left, right Expr) bool) bool 
 			if !isExpression {
 				return false
 			}
-			left, right = StripParentheses(left), StripParentheses(right)
+			left, right = canonicalize(StripParentheses(left)), canonicalize(StripParentheses(right))
 			switch left := left.(type) {
 			case *Column, *Parameter, *Literal:
 				return areOperandsEqual(left, right)

@@ -143,15 +143,29 @@ func (d *dependencies) addOuterJoin(group *joinGroup, isOptional map[*scalar.Sou
 func listNullRejectedOperands(condition *scalar.Expression) []*scalar.Expression {
 	switch condition.Operator {
 	case expression.Equal, expression.NotEqual, expression.Less, expression.LessOrEqual, expression.Greater, expression.GreaterOrEqual:
-		return condition.Operands
+		return expandStrictOperands(condition.Operands...)
 	case expression.In, expression.Between:
-		return condition.Operands[:1]
+		return expandStrictOperands(condition.Operands[0])
 	case expression.Not:
 		if negated := condition.Operands[0]; negated.Operator == expression.IsNull {
-			return negated.Operands
+			return expandStrictOperands(negated.Operands...)
 		}
 	}
-	return nil
+	return expandStrictOperands(condition)
+}
+
+// expandStrictOperands returns terms and, at any depth, the operands that make one of them NULL by being NULL.
+func expandStrictOperands(terms ...*scalar.Expression) (expanded []*scalar.Expression) {
+	isVisited := map[*scalar.Expression]bool{}
+	for pending := slices.Clone(terms); len(pending) > 0; pending = pending[1:] {
+		if term := pending[0]; !isVisited[term] {
+			isVisited[term], expanded = true, append(expanded, term)
+			if term.IsStrict {
+				pending = append(pending, term.Operands...)
+			}
+		}
+	}
+	return expanded
 }
 
 func (t *table) listColumns() (columns []*scalar.Expression) {

@@ -70,15 +70,36 @@ func (s *scope) checkGrouping(node *ast.Select) {
 		return
 	}
 	s.groupingCheck.joins = s.from.group.clone()
-	if s.grouping.isNeeded() {
-		s.checkGroupedColumns(node.GroupBy)
+	// As in MySQL, the clauses that cannot change the result of a subquery are not checked.
+	if s.isExistsOperand && len(s.grouping.aggregates) == 0 && node.Having == nil {
+		return
 	}
-	if returnsOneRow := s.grouping.isNeeded() && len(node.GroupBy) == 0; isSortedDistinct && !returnsOneRow {
+	ignoresOrder := s.isSubquery && node.Limit == nil
+	if s.grouping.isNeeded() {
+		s.checkGroupedColumns(node.GroupBy, ignoresOrder)
+	}
+	if isSortedDistinct && !ignoresOrder && !s.selectsAllGroupKeys() {
 		s.checkDistinctOrder()
 	}
 }
 
-func (s *scope) checkGroupedColumns(keyNodes []ast.Expr) {
+// selectsAllGroupKeys reports whether grouping makes the rows distinct already.
+func (s *scope) selectsAllGroupKeys() bool {
+	isSelected := s.collectSelectedTerms()
+	return s.grouping.isNeeded() && !slices.ContainsFunc(s.groupingCheck.keyTerms, func(equalTerms []*scalar.Expression) bool {
+		return !slices.ContainsFunc(equalTerms, func(term *scalar.Expression) bool { return isSelected[getTermID(term)] })
+	})
+}
+
+func (s *scope) collectSelectedTerms() map[termID]bool {
+	isSelected := map[termID]bool{}
+	for _, item := range s.selectList {
+		isSelected[getTermID(item.Expression)] = true
+	}
+	return isSelected
+}
+
+func (s *scope) checkGroupedColumns(keyNodes []ast.Expr, ignoresOrder bool) {
 	c := s.groupingCheck
 	isInKey := make([]bool, len(c.uses))
 	for index, key := range s.grouping.keys {
@@ -87,7 +108,7 @@ func (s *scope) checkGroupedColumns(keyNodes []ast.Expr) {
 			keyNode = c.terms[named].node
 		}
 		for _, term := range c.terms {
-			if s.CheckContext() == nil && (term.compiled == key || ast.Equal(term.node, keyNode, s.areOperandsEqual)) {
+			if s.CheckContext() == nil && (term.compiled == key || ast.Equal(term.node, keyNode, scalar.CanonicalizeSynonym, s.areOperandsEqual)) {
 				equalTerms = append(equalTerms, term.compiled)
 				copy(isInKey[term.useStart:], slices.Repeat([]bool{true}, term.useEnd-term.useStart))
 			}
@@ -101,7 +122,7 @@ func (s *scope) checkGroupedColumns(keyNodes []ast.Expr) {
 	}
 	for index, use := range c.uses {
 		switch {
-		case isInKey[index] || dependencies.isDetermined(use.Expression):
+		case isInKey[index] || ignoresOrder && use.clause == orderClause || dependencies.isDetermined(use.Expression):
 		case len(keyNodes) > 0:
 			s.Fail(sqlerror.New(sqlerror.UngroupedColumn, "Column '%s' in the %s is not aggregated and not functionally "+
 				"dependent on columns in GROUP BY clause; this is incompatible with sql_mode=only_full_group_by", use.Name, use.clause))
@@ -115,13 +136,10 @@ func (s *scope) checkGroupedColumns(keyNodes []ast.Expr) {
 }
 
 func (s *scope) checkDistinctOrder() {
-	c, isSelected := s.groupingCheck, map[termID]bool{}
-	for _, item := range s.selectList {
-		isSelected[getTermID(item.Expression)] = true
-	}
+	c, isSelected := s.groupingCheck, s.collectSelectedTerms()
 	for _, term := range c.terms {
 		if !term.isSortItem || s.CheckContext() != nil || slices.ContainsFunc(c.terms, func(item groupedTerm) bool {
-			return item.isSelected && ast.Equal(item.node, term.node, s.areOperandsEqual)
+			return item.isSelected && ast.Equal(item.node, term.node, scalar.CanonicalizeSynonym, s.areOperandsEqual)
 		}) {
 			continue
 		}

@@ -55,6 +55,8 @@ type scope struct {
 	output *output
 	// isOutermost says that the rows of this block are those of FOUND_ROWS().
 	isOutermost bool
+	// isSubquery says that this block is an operand of an expression, and isExistsOperand that this is EXISTS.
+	isSubquery, isExistsOperand bool
 }
 
 func (s *Statement) newScope() *scope {
@@ -211,11 +213,24 @@ func (s *scope) ResolveFieldVariable(name string) *scalar.Expression {
 
 // CompileSubquery compiles a query that may read the current rows of this block.
 func (s *scope) CompileSubquery(node ast.Query, sought *scalar.Expression) *scalar.Relation {
-	child, previousCount := s.newChild(), s.VolatileNodeCount
+	child := s.newChild()
 	if s.clause == "where clause" {
 		child.sought = sought
 	}
-	relation := child.compileQuery(node)
+	return child.compileAsSubquery(node)
+}
+
+// CompileExistsSubquery is CompileSubquery for the operand of EXISTS.
+func (s *scope) CompileExistsSubquery(node ast.Query) *scalar.Relation {
+	child := s.newChild()
+	child.isExistsOperand = true
+	return child.compileAsSubquery(node)
+}
+
+func (s *scope) compileAsSubquery(node ast.Query) *scalar.Relation {
+	previousCount := s.VolatileNodeCount
+	s.isSubquery = true
+	relation := s.compileQuery(node)
 	relation.IsVolatile = s.VolatileNodeCount > previousCount
 	return relation
 }

@@ -25,6 +25,7 @@ type Scope interface {
 	CompileWindowFunction(node *ast.Call) *Expression
 	// CompileSubquery may omit the rows that differ from sought, the left side of IN, unless that is nil.
 	CompileSubquery(node ast.Query, sought *Expression) *Relation
+	CompileExistsSubquery(node ast.Query) *Relation
 }
 
 // Compiler compiles the expressions of one query block.

@@ -55,6 +55,8 @@ type Expression struct {
 	Sources []*Source
 	// IsVolatile means that the result can differ for the same rows.
 	IsVolatile bool
+	// IsStrict means that the result is NULL if any of Operands is.
+	IsStrict bool
 
 	// Operator, if nonzero, applied to Operands by the rules of package
 	// expression gives the same result as Evaluate.
@@ -162,7 +164,7 @@ func newFunction(resultType Type, operands []*Expression, compute func(values []
 // newStrictFunction is newFunction, but stops with a NULL result at the first NULL operand.
 func newStrictFunction(resultType Type, operands []*Expression, compute func(values []Value) (Value, error)) *Expression {
 	values := newArgumentBuffer(operands)
-	return newOperation(resultType, operands, func() (_ Value, err error) {
+	result := newOperation(resultType, operands, func() (_ Value, err error) {
 		for index, operand := range operands {
 			if values[index], err = operand.Evaluate(); err != nil || values[index].IsNull() {
 				return Value{}, err
@@ -170,6 +172,8 @@ func newStrictFunction(resultType Type, operands []*Expression, compute func(val
 		}
 		return compute(values)
 	})
+	result.IsStrict = true
+	return result
 }
 
 // newUnaryFunction is newStrictFunction for one operand.

@@ -20,9 +20,10 @@ type builtin struct {
 	build     callBuilder
 }
 
-// builtins maps each lower-case name to its function. The tables list synonyms in one key.
-var builtins = func() map[string]builtin {
-	functions := map[string]builtin{}
+// builtins maps each lower-case name to its function. The tables list synonyms in one key,
+// and canonicalNames maps each name to the first of those.
+var builtins, canonicalNames = func() (map[string]builtin, map[string]string) {
+	functions, canonicalNames := map[string]builtin{}, map[string]string{}
 	for _, table := range []map[string]builtin{
 		controlFunctions, numberFunctions, stringFunctions, encodingFunctions, addressFunctions,
 		temporalFunctions, datePartFunctions, jsonFunctions, lockFunctions,
@@ -30,10 +31,11 @@ var builtins = func() map[string]builtin {
 		for names, function := range table {
 			for name := range strings.FieldsSeq(names) {
 				functions[name] = function
+				canonicalNames[name], _, _ = strings.Cut(names, " ")
 			}
 		}
 	}
-	return functions
+	return functions, canonicalNames
 }()
 
 func (b builtin) getArgumentCounts() (minCount, maxCount int) {
@@ -106,7 +108,7 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 				return value, nil
 			})
 		}
-	case name == "date_add" || name == "adddate" || name == "date_sub" || name == "subdate":
+	case isDateAdd(name):
 		return c.compileDateAdd(node, strings.Contains(name, "sub"))
 	}
 	function, found := builtins[name]

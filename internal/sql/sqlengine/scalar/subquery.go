@@ -201,7 +201,7 @@ func listExtremes(relation *Relation) (extremes []Value, err error) {
 }
 
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {
-	relation := c.Scope.CompileSubquery(node.Query, nil)
+	relation := c.Scope.CompileExistsSubquery(node.Query)
 	errFound := errors.New("row found")
 	return newOperation(booleanType, c.newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })
