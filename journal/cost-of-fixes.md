@@ -1,0 +1,22 @@
+# What the fixes of cluster version 3 cost the sale
+
+Commits 55885d9 and b48e122 ran alternately, three times each, on a 32-vCPU AMD EPYC virtual machine that ran nothing else:
+
+```sh
+SERVER_CPUS=0-23 GENERATOR_CPUS=24-31 scripts/run-sale.sh --stores 6 --routers 2 -- \
+  --rate 20000 --step --warmup 3s --before 4s --hold 12s --preload 100000   # and with --list-ratio 0.1
+```
+
+No run had a wrong answer or a failed request. The first plain run of 55885d9 missed the write gate; all others held the gates.
+
+| Workload | Figure | 55885d9 | b48e122 |
+|---|---|---|---|
+| Plain | Server CPU for a request, µs | 547, 526, 544 | 526, 551, 541 |
+| | Write p99, ms | 30.0, 6.0, 6.6 | 6.1, 6.8, 6.3 |
+| | Range read p99, ms | 11.5, 8.8, 7.8 | 9.2, 8.7, 9.1 |
+| 10% lists | Server CPU for a request, µs | 551, 560, 537 | 545, 551, 547 |
+| | Write p99, ms | 7.1, 7.1, 6.6 | 6.5, 6.7, 6.4 |
+| | Range read and list p99, ms | 14.0, 14.2, 13.2 | 13.6, 14.5, 13.6 |
+
+The differences are within those between runs. The rate is below saturation, so the highest rate was not compared. This sale has no large query or
+schema change; the costs of those fixes are in their own files.
