@@ -135,6 +135,30 @@ func TestCommittedListShowsNoWriteOfOmittedTransaction(t *testing.T) {
 	}
 }
 
+// The orders of seller 0 stand for the entries of a global index, and those of seller 1 for their rows. After the list,
+// one transaction inserts an entry and its row. A second updates that row and a listed one, and no entry.
+func TestListWithLookupsShowsWholeUpdates(t *testing.T) {
+	t.Parallel()
+	f := newJoinFixture(t)
+	must(f.client.Mutate(t.Context(), listedTable.newMutation(Insert, order{1, 99})))
+	f.runJoin(func(int) {}) // Gives the client a cursor of the rows' partition.
+	var newest, row order
+	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		if newest = f.listOrders(ctx)[0]; f.lastID == 99 {
+			f.commitMutations(f.newOrderInsert(), listedTable.newMutation(Insert, order{1, 100}))
+			f.commitMutations(listedTable.newMutation(Update, order{1, 100, 0, 0, 1}), listedTable.newMutation(Update, order{1, 99, 0, 0, 1}))
+		}
+		row = listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 99})}))[0])
+		return nil
+	}))
+	knownissue.Expect(t, "global_list_shows_half_an_update", func() error {
+		if row[columnAmount] == 1 && newest[columnID] != 100 {
+			return knownissue.NewViolation("row 99 is updated, and row 100 of the same update is not listed")
+		}
+		return nil
+	})
+}
+
 // The query's rows change during each of its attempts.
 func TestReadOnlyTransactionCommitsQueryOfBusyRows(t *testing.T) {
 	t.Parallel()
