@@ -27,9 +27,12 @@ compare: build
 	go -C peers build -o ../bin/hotsplit-peers ./cmd/hotsplit-peers
 	PATH="$$PATH:/usr/sbin:$(CURDIR)/.cache/peers/bin" bin/hotsplit-peers $(ARGS)
 
+# Most packages start several clusters. With one package for each CPU, their stores starve beyond the 2 s request timeout.
+PARALLEL_PACKAGE_COUNT := $(shell echo $$((2 + $$(nproc) / 6)))
 test:
 	scripts/install-test-dependencies.sh
-	go test -timeout 30m ./...
+	go build ./...
+	go test -p $(PARALLEL_PACKAGE_COUNT) -timeout 30m ./...
 	go -C peers test ./...
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
