@@ -4,4 +4,6 @@
 
 **Cause.** The [check of the table's version](bug-stale_router_misses_widened_key.md) before a value is refused did not cover error 1467. **Fix.** It does.
 
-**Test.** `TestValidation/WidenedColumn` in `internal/sql/sqlengine`.
+**Failed attempt.** That alone passed the engine's test, but not on processes: a cached plan returned 1467 itself. It now leaves the statement to the engine.
+
+**Tests.** `TestValidation/WidenedColumn` in `internal/sql/sqlengine`, and `TestPausedRouterInsertsAfterAnExhaustedIDIsWidened` in `test/clients`.

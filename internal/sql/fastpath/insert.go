@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
@@ -120,6 +121,9 @@ func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (generat
 	// but REPLACE would overwrite that row; the engine guards against it.
 	case generatedCount == len(i.Rows) && i.Kind == kvclient.Insert:
 		generatedID, err = e.engine.AllocateAutoIncrement(ctx, e.schema.Table, generatedCount)
+		if sqlerror.HasCode(err, sqlerror.AutoIncrementExhausted) {
+			err = ErrUnsupported // The engine first checks that the column has not been widened.
+		}
 		return generatedID, generatedID, err
 	default:
 		return 0, 0, ErrUnsupported
