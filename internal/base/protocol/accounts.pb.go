@@ -74,10 +74,12 @@ type Account struct {
 	// Random, to tell the account from an earlier one of the same name. Zero if migrated.
 	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	// SHA1(SHA1(password)), or empty without a password.
-	PasswordHash  []byte            `protobuf:"bytes,4,opt,name=password_hash,json=passwordHash,proto3" json:"password_hash,omitempty"`
-	Locked        bool              `protobuf:"varint,5,opt,name=locked,proto3" json:"locked,omitempty"`
-	Grants        []*PrivilegeGrant `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
-	Roles         []*RoleGrant      `protobuf:"bytes,7,rep,name=roles,proto3" json:"roles,omitempty"`
+	PasswordHash []byte            `protobuf:"bytes,4,opt,name=password_hash,json=passwordHash,proto3" json:"password_hash,omitempty"`
+	Locked       bool              `protobuf:"varint,5,opt,name=locked,proto3" json:"locked,omitempty"`
+	Grants       []*PrivilegeGrant `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
+	Roles        []*RoleGrant      `protobuf:"bytes,7,rep,name=roles,proto3" json:"roles,omitempty"`
+	// The account is locked, and logins skip it. Its host is a subnet, which cluster version 1 never matched.
+	IsDormant     bool `protobuf:"varint,8,opt,name=is_dormant,json=isDormant,proto3" json:"is_dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Account) GetRoles() []*RoleGrant {
 		return x.Roles
 	}
 	return nil
+}
+
+func (x *Account) GetIsDormant() bool {
+	if x != nil {
+		return x.IsDormant
+	}
+	return false
 }
 
 // PrivilegeGrant covers a table, a database if table is empty, or everything if both are.
@@ -290,7 +299,7 @@ const file_accounts_proto_rawDesc = "" +
 	"\n" +
 	"\x0eaccounts.proto\x12\bhotsplit\"<\n" +
 	"\vAccountList\x12-\n" +
-	"\baccounts\x18\x01 \x03(\v2\x11.hotsplit.AccountR\baccounts\"\xdb\x01\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.hotsplit.AccountR\baccounts\"\xfa\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x0e\n" +
@@ -298,7 +307,9 @@ const file_accounts_proto_rawDesc = "" +
 	"\rpassword_hash\x18\x04 \x01(\fR\fpasswordHash\x12\x16\n" +
 	"\x06locked\x18\x05 \x01(\bR\x06locked\x120\n" +
 	"\x06grants\x18\x06 \x03(\v2\x18.hotsplit.PrivilegeGrantR\x06grants\x12)\n" +
-	"\x05roles\x18\a \x03(\v2\x13.hotsplit.RoleGrantR\x05roles\"b\n" +
+	"\x05roles\x18\a \x03(\v2\x13.hotsplit.RoleGrantR\x05roles\x12\x1d\n" +
+	"\n" +
+	"is_dormant\x18\b \x01(\bR\tisDormant\"b\n" +
 	"\x0ePrivilegeGrant\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +

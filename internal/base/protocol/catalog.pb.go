@@ -953,8 +953,10 @@ type Catalog struct {
 	// Users and grants, encoded by the router.
 	Privileges        []byte `protobuf:"bytes,5,opt,name=privileges,proto3" json:"privileges,omitempty"`
 	PrivilegesVersion uint64 `protobuf:"varint,6,opt,name=privileges_version,json=privilegesVersion,proto3" json:"privileges_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster version rose from 1 to a later one than 2.
+	SkippedVersion_2 bool `protobuf:"varint,7,opt,name=skipped_version_2,json=skippedVersion2,proto3" json:"skipped_version_2,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -1034,6 +1036,13 @@ func (x *Catalog) GetPrivilegesVersion() uint64 {
 		return x.PrivilegesVersion
 	}
 	return 0
+}
+
+func (x *Catalog) GetSkippedVersion_2() bool {
+	if x != nil {
+		return x.SkippedVersion_2
+	}
+	return false
 }
 
 var File_catalog_proto protoreflect.FileDescriptor
@@ -1117,7 +1126,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xa4\x02\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xd0\x02\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1127,7 +1136,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"privileges\x18\x05 \x01(\fR\n" +
 	"privileges\x12-\n" +
-	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion*\xf2\x02\n" +
+	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion\x12*\n" +
+	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2*\xf2\x02\n" +
 	"\bTypeKind\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_TINYINT\x10\x01\x12\x11\n" +

@@ -260,6 +260,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.Version = m.Version
 	r.ClusterVersion = m.ClusterVersion
 	r.PrivilegesVersion = m.PrivilegesVersion
+	r.SkippedVersion_2 = m.SkippedVersion_2
 	if rhs := m.Databases; rhs != nil {
 		tmpContainer := make([]*Database, len(rhs))
 		for k, v := range rhs {
@@ -743,6 +744,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		return false
 	}
 	if this.PrivilegesVersion != that.PrivilegesVersion {
+		return false
+	}
+	if this.SkippedVersion_2 != that.SkippedVersion_2 {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
@@ -1551,6 +1555,16 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.SkippedVersion_2 {
+		i--
+		if m.SkippedVersion_2 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PrivilegesVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrivilegesVersion))
 		i--
@@ -1938,6 +1952,9 @@ func (m *Catalog) SizeVT() (n int) {
 	}
 	if m.PrivilegesVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrivilegesVersion))
+	}
+	if m.SkippedVersion_2 {
+		n += 2
 	}
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -4201,6 +4218,26 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersion_2", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkippedVersion_2 = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -6551,6 +6588,26 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersion_2", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkippedVersion_2 = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
