@@ -55,7 +55,7 @@ var allFaults = []fault{
 	{name: "cut-store-routers", inject: (*injector).isolateStoreFromRouters, needsProxy: true},
 	{name: "delay-store", inject: (*injector).delayStore, needsProxy: true},
 	{name: "cut-controllers", inject: (*injector).isolateControllers, needsProxy: true},
-	{name: "cut-one-way", inject: (*injector).cutOneWay, needsProxy: true, isDelayAllowed: true},
+	{name: "cut-one-way", inject: (*injector).cutOneWay, needsProxy: true},
 	{name: "cut-random", inject: (*injector).cutRandomly, needsProxy: true, isDelayAllowed: true},
 	{name: "drop-replies", inject: (*injector).dropReplies, needsProxy: true, isDelayAllowed: true},
 	{name: "rollback-in-cut", inject: forgetAcknowledgedWrites(false), needsProxy: true, isDelayAllowed: true},
