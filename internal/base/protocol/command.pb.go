@@ -556,9 +556,11 @@ func (x *Selection) GetVectorLength() uint32 {
 // Digest is a 128-bit hash. The digest of a set of rows is the sum of the
 // rows' digests, so it can be computed in pieces.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Low           uint64                 `protobuf:"fixed64,1,opt,name=low,proto3" json:"low,omitempty"`
-	High          uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Low   uint64                 `protobuf:"fixed64,1,opt,name=low,proto3" json:"low,omitempty"`
+	High  uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
+	// The router's secret, which keys the hash. Zero selects XXH3; any other value requires cluster version 3.
+	HashKey       uint64 `protobuf:"fixed64,3,opt,name=hash_key,json=hashKey,proto3" json:"hash_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *Digest) GetLow() uint64 {
 func (x *Digest) GetHigh() uint64 {
 	if x != nil {
 		return x.High
+	}
+	return 0
+}
+
+func (x *Digest) GetHashKey() uint64 {
+	if x != nil {
+		return x.HashKey
 	}
 	return 0
 }
@@ -1727,7 +1736,9 @@ type ScanRequest struct {
 	// Requires ORDER_STORAGE and cluster version 2.
 	IsSample bool `protobuf:"varint,15,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
 	// With count_only, also returns groups. Requires cluster version 2.
-	Aggregation   *Aggregation `protobuf:"bytes,31,opt,name=aggregation,proto3" json:"aggregation,omitempty"`
+	Aggregation *Aggregation `protobuf:"bytes,31,opt,name=aggregation,proto3" json:"aggregation,omitempty"`
+	// For compute_digest: the Digest.hash_key.
+	DigestHashKey uint64 `protobuf:"fixed64,60,opt,name=digest_hash_key,json=digestHashKey,proto3" json:"digest_hash_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1816,6 +1827,13 @@ func (x *ScanRequest) GetAggregation() *Aggregation {
 		return x.Aggregation
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetDigestHashKey() uint64 {
+	if x != nil {
+		return x.DigestHashKey
+	}
+	return 0
 }
 
 // Aggregation groups the matching rows of a page. It names columns by their index in the table's version.
@@ -2080,8 +2098,10 @@ type ReadRequest struct {
 	// of the selection's table refuses the request with LOCKED. Otherwise the response has only resume_key.
 	ChecksTableLocks bool     `protobuf:"varint,40,opt,name=checks_table_locks,json=checksTableLocks,proto3" json:"checks_table_locks,omitempty"`
 	Pin              *PinStep `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replaces the scan, whose selection must be of a table's rows. Requires cluster version 3.
+	Watch         *WatchStep `protobuf:"bytes,60,opt,name=watch,proto3" json:"watch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2219,6 +2239,69 @@ func (x *ReadRequest) GetPin() *PinStep {
 	return nil
 }
 
+func (x *ReadRequest) GetWatch() *WatchStep {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+// WatchStep reads a watch: the keys of the rows that a selection has gained, or whose values it has changed.
+// The response has those after cursor as packed rows, the next cursor, and the end of the watched span as its
+// resume_key. If the replica does not have the watch of cursor, it starts one with another log_id.
+type WatchStep struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor *ChangeCursor          `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only deletes the watch of cursor.
+	Closes        bool `protobuf:"varint,2,opt,name=closes,proto3" json:"closes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchStep) Reset() {
+	*x = WatchStep{}
+	mi := &file_command_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchStep) ProtoMessage() {}
+
+func (x *WatchStep) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchStep.ProtoReflect.Descriptor instead.
+func (*WatchStep) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WatchStep) GetCursor() *ChangeCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *WatchStep) GetCloses() bool {
+	if x != nil {
+		return x.Closes
+	}
+	return false
+}
+
 // ChangeCursor is a position in one replica's log of recently written keys.
 type ChangeCursor struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2232,7 +2315,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2327,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2340,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeCursor) GetLogId() uint64 {
@@ -2295,7 +2378,7 @@ type ChangeCheck struct {
 
 func (x *ChangeCheck) Reset() {
 	*x = ChangeCheck{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2390,7 @@ func (x *ChangeCheck) String() string {
 func (*ChangeCheck) ProtoMessage() {}
 
 func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2403,7 @@ func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCheck.ProtoReflect.Descriptor instead.
 func (*ChangeCheck) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeCheck) GetCursor() *ChangeCursor {
@@ -2383,7 +2466,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2478,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2491,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -2554,7 +2637,7 @@ type PinResult struct {
 
 func (x *PinResult) Reset() {
 	*x = PinResult{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2649,7 @@ func (x *PinResult) String() string {
 func (*PinResult) ProtoMessage() {}
 
 func (x *PinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2662,7 @@ func (x *PinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResult.ProtoReflect.Descriptor instead.
 func (*PinResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PinResult) GetPartition() *Descriptor {
@@ -2633,7 +2716,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2728,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2741,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -2714,7 +2797,7 @@ type PreparedIncrement struct {
 
 func (x *PreparedIncrement) Reset() {
 	*x = PreparedIncrement{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2809,7 @@ func (x *PreparedIncrement) String() string {
 func (*PreparedIncrement) ProtoMessage() {}
 
 func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2822,7 @@ func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
 func (*PreparedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PreparedIncrement) GetUpdate() *Mutation {
@@ -2787,7 +2870,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2882,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2895,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -2889,10 +2972,11 @@ const file_command_proto_rawDesc = "" +
 	"\x05lower\x18\x05 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x06 \x01(\fR\x05upper\x12\x16\n" +
 	"\x06filter\x18\a \x01(\fR\x06filter\x12#\n" +
-	"\rvector_length\x18\b \x01(\rR\fvectorLength\".\n" +
+	"\rvector_length\x18\b \x01(\rR\fvectorLength\"I\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\x06R\x03low\x12\x12\n" +
-	"\x04high\x18\x02 \x01(\x06R\x04high\"\xad\x01\n" +
+	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x19\n" +
+	"\bhash_key\x18\x03 \x01(\x06R\ahashKey\"\xad\x01\n" +
 	"\bRowCheck\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x10\n" +
@@ -3001,7 +3085,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\x12'\n" +
-	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\"\xc9\x02\n" +
+	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\"\xf1\x02\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -3011,7 +3095,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
 	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\x12\x1b\n" +
 	"\tis_sample\x18\x0f \x01(\bR\bisSample\x127\n" +
-	"\vaggregation\x18\x1f \x01(\v2\x15.hotsplit.AggregationR\vaggregation\"g\n" +
+	"\vaggregation\x18\x1f \x01(\v2\x15.hotsplit.AggregationR\vaggregation\x12&\n" +
+	"\x0fdigest_hash_key\x18< \x01(\x06R\rdigestHashKey\"g\n" +
 	"\vAggregation\x12#\n" +
 	"\rgroup_columns\x18\x01 \x03(\rR\fgroupColumns\x123\n" +
 	"\n" +
@@ -3028,7 +3113,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xf3\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9e\x05\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3044,7 +3129,11 @@ const file_command_proto_rawDesc = "" +
 	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12*\n" +
 	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
 	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\x12#\n" +
-	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\"d\n" +
+	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\x12)\n" +
+	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\"S\n" +
+	"\tWatchStep\x12.\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x12\x16\n" +
+	"\x06closes\x18\x02 \x01(\bR\x06closes\"d\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
@@ -3138,7 +3227,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3166,27 +3255,28 @@ var file_command_proto_goTypes = []any{
 	(*RowGroup)(nil),            // 23: hotsplit.RowGroup
 	(*PartialAggregate)(nil),    // 24: hotsplit.PartialAggregate
 	(*ReadRequest)(nil),         // 25: hotsplit.ReadRequest
-	(*ChangeCursor)(nil),        // 26: hotsplit.ChangeCursor
-	(*ChangeCheck)(nil),         // 27: hotsplit.ChangeCheck
-	(*ReadResponse)(nil),        // 28: hotsplit.ReadResponse
-	(*PinResult)(nil),           // 29: hotsplit.PinResult
-	(*PreparedWrite)(nil),       // 30: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 31: hotsplit.PreparedIncrement
-	(*PreparedFragment)(nil),    // 32: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 33: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 34: hotsplit.Table
-	(*BarrierStep)(nil),         // 35: hotsplit.BarrierStep
-	(*Failure)(nil),             // 36: hotsplit.Failure
-	(*BarrierResult)(nil),       // 37: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 38: hotsplit.ListStep
-	(*PinStep)(nil),             // 39: hotsplit.PinStep
-	(*TermReport)(nil),          // 40: hotsplit.TermReport
-	(*ListResult)(nil),          // 41: hotsplit.ListResult
-	(*Descriptor)(nil),          // 42: hotsplit.Descriptor
+	(*WatchStep)(nil),           // 26: hotsplit.WatchStep
+	(*ChangeCursor)(nil),        // 27: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 28: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 29: hotsplit.ReadResponse
+	(*PinResult)(nil),           // 30: hotsplit.PinResult
+	(*PreparedWrite)(nil),       // 31: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 32: hotsplit.PreparedIncrement
+	(*PreparedFragment)(nil),    // 33: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 34: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 35: hotsplit.Table
+	(*BarrierStep)(nil),         // 36: hotsplit.BarrierStep
+	(*Failure)(nil),             // 37: hotsplit.Failure
+	(*BarrierResult)(nil),       // 38: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 39: hotsplit.ListStep
+	(*PinStep)(nil),             // 40: hotsplit.PinStep
+	(*TermReport)(nil),          // 41: hotsplit.TermReport
+	(*ListResult)(nil),          // 42: hotsplit.ListResult
+	(*Descriptor)(nil),          // 43: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	33, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	34, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3197,22 +3287,22 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	34, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	35, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	35, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	36, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
 	13, // 16: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
 	10, // 17: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	15, // 18: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	16, // 19: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	10, // 20: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	5,  // 21: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	36, // 22: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	37, // 22: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	17, // 23: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 24: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	18, // 25: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	15, // 26: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	37, // 27: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	38, // 27: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	13, // 28: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
 	6,  // 29: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 30: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
@@ -3222,32 +3312,34 @@ var file_command_proto_depIdxs = []int32{
 	24, // 34: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
 	20, // 35: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
 	16, // 36: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	26, // 37: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	27, // 38: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	38, // 39: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	39, // 40: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	26, // 41: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 42: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	36, // 43: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	17, // 44: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 45: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	26, // 46: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	40, // 47: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	41, // 48: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	23, // 49: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	29, // 50: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	42, // 51: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	15, // 52: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	31, // 53: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 54: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	10, // 55: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	30, // 56: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 57: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	27, // 37: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	28, // 38: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	39, // 39: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	40, // 40: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	26, // 41: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	27, // 42: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	27, // 43: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 44: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	37, // 45: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	17, // 46: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 47: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	27, // 48: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	41, // 49: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	42, // 50: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	23, // 51: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	30, // 52: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	43, // 53: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	15, // 54: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	32, // 55: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 56: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	10, // 57: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	31, // 58: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 59: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3275,7 +3367,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
