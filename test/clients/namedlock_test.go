@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"cmp"
+	"database/sql"
 	"fmt"
 	"strings"
 	"testing"
@@ -27,6 +29,36 @@ func TestNamedLocksSpanRoutersAndControllerRestarts(t *testing.T) {
 	requireEqual(t, queryText(t, holder, "SELECT GET_LOCK('migrate', 0)"), "1")
 	requireNoError(t, holder.Close())
 	requireEqual(t, queryText(t, other, "SELECT GET_LOCK('migrate', 10)"), "1")
+}
+
+func TestNamedLockDeadlockHasOneVictim(t *testing.T) {
+	const sessionCount = 3
+	f := startShop(t, cluster.Options{RouterCount: 2})
+	var sessions []*sql.DB
+	for index := range sessionCount {
+		sessions = append(sessions, f.openConnection(index%2, "root", ""))
+		requireEqual(t, queryText(t, sessions[index], "SELECT GET_LOCK(?, 0)", index), "1")
+	}
+	// A wait that has ended is no part of a cycle.
+	for index, session := range sessions {
+		requireEqual(t, queryText(t, session, "SELECT GET_LOCK(?, 0.05)", (index+1)%sessionCount), "0")
+	}
+
+	errs := make(chan error, sessionCount)
+	for index, session := range sessions {
+		go func() {
+			err := getError(session.Exec("DO GET_LOCK(?, 60)", (index+1)%sessionCount))
+			errs <- cmp.Or(getError(session.Exec("DO RELEASE_ALL_LOCKS()")), err)
+		}()
+	}
+	failureCount := 0
+	for range sessionCount {
+		if err := <-errs; err != nil {
+			requireErrorCode(t, err, sqlerror.NamedLockDeadlock)
+			failureCount++
+		}
+	}
+	requireEqual(t, failureCount, 1)
 }
 
 func TestNamedLockExcludesOtherSessions(t *testing.T) {

@@ -135,9 +135,11 @@ func (x *NamedLock) GetConnectionId() uint32 {
 
 // NamedLockRequest is answered with the NamedLock that holds the name afterwards, or an empty one.
 type NamedLockRequest struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Action        NamedLockRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.NamedLockRequest_Action" json:"action,omitempty"`
-	Lock          *NamedLock              `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
+	state  protoimpl.MessageState  `protogen:"open.v1"`
+	Action NamedLockRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.NamedLockRequest_Action" json:"action,omitempty"`
+	Lock   *NamedLock              `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
+	// With ACQUIRE, the session's other locks, if it will ask again while lock has another holder.
+	HeldLocks     []*NamedLock `protobuf:"bytes,3,rep,name=held_locks,json=heldLocks,proto3" json:"held_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *NamedLockRequest) GetLock() *NamedLock {
 	return nil
 }
 
+func (x *NamedLockRequest) GetHeldLocks() []*NamedLock {
+	if x != nil {
+		return x.HeldLocks
+	}
+	return nil
+}
+
 var File_namedlock_proto protoreflect.FileDescriptor
 
 const file_namedlock_proto_rawDesc = "" +
@@ -194,10 +203,12 @@ const file_namedlock_proto_rawDesc = "" +
 	"\tNamedLock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12#\n" +
-	"\rconnection_id\x18\x03 \x01(\rR\fconnectionId\"\xa5\x01\n" +
+	"\rconnection_id\x18\x03 \x01(\rR\fconnectionId\"\xd9\x01\n" +
 	"\x10NamedLockRequest\x129\n" +
 	"\x06action\x18\x01 \x01(\x0e2!.hotsplit.NamedLockRequest.ActionR\x06action\x12'\n" +
-	"\x04lock\x18\x02 \x01(\v2\x13.hotsplit.NamedLockR\x04lock\"-\n" +
+	"\x04lock\x18\x02 \x01(\v2\x13.hotsplit.NamedLockR\x04lock\x122\n" +
+	"\n" +
+	"held_locks\x18\x03 \x03(\v2\x13.hotsplit.NamedLockR\theldLocks\"-\n" +
 	"\x06Action\x12\t\n" +
 	"\x05RENEW\x10\x00\x12\v\n" +
 	"\aACQUIRE\x10\x01\x12\v\n" +
@@ -225,11 +236,12 @@ var file_namedlock_proto_goTypes = []any{
 var file_namedlock_proto_depIdxs = []int32{
 	0, // 0: hotsplit.NamedLockRequest.action:type_name -> hotsplit.NamedLockRequest.Action
 	1, // 1: hotsplit.NamedLockRequest.lock:type_name -> hotsplit.NamedLock
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 2: hotsplit.NamedLockRequest.held_locks:type_name -> hotsplit.NamedLock
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_namedlock_proto_init() }

@@ -146,6 +146,7 @@ const (
 	MalformedPacket           Code = 1835
 	QueryTimeout              Code = 3024
 	WrongLockName             Code = 3057
+	NamedLockDeadlock         Code = 3058
 	InvalidJSON               Code = 3140
 	JSONInKey                 Code = 3152
 	SecureTransportRequired   Code = 3159

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -14,6 +15,8 @@ import (
 const (
 	maxNamedLockCount  = 10_000
 	lockExpiryInterval = time.Second
+	// lockWaitLifetime ends the wait of a session that has stopped polling.
+	lockWaitLifetime = 2 * time.Second
 )
 
 // namedLockTable holds the locks of GET_LOCK. They are replicated, but their leases are
@@ -21,15 +24,23 @@ const (
 type namedLockTable struct {
 	state  *clusterState
 	leases map[string]*namedLockLease // Guarded by state.mu.
+	waits  map[uint64]namedLockWait   // By the token of the acquisition. Guarded by state.mu.
+}
+
+// namedLockWait is the last refused acquisition of a session that holds other locks and will poll again.
+type namedLockWait struct {
+	name     string
+	pollTime time.Time
 }
 
 type namedLockLease struct {
 	lock      *protocol.NamedLock
 	renewTime time.Time
+	waitToken uint64 // The holder's key in waits, if it has one.
 }
 
 func (t *namedLockTable) addLock(lock *protocol.NamedLock) {
-	t.leases[lock.Name] = &namedLockLease{lock, time.Now()}
+	t.leases[lock.Name] = &namedLockLease{lock: lock, renewTime: time.Now()}
 }
 
 // expireLocks deletes the locks whose leases have ended, which a new leader would start again.
@@ -38,6 +49,7 @@ func (t *namedLockTable) expireLocks() {
 		// A failed commit ends the service.
 		_ = t.state.commitUpdate(t.state.ctx, func(u *update) error {
 			t.deleteExpiredLocks(u, "")
+			maps.DeleteFunc(t.waits, func(_ uint64, lockWait namedLockWait) bool { return time.Since(lockWait.pollTime) > lockWaitLifetime })
 			return nil
 		})
 	}
@@ -73,21 +85,43 @@ func (t *namedLockTable) changeNamedLock(
 	}
 	err = t.state.commitUpdate(ctx, func(u *update) error {
 		holder = t.getHolder(lock.Name)
+		delete(t.waits, lock.Token)
 		switch isHolder := holder.Token != 0 && holder.Token == lock.Token; {
 		case isHolder && request.Action == protocol.NamedLockRequest_RELEASE:
 			holder = &protocol.NamedLock{}
 			t.deleteLock(u, lock.Name)
 		case isHolder:
-			t.addLock(holder)
+			t.leases[lock.Name].renewTime = time.Now()
 		case holder.Token == 0 && request.Action == protocol.NamedLockRequest_ACQUIRE:
 			holder = lock
 			return t.putLock(u, lock)
+		case request.Action == protocol.NamedLockRequest_ACQUIRE && len(request.HeldLocks) > 0:
+			return t.addWait(lock, request.HeldLocks)
 		case holder.Token == 0 && t.leases[lock.Name] != nil:
 			t.deleteLock(u, lock.Name) // A lock that is reported as free must not get a new lease.
 		}
 		return nil
 	})
 	return holder, err
+}
+
+// addWait records that the holder of heldLocks waits for lock, unless that closes a cycle.
+func (t *namedLockTable) addWait(lock *protocol.NamedLock, heldLocks []*protocol.NamedLock) error {
+	for _, held := range heldLocks {
+		if lease := t.leases[held.Name]; lease != nil && lease.lock.Token == held.Token {
+			lease.waitToken = lock.Token
+		}
+	}
+	lease := t.leases[lock.Name]
+	for hopCount := 0; lease != nil && hopCount <= len(t.waits); hopCount++ {
+		if lease.waitToken == lock.Token {
+			return sqlerror.New(sqlerror.NamedLockDeadlock,
+				"Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition.")
+		}
+		lease = t.leases[t.waits[lease.waitToken].name]
+	}
+	t.waits[lock.Token] = namedLockWait{lock.Name, time.Now()}
+	return nil
 }
 
 func (t *namedLockTable) putLock(u *update, lock *protocol.NamedLock) error {

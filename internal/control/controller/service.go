@@ -41,7 +41,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		copier:       &catalogCopier{state: state, lock: make(semaphore, 1)},
 		routePages:   &routePageCache{state: state},
 		hotValues:    &hotValueTable{state: state, texts: map[string]*valueText{}},
-		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}},
+		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}, waits: map[uint64]namedLockWait{}},
 		kills:        &killRelay{startTime: state.startTime},
 	}
 	s.operators = &operatorRunner{state, s.hotValues}

@@ -37,6 +37,7 @@ type Set struct {
 }
 
 type heldLock struct {
+	lock *protocol.NamedLock
 	// acquisitionCount is the number of releases that free the lock.
 	acquisitionCount int
 	stopRenewing     context.CancelFunc
@@ -52,7 +53,7 @@ func NormalizeName(name string) (string, error) {
 	return strings.ToLower(name), nil
 }
 
-// Acquire returns false if another session still holds the lock after timeout.
+// Acquire returns false if another session still holds the lock after timeout, and error 3058 if that session waits for this one.
 func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (bool, error) {
 	if held := s.held[name]; held != nil {
 		held.acquisitionCount++
@@ -64,7 +65,13 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 	deadline := time.Now().Add(timeout)
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		sendTime := time.Now()
-		holder, err := s.sendRequest(ctx, sendTime, protocol.NamedLockRequest_ACQUIRE, lock)
+		var heldLocks []*protocol.NamedLock
+		if sendTime.Before(deadline) {
+			for _, held := range s.held {
+				heldLocks = append(heldLocks, held.lock)
+			}
+		}
+		holder, err := s.sendRequest(ctx, sendTime, protocol.NamedLockRequest_ACQUIRE, lock, heldLocks...)
 		switch {
 		case err != nil:
 			go s.releaseLease(lock) // The request may have been applied.
@@ -83,16 +90,16 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 
 // sendRequest gives up renewalTimeout after startTime.
 func (s *Set) sendRequest(
-	ctx context.Context, startTime time.Time, action protocol.NamedLockRequest_Action, lock *protocol.NamedLock,
+	ctx context.Context, startTime time.Time, action protocol.NamedLockRequest_Action, lock *protocol.NamedLock, heldLocks ...*protocol.NamedLock,
 ) (*protocol.NamedLock, error) {
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(renewalTimeout))
 	defer cancel()
-	return s.Controller.ChangeNamedLock(ctx, action, lock)
+	return s.Controller.ChangeNamedLock(ctx, action, lock, heldLocks...)
 }
 
 func (s *Set) startHolding(lock *protocol.NamedLock, renewTime time.Time) {
 	ctx, cancel := context.WithCancel(context.Background())
-	held := &heldLock{acquisitionCount: 1, stopRenewing: cancel, released: make(chan struct{})}
+	held := &heldLock{lock: lock, acquisitionCount: 1, stopRenewing: cancel, released: make(chan struct{})}
 	if s.held == nil {
 		s.held = map[string]*heldLock{}
 	}
