@@ -8,7 +8,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -62,6 +61,11 @@ var skipScripts = []struct {
 	{"SET autocommit = 0", []string{"COMMIT; BEGIN!", "INSERT INTO entries VALUES (2); COMMIT"}, "2"},
 	{"SET autocommit = 0", []string{"COMMIT; SET autocommit = 1!", "INSERT INTO entries VALUES (2)!"}, ""},
 	{"SET autocommit = 0", []string{"COMMIT; SET autocommit = 1!", "SET autocommit = 0; INSERT INTO entries VALUES (2); COMMIT; SET autocommit = 1"}, "2"},
+	{"SET autocommit = 0", []string{"COMMIT; SET autocommit = 1; BEGIN!", "SET autocommit = 1!"}, ""},
+	{"SET autocommit = 0", []string{"SET autocommit = 1; DO 1!", "SET autocommit = 1; INSERT INTO entries VALUES (2)"}, "2"},
+	{"BEGIN", []string{"COMMIT; SET autocommit = 0!", readCounter + "!"}, ""},
+	{"BEGIN", []string{"PREPARE p FROM 'BEGIN'", "COMMIT; EXECUTE p!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"BEGIN", []string{"PREPARE p FROM 'COMMIT'", resetCounter + "; EXECUTE p!", "INSERT INTO entries VALUES (2)"}, "2"},
 }
 
 func TestFailedTransactionStoresNothing(t *testing.T) {
@@ -108,19 +112,6 @@ func TestFailedTransactionStoresNothing(t *testing.T) {
 			}
 		})
 	}
-	runCase("repeated SET autocommit", "", func(t *testing.T, db *sql.DB) {
-		causeConflict(t, db, "SET autocommit = 0")
-		runScript(t, db, "COMMIT; SET autocommit = 1; BEGIN!", "SET autocommit = 1")
-		knownissue.Expect(t, "repeated_set_autocommit_ends_aborted_transaction", func() error {
-			if err := getError(db.Exec("INSERT INTO entries VALUES (2); ROLLBACK")); err != nil {
-				return checkErrorCode(err, sqlerror.Retryable)
-			} else if queryText(t, f.db, "SELECT id FROM entries") == "" {
-				return nil
-			}
-			f.Execute(f.db, "DELETE FROM entries")
-			return knownissue.NewViolation("an INSERT of the skipped transaction was stored despite ROLLBACK")
-		})
-	})
 	runCase("BEGIN skipped by a duplicate", "1\n2", func(t *testing.T, db *sql.DB) {
 		runScript(t, db, "INSERT INTO entries VALUES (1)")
 		requireErrorCode(t, getError(db.Exec("INSERT INTO entries VALUES (1); BEGIN")), sqlerror.DuplicateKey)

@@ -23,7 +23,7 @@ var (
 	errAbortedConnection = sqlerror.New(sqlerror.Retryable,
 		"an earlier error rolled the transaction back, and no ROLLBACK or BEGIN followed; not applied, reconnect and retry")
 	errSkippedAutocommit = sqlerror.New(sqlerror.Retryable,
-		"an earlier error prevented a SET autocommit, which was not repeated; not applied, reconnect and retry")
+		"an earlier error prevented a SET autocommit, so the bounds of this transaction are unknown; not applied, reconnect and retry")
 )
 
 // abortedTransaction is a transaction that an error has rolled back, and that its client has not ended.
@@ -80,13 +80,9 @@ func (s *Session) acknowledgeAbort() {
 //
 // A queued write cannot be told from one that a client without a ROLLBACK means to commit alone.
 // So neither is ever admitted, and the connection is closed once the refusals would not end.
-// After a skipped SET autocommit, it is unknown whether the client expects the write to commit alone.
 func (x *execution) checkWriteAllowed() error {
-	if x.hasSkippedAutocommit {
-		if x.options.CloseAfterResponse != nil {
-			x.options.CloseAfterResponse()
-		}
-		return errSkippedAutocommit
+	if err := x.checkAutocommitKnown(); err != nil {
+		return err
 	}
 	aborted := x.aborted
 	if aborted == nil || !x.settings.isAutocommit {

@@ -92,6 +92,9 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	if !statement.ReadsStoredTables() {
 		return consume(statement, relation)
 	}
+	if err := x.checkAutocommitKnown(); err != nil {
+		return err
+	}
 	if err := x.admitUnderLock(true, false); err != nil {
 		return err
 	}

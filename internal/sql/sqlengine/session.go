@@ -69,8 +69,9 @@ type sessionState struct {
 	hasEndedTransaction bool
 	// hasFailedCommit is set from a failed commit to the start of the next statement.
 	hasFailedCommit bool
-	// hasSkippedAutocommit is set from a change of @@autocommit that an error has prevented to the next SET autocommit.
-	hasSkippedAutocommit bool
+	// skippedAutocommit is set from a change of @@autocommit that an error has prevented to the next SET autocommit.
+	// It is the value that a client expects if it has not read the error.
+	skippedAutocommit autocommitValue
 	// failedStartCount counts the calls of abortNextTransaction since the last commit attempt or ROLLBACK.
 	failedStartCount int
 	// current belongs to the open transaction. next, if set, overrides the
@@ -160,7 +161,7 @@ func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
 	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
-		!s.hasSkippedAutocommit && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
+		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
 }
 
 // GetQueryTimeout returns @@max_execution_time, which is zero without a limit.

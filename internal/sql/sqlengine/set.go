@@ -24,8 +24,12 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 		}
 	}
 	assignments := statement.Assignments
+	setsAutocommit := slices.ContainsFunc(assignments, isAutocommitAssignment)
 	values, types, err := x.evaluateAssignments(assignments)
 	if err != nil {
+		if setsAutocommit && sqlerror.HasCode(convertError(err), sqlerror.Retryable) {
+			x.skippedAutocommit = autocommitUnknown
+		}
 		return err
 	}
 	changed, next, overrides := x.settings, x.next, map[string]rowcodec.Value{}
@@ -50,6 +54,11 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 			return err
 		}
 	}
+	if setsAutocommit && changed.isAutocommit {
+		if err := x.checkAutocommitOn(); err != nil {
+			return err
+		}
+	}
 	for index, assignment := range assignments {
 		if assignment.Scope != ast.ScopeUser {
 			continue
@@ -62,8 +71,8 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 	if err := x.installSettings(changed, overrides); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(assignments, isAutocommitAssignment) {
-		x.hasSkippedAutocommit = false
+	if setsAutocommit {
+		x.skippedAutocommit = 0
 	}
 	return nil
 }
@@ -75,7 +84,7 @@ func isAutocommitAssignment(assignment syntax.VariableAssignment) bool {
 func (x *execution) installSettings(changed settings, overrides map[string]rowcodec.Value) error {
 	if changed.isAutocommit && !x.settings.isAutocommit {
 		if err := x.commitAndKeepAccessMode(x.ctx); err != nil {
-			x.hasSkippedAutocommit = true // The client may have queued writes that it never commits.
+			x.skippedAutocommit = autocommitOn // The client may have queued writes that it never commits.
 			return err
 		}
 	}

@@ -1,7 +1,10 @@
 package sqlengine
 
 import (
+	"cmp"
 	"iter"
+	"maps"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -9,38 +12,58 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
+// autocommitValue is a value of @@autocommit that a client expects. The zero value means none.
+type autocommitValue uint8
+
+const (
+	autocommitOff autocommitValue = iota + 1
+	autocommitOn
+	// autocommitUnknown follows a skipped statement whose effect depends on a value that is not a literal.
+	autocommitUnknown
+)
+
+func newAutocommitValue(isOn bool) autocommitValue {
+	if isOn {
+		return autocommitOn
+	}
+	return autocommitOff
+}
+
 // expectedState is the state on which a client's queued queries rely, had the skipped statements run.
 type expectedState struct {
-	isAutocommit bool
-	// isAutocommitUnknown says that the value of a SET autocommit is not a literal.
-	isAutocommitUnknown bool
-	// isIncomplete says that a transaction is open, and that the session lacks a part of it.
+	autocommit autocommitValue
+	// isIncomplete says that a transaction may be open, and that the session lacks a part of it.
 	isIncomplete bool
+	// namedStatements lacks the statements whose text is unknown.
+	namedStatements map[string]PreparedStatement
+	// parser holds the memory of the current statement's syntax tree.
+	parser *execution
 }
 
 // SkipStatements receives the rest of a query in which a statement has failed with cause.
 // If they would leave a transaction open, that is aborted; if they would end the aborted one, it ends.
 //
-// Only errors 1213 and 1180 and a failed commit have this effect. After another error the client
-// may continue in the session's state, as in MySQL.
+// Only errors 1213 and 1180, a failed commit, and the errors that can follow from those have this effect.
+// After another error the client may continue in the session's state, as in MySQL.
 func (s *Session) SkipStatements(statements iter.Seq[[]byte], cause error) {
 	isRetryable := sqlerror.HasCode(cause, sqlerror.Retryable)
-	if s.transaction != nil || !isRetryable && !s.hasFailedCommit && !sqlerror.HasCode(cause, sqlerror.OutcomeUnknown) {
+	hasEnded := s.transaction == nil && (isRetryable || s.hasFailedCommit || sqlerror.HasCode(cause, sqlerror.OutcomeUnknown))
+	if !hasEnded && s.aborted == nil && s.skippedAutocommit == 0 {
 		return
 	}
-	expected := expectedState{isAutocommit: s.settings.isAutocommit, isIncomplete: s.aborted != nil}
-	x := &execution{Session: s}
-	x.treeMemory.Memory = &s.memory
-	for text := range statements {
-		if statement, err := x.parse(rowcodec.NewText(text).Text(), s.settings.mode); err == nil {
-			expected.applyStatement(statement)
-		} else {
-			expected.isIncomplete = true // The statement's effect is unknown.
-		}
-		x.treeMemory.ReleaseMemory()
+	actual := newAutocommitValue(s.settings.isAutocommit)
+	expected := expectedState{
+		autocommit: cmp.Or(s.skippedAutocommit, actual), isIncomplete: s.InTransaction(),
+		namedStatements: map[string]PreparedStatement{}, parser: &execution{Session: s},
 	}
-	if expected.isAutocommitUnknown || expected.isAutocommit != s.settings.isAutocommit {
-		s.hasSkippedAutocommit = true
+	maps.Copy(expected.namedStatements, s.namedStatements)
+	expected.parser.treeMemory.Memory = &s.memory
+	for text := range statements {
+		expected.applyStatement(s.BindStatement(rowcodec.NewText(text).Text()))
+		expected.parser.treeMemory.ReleaseMemory()
+	}
+	if expected.autocommit != actual || s.skippedAutocommit != 0 {
+		s.skippedAutocommit = expected.autocommit
 	}
 	if expected.isIncomplete {
 		s.abortNextTransaction()
@@ -49,36 +72,85 @@ func (s *Session) SkipStatements(statements iter.Seq[[]byte], cause error) {
 	}
 }
 
-func (e *expectedState) applyStatement(statement *syntax.Statement) {
+func (e *expectedState) applyStatement(prepared PreparedStatement) {
+	statement, err := e.parser.parse(prepared.Text, prepared.Mode)
+	if err == nil {
+		if node, isExecute := statement.Node.(*syntax.Execute); isExecute {
+			var found bool
+			if prepared, found = e.namedStatements[strings.ToLower(node.Name)]; !found {
+				err = newUnknownStatementError(node.Name)
+			} else {
+				statement, err = e.parser.parse(prepared.Text, prepared.Mode)
+			}
+		}
+	}
+	if err != nil {
+		e.autocommit, e.isIncomplete = autocommitUnknown, true
+		return
+	}
 	// With autocommit off the next statement starts a transaction, so a skipped start loses nothing.
+	mayBeOn, mayBeOff := e.autocommit != autocommitOff, e.autocommit != autocommitOn
 	switch node := statement.Node.(type) {
 	case nil:
 	case *syntax.Begin:
-		e.isIncomplete = e.isAutocommit
+		e.isIncomplete = mayBeOn
 	case *syntax.EndTransaction:
-		e.isIncomplete = e.isAutocommit && node.Chain
+		e.isIncomplete = mayBeOn && node.Chain
 	case *syntax.Set:
-		for _, assignment := range node.Assignments {
-			if isAutocommitAssignment(assignment) {
-				e.setAutocommit(assignment.Value)
-			} else if !e.isAutocommit {
-				e.isIncomplete = true
-			}
+		e.applyAssignments(node.Assignments)
+	case *syntax.Prepare:
+		name := strings.ToLower(node.Name)
+		delete(e.namedStatements, name)
+		if literal, isLiteral := node.Text.(*ast.Literal); isLiteral && len(e.namedStatements) < maxNamedStatementCount {
+			e.namedStatements[name] = e.parser.BindStatement(literal.Value.String())
 		}
+		e.isIncomplete = e.isIncomplete || mayBeOff
 	default:
-		e.isIncomplete = e.isIncomplete || !e.isAutocommit
+		e.isIncomplete = e.isIncomplete || mayBeOff
 	}
 }
 
-func (e *expectedState) setAutocommit(node ast.Expr) {
-	if literal, isLiteral := node.(*ast.Literal); isLiteral {
-		if value, err := convertVariable("autocommit", literal.Value, true); err == nil {
-			if value.IsTrue() && !e.isAutocommit {
-				e.isIncomplete = false // This change commits.
-			}
-			e.isAutocommit = value.IsTrue()
-			return
+func (e *expectedState) applyAssignments(assignments []syntax.VariableAssignment) {
+	changed := e.autocommit
+	for _, assignment := range assignments {
+		if isAutocommitAssignment(assignment) {
+			changed = parseAutocommitValue(assignment.Value)
+		} else if e.autocommit != autocommitOn {
+			e.isIncomplete = true
 		}
 	}
-	e.isAutocommit, e.isAutocommitUnknown = false, true
+	if e.autocommit == autocommitOff && changed == autocommitOn {
+		e.isIncomplete = false // This change commits.
+	}
+	e.autocommit = changed
+}
+
+func parseAutocommitValue(node ast.Expr) autocommitValue {
+	if literal, isLiteral := node.(*ast.Literal); isLiteral {
+		if value, err := convertVariable("autocommit", literal.Value, true); err == nil {
+			return newAutocommitValue(value.IsTrue())
+		}
+	}
+	return autocommitUnknown
+}
+
+// checkAutocommitKnown refuses a statement that would be part of a transaction, while a skipped SET autocommit
+// leaves it unknown where the client expects that transaction to start and to end.
+func (s *Session) checkAutocommitKnown() error {
+	if s.skippedAutocommit == 0 {
+		return nil
+	}
+	if s.options.CloseAfterResponse != nil {
+		s.options.CloseAfterResponse()
+	}
+	return errSkippedAutocommit
+}
+
+// checkAutocommitOn refuses a SET autocommit = 1 that would end the transaction for only
+// one of two clients: one that has read the error that skipped a change, and one that has not.
+func (s *Session) checkAutocommitOn() error {
+	if !s.InTransaction() || s.skippedAutocommit == newAutocommitValue(s.settings.isAutocommit) {
+		return nil
+	}
+	return s.checkAutocommitKnown()
 }

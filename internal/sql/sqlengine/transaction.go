@@ -226,6 +226,9 @@ func (s *Session) findSavepoint(name string) (int, error) {
 }
 
 func (s *Session) createSavepoint(name string) error {
+	if err := s.checkAutocommitKnown(); err != nil {
+		return err
+	}
 	transaction := s.GetTransaction()
 	if transaction == nil {
 		return nil
