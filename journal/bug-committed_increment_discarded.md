@@ -13,7 +13,6 @@ an increment only if the row has room for the longest values of all members; oth
 at the resolution now stops the replica. Encoding the row without its checks was rejected: backups refuse a row over 1 MiB.
 
 **Cost.** Increments of a row within 113 bytes for each column of the limit are prepared one at a time. Old and new stores must agree, so the fix applies to
-increments that are prepared at cluster version 3 (`PreparedIncrement.is_applied_in_place`). Until then the old rule holds, and
-`TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade` is expected to fail.
+increments that are prepared at cluster version 3 (`PreparedIncrement.is_applied_in_place`). Until then [new nodes avoid the old rule](bug-committed_increment_discarded_during_upgrade.md).
 
 **Tests.** `TestCommittedIncrementSurvivesSchemaChange`, `TestIncrementsNeverExceedRowLimitTogether`, `TestReplaceColumnChangesOnlyThatColumn`.

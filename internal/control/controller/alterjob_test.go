@@ -145,3 +145,13 @@ func TestUpgradeClearsColumnGuards(t *testing.T) {
 		require.NoError(c.t, err)
 	})
 }
+
+func TestTypeChangeIsRefusedDuringAnUpgrade(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		original := c.createNullableOrders().Table
+		defer c.holdClusterVersion(clusterversion.V2)()
+		err := c.changeSchema(newUpdateTable(original, func(table *protocol.Table) { table.Columns[2].RejectsNewValues = true }))
+		require.ErrorContains(c.t, err, "finish the upgrade")
+		c.requireDefinition(original)
+	})
+}

@@ -131,15 +131,17 @@ func TestResolutionOfSharedIncrementsIsLinear(t *testing.T) {
 	}
 }
 
+func addLargeDefault(table *protocol.Table) {
+	table.Columns = append(table.Columns, &protocol.Column{
+		Id: 9, Name: "terms", Type: &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_VARBINARY, Length: 5000},
+		MissingValue: rowcodec.EncodeMissingValue(rowcodec.NewBytes(make([]byte, 5000))),
+	})
+}
+
 func TestCommittedIncrementSurvivesSchemaChange(t *testing.T) {
 	for name, change := range map[string]func(*protocol.Table){
-		"write guard": func(table *protocol.Table) { table.Columns[5].RejectsNewValues = true },
-		"large default": func(table *protocol.Table) {
-			table.Columns = append(table.Columns, &protocol.Column{
-				Id: 9, Name: "terms", Type: &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_VARBINARY, Length: 5000},
-				MissingValue: rowcodec.EncodeMissingValue(rowcodec.NewBytes(make([]byte, 5000))),
-			})
-		},
+		"write guard":   func(table *protocol.Table) { table.Columns[5].RejectsNewValues = true },
+		"large default": addLargeDefault,
 	} {
 		// Without a budget, the replica must do what stores of cluster version 2 do.
 		for budget, expected := range map[*protocol.WriteCost]int64{ampleBudget: -1, nil: 0} {
@@ -162,13 +164,13 @@ func TestCommittedIncrementSurvivesSchemaChange(t *testing.T) {
 	}
 }
 
-// Below cluster version 3 a request has no budget.
+// A router of cluster version 2 sends increments without a budget.
 func TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade(t *testing.T) {
 	f := newFixture(t, smallMemTable)
 	f.allowLargeNotes()
-	f.insertLargeOrder(1, 1000)
+	f.insertLargeOrder(1, rowcodec.MaxRowBytes-1000)
 	require.Zero(t, f.prepareWithBudget(1, nil, f.newAddition(1, map[int]int64{amountColumn: -1})))
-	f.alterOrders(func(table *protocol.Table) { table.Columns[5].RejectsNewValues = true })
+	f.alterOrders(addLargeDefault)
 	f.resolveCommitted(1)
 	knownissue.Expect(t, "committed_increment_discarded_during_upgrade", func() error {
 		if _, values := f.readOrder(1); values[amountColumn].Int() != -1 {

@@ -88,7 +88,7 @@ func testStepsReachTheSameDefinition(t *testing.T, _ *fixture, c *client) {
 	}
 	for _, clauses := range []string{
 		"DROP COLUMN b, MODIFY a INT NOT NULL FIRST, RENAME INDEX l TO m",
-		"DROP COLUMN c, ADD c CHAR(2) AFTER id, ADD d DATE NOT NULL FIRST, ADD e INT DEFAULT 3 AFTER d, COMMENT 'x'",
+		"DROP COLUMN c, ADD c CHAR(2) AFTER id, ADD d DATE FIRST, ADD e INT DEFAULT 3 AFTER d, COMMENT 'x'",
 	} {
 		reset()
 		c.mustRun("ALTER TABLE t " + clauses)
@@ -113,9 +113,13 @@ func testStepsReachTheSameDefinition(t *testing.T, _ *fixture, c *client) {
 func testStepsAreRefusedTogether(t *testing.T, c *client) {
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, LOCAL KEY l (id, a)) PARTITION BY KEY (id) PARTITIONS 1")
 	expected := c.mustRun("SHOW CREATE TABLE t")
-	for _, clauses := range []string{"MODIFY a INT NOT NULL, DROP INDEX l, DROP COLUMN b", "ADD d DATE NOT NULL"} {
+	for clauses, version := range map[string]clusterversion.Version{
+		"MODIFY a INT NOT NULL, DROP INDEX l, DROP COLUMN b": clusterversion.V1,
+		"ADD d DATE NOT NULL":                                clusterversion.V2,
+		"DROP INDEX l, MODIFY b CHAR(2)":                     clusterversion.V2,
+	} {
 		x, stored, final := c.deriveTable(clauses)
-		err := x.alterInSteps(stored, final, clusterversion.V1)
+		err := x.alterInSteps(stored, final, version)
 		require.True(t, sqlerror.HasCode(err, sqlerror.NotSupported), "%v", err)
 		c.expect("SHOW CREATE TABLE t", expected)
 	}
