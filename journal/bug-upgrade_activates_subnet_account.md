@@ -7,6 +7,10 @@ account comes first: its abandoned password logs in, and the current one does no
 
 **Cause.** Subnet hosts work since 55885d9, as in MySQL.
 
-**Why the code is unchanged.** Skipping such accounts when the first format is decoded would lock out the users of 55885d9 who rely on them:
-that release keeps the first format until the next account statement, and writes it during an upgrade. The stored account does not say which release
-made it. The account does what its definition says, so the changelog's steps now list these accounts before the upgrade.
+**Fix.** The subnet accounts of a cluster or backup that never ran version 2 are decoded as locked and dormant: logins skip them until `ACCOUNT UNLOCK`.
+55885d9 keeps the first format until the next account statement, and its users may rely on such an account, so the format alone does not decide.
+The controller records in the catalog that the version rose from 1 to 3.
+
+**Cost.** At cluster version 1, a statement that would activate a subnet account gets 1235.
+
+**Tests.** `TestSubnetAccountOfVersion1StaysDormant` in `accounts`, `TestRevocationHoldsThroughAnUpgrade` in `test/compatibility`.

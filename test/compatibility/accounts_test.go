@@ -40,14 +40,17 @@ func TestRevocationHoldsThroughAnUpgrade(t *testing.T) {
 	}
 	c.Execute(c.OpenDatabase(1, "sales"), "CREATE TABLE orders (id INT PRIMARY KEY)", "CREATE TABLE items LIKE orders",
 		"CREATE USER clerk IDENTIFIED BY 'example'", "GRANT SELECT ON Sales.* TO clerk",
-		"REVOKE SELECT ON Sales.* FROM clerk")
+		"REVOKE SELECT ON Sales.* FROM clerk",
+		"CREATE USER clerk@'127.0.0.0/255.0.0.0' IDENTIFIED BY 'abandoned'") // It matches no login, and must not begin to.
 	requireAccess("orders", true) // The previous release revoked nothing.
 
 	upgrade(c.Controllers...)
 	upgrade(c.Stores...)
 	upgrade(c.Routers[0])
 	requireAccess("orders", true)
-	c.Execute(c.OpenDatabase(0, ""), "REVOKE SELECT ON Sales.* FROM clerk")
+	_, err := c.OpenDatabase(0, "").Exec("REVOKE SELECT ON Sales.* FROM clerk")
+	require.ErrorContains(t, err, "Error 1180")
+	require.ErrorContains(t, err, "the change is saved")
 	require.Contains(t, queryText(t, c.OpenDatabase(1, ""), "SELECT user FROM mysql.user"), "clerk")
 	c.Execute(c.OpenDatabase(1, ""), "GRANT SELECT ON Sales.Items TO clerk") // Through the old router.
 	requireAccess("items", true)
@@ -55,7 +58,9 @@ func TestRevocationHoldsThroughAnUpgrade(t *testing.T) {
 
 	upgrade(c.Routers[1])
 	waitForVersion(t, c, clusterversion.Latest, 0)
-	c.Execute(c.OpenDatabase(1, ""), "CREATE ROLE auditor", "GRANT auditor TO clerk WITH ADMIN OPTION")
+	upgrade(c.Routers[0]) // It decodes the first format again.
+	requireAccess("items", true)
+	c.Execute(c.OpenDatabase(1, ""), "CREATE ROLE auditor", "GRANT auditor TO clerk WITH ADMIN OPTION", "ALTER USER clerk")
 	requireAccess("items", true)
 	requireAccess("orders", false)
 }

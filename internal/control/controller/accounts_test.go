@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -10,11 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func (c *testCluster) replacePrivileges(privileges string) {
@@ -108,7 +105,7 @@ func TestRoutersAreNotLateForRevocationAfterFailover(t *testing.T) {
 }
 
 func TestStoresRefuseRouterWithoutRevocation(t *testing.T) {
-	checkRefusal := func(c *testCluster) error {
+	runCluster(t, 1, func(c *testCluster) {
 		c.replacePrivileges("granted")
 		knownVersion := c.watcher.Get().Catalog.PrivilegesVersion
 		pool := transport.NewPool(c.network.NewHost("router"))
@@ -117,20 +114,6 @@ func TestStoresRefuseRouterWithoutRevocation(t *testing.T) {
 		c.replacePrivileges("revoked")
 		err := pool.Call(c.ctx, transport.Target{Address: c.stores[0].address}, protocol.MethodRead,
 			&protocol.ReadRequest{}, &protocol.ReadResponse{})
-		if err == nil {
-			return knownissue.NewViolation("a store answered a router whose accounts lack the revocation")
-		} else if errors.Is(err, transport.ErrStaleAccounts) {
-			return nil
-		}
-		return err
-	}
-	t.Run("latest version", func(t *testing.T) {
-		runCluster(t, 1, func(c *testCluster) { require.NoError(c.t, checkRefusal(c)) })
-	})
-	t.Run("version 2", func(t *testing.T) {
-		runCluster(t, 1, func(c *testCluster) {
-			defer c.holdClusterVersion(clusterversion.V2)()
-			knownissue.Expect(c.t, "revocation_unenforced_during_upgrade", func() error { return checkRefusal(c) })
-		})
+		require.ErrorIs(c.t, err, transport.ErrStaleAccounts)
 	})
 }

@@ -103,6 +103,7 @@ func (g *upgrader) tryUpgrade() {
 			if err := u.clearColumnGuards(); err != nil {
 				return err
 			}
+			u.editCatalog().SkippedVersion_2 = g.state.getClusterVersion() < clusterversion.V2
 			u.editCatalog().ClusterVersion = uint32(clusterversion.Latest)
 			description := fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)
 			u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: description})

@@ -36,14 +36,20 @@ func (e *Engine) initializeAccounts(ctx context.Context, config Config) error {
 }
 
 func (e *Engine) swapAccounts(ctx context.Context, version uint64, changed *accounts.Accounts, revokesAccess bool) (bool, error) {
-	encoded, err := changed.Encode(clusterversion.Decode(e.watcher.Get().Catalog.ClusterVersion))
+	clusterVersion := clusterversion.Decode(e.watcher.Get().Catalog.ClusterVersion)
+	encoded, err := changed.Encode(clusterVersion)
 	if err != nil {
 		return false, err
 	}
-	if revokesAccess {
-		return e.watcher.SetPrivileges(ctx, version, encoded)
+	if !revokesAccess {
+		return e.watcher.ExtendPrivileges(ctx, version, encoded)
 	}
-	return e.watcher.ExtendPrivileges(ctx, version, encoded)
+	isSwapped, err := e.watcher.SetPrivileges(ctx, version, encoded)
+	if err == nil && isSwapped && clusterVersion < clusterversion.V3 { // No store refuses a router that lacks the change.
+		err = sqlerror.New(sqlerror.OutcomeUnknown, "the change is saved, but until every node is upgraded, "+
+			"a cut-off router may still allow the old access; finish the upgrade, then confirm it with any ALTER USER")
+	}
+	return isSwapped, err
 }
 
 // getAccounts returns the accounts of the newest known catalog.
@@ -52,7 +58,7 @@ func (e *Engine) getAccounts() *accountsVersion {
 	if cached := e.accounts.Load(); cached != nil && cached.version == current.PrivilegesVersion {
 		return cached
 	}
-	decoded, err := accounts.Decode(current.Privileges)
+	decoded, err := accounts.Decode(current)
 	if err != nil {
 		e.logger.Error("access is denied to all accounts", "version", current.PrivilegesVersion, "error", err)
 		decoded = &accounts.Accounts{}

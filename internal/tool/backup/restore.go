@@ -74,7 +74,7 @@ func (s *session) restoreInto(ctx context.Context, manifest *protocol.BackupMani
 			return err
 		}
 	}
-	return s.restorePrivileges(ctx, manifest.Catalog.Privileges)
+	return s.restorePrivileges(ctx, manifest.Catalog)
 }
 
 // createNamespaces creates the databases and the named table groups, replacing empty ones.
@@ -172,15 +172,15 @@ func (s *session) findGroupName(ctx context.Context, table *protocol.Table) (str
 	return "", fmt.Errorf("table %s was changed during the restore", table.FormatName())
 }
 
-func (s *session) restorePrivileges(ctx context.Context, privileges []byte) error {
+func (s *session) restorePrivileges(ctx context.Context, saved *protocol.Catalog) error {
 	// A cluster that never changed its users has none stored.
-	for isDone := len(privileges) == 0; !isDone; {
+	for isDone := len(saved.Privileges) == 0; !isDone; {
 		watcher, err := s.Controller.StartWatcher(ctx, controlclient.WatcherConfig{})
 		if err != nil {
 			return err
 		}
 		current := watcher.Get().Catalog
-		restored, err := accounts.KeepRootPassword(privileges, current)
+		restored, err := accounts.KeepRootPassword(saved, current)
 		if err == nil {
 			isDone, err = watcher.SetPrivileges(ctx, current.PrivilegesVersion, restored)
 		}

@@ -53,7 +53,7 @@ func formatGrants(t *testing.T, current *Accounts) (lines []string) {
 func encodeAndDecode(t *testing.T, current *Accounts, version clusterversion.Version) *Accounts {
 	encoded, err := current.Encode(version)
 	require.NoError(t, err)
-	decoded, err := Decode(encoded)
+	decoded, err := Decode(&protocol.Catalog{Privileges: encoded, ClusterVersion: uint32(version)})
 	require.NoError(t, err)
 	return decoded
 }
@@ -113,7 +113,7 @@ func TestLoginUsesTheMostSpecificHost(t *testing.T) {
 func TestFirstFormatKeepsTheGrantsInEffect(t *testing.T) {
 	stored, err := os.ReadFile("testdata/f897b38.bin")
 	require.NoError(t, err)
-	migrated, err := Decode(stored)
+	migrated, err := Decode(&protocol.Catalog{Privileges: stored})
 	require.NoError(t, err)
 	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
 		current := encodeAndDecode(t, migrated, version)
@@ -134,6 +134,38 @@ func TestFirstFormatKeepsTheGrantsInEffect(t *testing.T) {
 	}
 }
 
+func TestSubnetAccountOfVersion1StaysDormant(t *testing.T) {
+	const subnet = "10.0.0.0/255.0.0.0"
+	stored := encodeFlatBuffer(flatFields{fieldUsers: []flatFields{
+		{fieldUser: rootUser, fieldHost: localHost, fieldPrivilegeSet: encodePrivilegeSet(NewRoot("", false).sorted[0])},
+		{fieldUser: "u", fieldHost: subnet}, {fieldUser: "u", fieldHost: "%"},
+	}})
+	requireHost := func(current *Accounts, expected string) {
+		t.Helper()
+		identity, _, _ := current.FindLogin("u", "10.1.2.3")
+		require.Equal(t, expected, identity.Host)
+	}
+	const unlock = "ALTER USER u@'" + subnet + "' ACCOUNT UNLOCK"
+	for _, catalog := range []*protocol.Catalog{{}, {ClusterVersion: 3, SkippedVersion_2: true}} {
+		catalog.Privileges = stored
+		current, err := Decode(catalog)
+		require.NoError(t, err)
+		for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.Latest} {
+			current = encodeAndDecode(t, current, version)
+			requireHost(current, "%")
+		}
+		unlocked := applyAll(t, current, unlock)
+		requireHost(encodeAndDecode(t, unlocked, clusterversion.Latest), subnet)
+		_, err = unlocked.Encode(clusterversion.V1)
+		require.True(t, sqlerror.HasCode(err, sqlerror.NotSupported), "%v", err)
+	}
+	for _, version := range []uint32{2, 3} {
+		current, err := Decode(&protocol.Catalog{Privileges: stored, ClusterVersion: version})
+		require.NoError(t, err)
+		requireHost(current, subnet)
+	}
+}
+
 func TestOldRoutersCannotMisreadTheCurrentFormat(t *testing.T) {
 	encoded, err := NewRoot("", true).Encode(clusterversion.V2)
 	require.NoError(t, err)
@@ -150,9 +182,9 @@ func TestRestoreNeverRemovesRootPassword(t *testing.T) {
 	for _, test := range []struct{ restored, current, expected string }{
 		{"", "new", "new"}, {"old", "new", "old"}, {"old", "", "old"},
 	} {
-		encoded, err := KeepRootPassword(encode(test.restored), &protocol.Catalog{Privileges: encode(test.current)})
+		encoded, err := KeepRootPassword(&protocol.Catalog{Privileges: encode(test.restored)}, &protocol.Catalog{Privileges: encode(test.current)})
 		require.NoError(t, err)
-		result, err := Decode(encoded)
+		result, err := Decode(&protocol.Catalog{Privileges: encoded})
 		require.NoError(t, err)
 		_, hash, _ := result.FindLogin(rootUser, "127.0.0.1")
 		require.Equal(t, hashPassword(test.expected), hash, test)
@@ -181,7 +213,7 @@ func FuzzDecodeFirstFormat(f *testing.F) {
 	f.Add(stored)
 	f.Add(stored[:len(stored)/2])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if decoded, err := Decode(encoded); err == nil && !strings.HasPrefix(string(encoded), formatHeader) {
+		if decoded, err := Decode(&protocol.Catalog{Privileges: encoded}); err == nil && !strings.HasPrefix(string(encoded), formatHeader) {
 			repeated := encodeAndDecode(t, decoded, clusterversion.V1)
 			for _, account := range decoded.sorted {
 				identity := Identity{Name: getName(account)}

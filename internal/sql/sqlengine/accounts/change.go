@@ -143,6 +143,7 @@ func (c *change) alterAccount(statement *syntax.AlterAccounts, definition syntax
 		return c.tolerateError(newOperationError("ALTER USER", name, reasonMissing), statement.IfExists)
 	case statement.IsLocked != nil:
 		account.Locked = *statement.IsLocked
+		account.IsDormant = account.IsDormant && account.Locked
 	}
 	return cmp.Or(c.checkTarget(name), setPassword(account, definition))
 }
@@ -193,6 +194,7 @@ func (c *change) renameAccount(from, to Name) error {
 	}
 	c.removeAccount(from)
 	account.User, account.Host = to.User, to.Host
+	account.IsDormant = account.IsDormant && parseSubnet(to.Host).IsValid()
 	c.addAccount(account)
 	return c.checkTarget(from)
 }

@@ -23,13 +23,20 @@ func (a *Accounts) Encode(version clusterversion.Version) ([]byte, error) {
 	return append([]byte(formatHeader), encoded...), err
 }
 
-// Decode parses accounts of any format.
-func Decode(encoded []byte) (_ *Accounts, err error) {
+// Decode parses the accounts of catalog, in any format.
+func Decode(catalog *protocol.Catalog) (_ *Accounts, err error) {
 	var list protocol.AccountList
-	if content, isCurrent := bytes.CutPrefix(encoded, []byte(formatHeader)); isCurrent {
+	if content, isCurrent := bytes.CutPrefix(catalog.Privileges, []byte(formatHeader)); isCurrent {
 		err = list.UnmarshalVT(content)
 	} else {
-		list.Accounts, err = decodeFirstFormat(encoded)
+		list.Accounts, err = decodeFirstFormat(catalog.Privileges)
+		// A subnet matched no login at cluster version 1, and must not begin to. Version 2 has activated it.
+		if catalog.SkippedVersion_2 || clusterversion.Decode(catalog.ClusterVersion) < clusterversion.V2 {
+			for _, account := range list.Accounts {
+				account.IsDormant = parseSubnet(account.Host).IsValid()
+				account.Locked = account.Locked || account.IsDormant
+			}
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode accounts: %w", err)
@@ -42,11 +49,11 @@ func Decode(encoded []byte) (_ *Accounts, err error) {
 	return decoded, nil
 }
 
-// KeepRootPassword returns restored, with the root accounts of current if restored
+// KeepRootPassword returns the accounts of restored, with the root accounts of current if restored
 // has a root without a password. A restore must not unprotect a cluster.
-func KeepRootPassword(restored []byte, current *protocol.Catalog) ([]byte, error) {
+func KeepRootPassword(restored, current *protocol.Catalog) ([]byte, error) {
 	result, restoredErr := Decode(restored)
-	existing, currentErr := Decode(current.Privileges)
+	existing, currentErr := Decode(current)
 	if err := errors.Join(restoredErr, currentErr); err != nil {
 		return nil, err
 	}

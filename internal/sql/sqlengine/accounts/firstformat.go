@@ -96,6 +96,9 @@ func listObjects(objects []flatTable) iter.Seq2[string, flatTable] {
 func (a *Accounts) encodeFirstFormat() ([]byte, error) {
 	var users, edges []flatFields
 	for _, account := range a.sorted {
+		if parseSubnet(account.Host).IsValid() && !account.IsDormant {
+			return nil, syntax.NewUnsupportedError("a subnet as a host until every node is upgraded")
+		}
 		users = append(users, flatFields{
 			fieldUser: account.User, fieldHost: account.Host, fieldPrivilegeSet: encodePrivilegeSet(account),
 			fieldPlugin: nativePasswordPlugin, fieldPassword: formatPasswordHash(account.PasswordHash),

@@ -17,7 +17,7 @@ func (a *Accounts) FindLogin(user, address string) (identity Identity, passwordH
 	var best *protocol.Account
 	for _, account := range a.listAccountsOfUser(user) {
 		isBetter := best == nil || getSpecificity(account.Host) > getSpecificity(best.Host)
-		if isBetter && matchHost(account.Host, address) {
+		if isBetter && !account.IsDormant && matchHost(account.Host, address) {
 			best = account
 		}
 	}

@@ -130,7 +130,9 @@ func (o object) parsePrivileges(keywords []string) (privileges Privilege, err er
 	}
 	for _, keyword := range keywords {
 		privilege, found := known[keyword]
-		if !found {
+		if keyword == "FLUSH_TABLES" {
+			return 0, syntax.NewUnsupportedError("the privilege FLUSH_TABLES; use RELOAD, which permits nothing but FLUSH")
+		} else if !found {
 			return 0, syntax.NewUnsupportedError("the privilege %.64s", keyword)
 		}
 		privileges |= privilege
