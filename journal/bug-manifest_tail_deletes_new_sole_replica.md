@@ -10,6 +10,6 @@
 
 **Cost.** One more flush for each created partition without another voter.
 
-**Not covered.** A MANIFEST that loses several records and still shows other replicas, before the new partition's first log truncation.
+The loss of several records needed [another fix](bug-truncated_manifest_loses_sole_replica.md).
 
 **Tests.** `TestNewSoleReplicaSurvivesTheLossOfTheLastManifestRecord` and `TestYoungSoleCopyWithATruncatedManifestKeepsItsFiles` in `store`.

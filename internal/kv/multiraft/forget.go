@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -31,6 +33,13 @@ func (n *Node) CountForgottenStores() int {
 	n.mu.Lock()
 	defer n.unlock()
 	return len(n.forgotten)
+}
+
+// ListForgottenStores returns the ids of the forgotten stores, in any order.
+func (n *Node) ListForgottenStores() []uint64 {
+	n.mu.Lock()
+	defer n.unlock()
+	return slices.Collect(maps.Keys(n.forgotten))
 }
 
 func (n *Node) isForgotten(storeID uint64) bool { return n.forgotten[storeID] }

@@ -123,11 +123,7 @@ func (s *Store) createReplica(ctx context.Context, create *protocol.CreateReplic
 		return err
 	})
 	if err == nil {
-		err = s.flush(ctx)
-	}
-	// No log can repeat a creation, and a damaged last record of the MANIFEST looks torn. So another one follows it.
-	if err == nil && s.isSoleVoter(partition) {
-		err = s.flush(ctx)
+		err = s.flushWithCheckpoint(ctx, partition)
 	}
 	if err != nil {
 		return newUnavailableFailure(err)

@@ -135,7 +135,8 @@ func (r *replica) applyMembership(entry *multiraft.Entry, membership *protocol.D
 		return err
 	}
 	// If the log is lost, the tables alone decide whether peers can restore its entries.
-	return r.store.flush(r.store.ctx)
+	defer r.store.recordSoleVoter()
+	return r.store.flushWithCheckpoint(r.store.ctx, membership)
 }
 
 // commitState is commitEntry for an entry that replaces the replica's state.

@@ -3,9 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
 )
@@ -14,28 +12,6 @@ import (
 // start and leaves its files as they are, so every later start fails in the same way.
 var ErrSoleCopyDamaged = errors.New("the only copy has lost acknowledged writes and is not served; " +
 	"put back the undamaged files, or empty the directory and restore a backup unless other nodes have the data")
-
-// recordSoleVoter keeps a file that exists while a partition has no other voter. It shows
-// at a later start whether peers can replace tables that are too damaged to list the partitions.
-func (s *Store) recordSoleVoter() {
-	s.soleVoterMu.Lock()
-	defer s.soleVoterMu.Unlock()
-	isSoleVoter := slices.ContainsFunc(s.replicas.list(), func(r *replica) bool {
-		return !r.stopped.Load() && s.isSoleVoter(r.getPartition())
-	})
-	if s.ctx.Err() != nil || isSoleVoter == s.hasFile(soleVoterFileName) {
-		return // A store that closes stops its replicas.
-	}
-	var err error
-	if isSoleVoter {
-		err = writeFile(s.config.FS, s.config.Directory, soleVoterFileName, nil)
-	} else {
-		err = errors.Join(s.config.FS.Remove(s.getPath(soleVoterFileName)), osutil.SyncDirectory(s.config.FS, s.config.Directory))
-	}
-	if err != nil {
-		s.logger.Warn("cannot record whether a partition has no other voter", "error", err)
-	}
-}
 
 func (f *raftFiles) isSoleVoter(partition *protocol.Descriptor) bool {
 	return partition.FindSoleVoter(nil).GetStoreId() == f.engine.config.Identity.StoreId
@@ -71,11 +47,15 @@ func (f *raftFiles) openLog() (err error) {
 func (f *raftFiles) checkNoSoleVoter(damage error) error {
 	var err error
 	if f.engine.db != nil {
-		err = f.checkRecords(damage)
+		err = f.visitSoleVoters(func(partition *protocol.Descriptor) error {
+			return fmt.Errorf("%w; partition %d has no other voter: %w", damage, partition.PartitionId, ErrSoleCopyDamaged)
+		})
 	}
 	switch {
 	case errors.Is(err, ErrSoleCopyDamaged), err != nil && !isDamage(err):
 		return err
+	case f.engine.soleVoter.isSaved: // The tables do not show which voters are forgotten.
+		return fmt.Errorf("%w; a partition has no other voter: %w", damage, ErrSoleCopyDamaged)
 	case err != nil && f.engine.hasFile(soleVoterFileName), f.engine.mayHaveLostSoleVoter():
 		return fmt.Errorf("%w, and the tables are unreadable; a partition may have no other voter: %w", damage, ErrSoleCopyDamaged)
 	}
@@ -94,7 +74,8 @@ func (e *engine) mayHaveLostSoleVoter() bool {
 	}) != nil || !hasReplica
 }
 
-func (f *raftFiles) checkRecords(damage error) error {
+// visitSoleVoters calls visit for each replica in the tables that has no other voter, until it fails.
+func (f *raftFiles) visitSoleVoters(visit func(*protocol.Descriptor) error) error {
 	return f.engine.visitRecords(func(partitionID uint64, kind byte) error {
 		if kind != kindState {
 			return nil
@@ -103,7 +84,7 @@ func (f *raftFiles) checkRecords(damage error) error {
 		if _, err := getRecord(f.engine.db, partitionID, kind, &state); err != nil || !f.isSoleVoter(state.Partition) {
 			return err
 		}
-		return fmt.Errorf("%w; partition %d has no other voter: %w", damage, partitionID, ErrSoleCopyDamaged)
+		return visit(state.Partition)
 	})
 }
 

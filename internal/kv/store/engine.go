@@ -158,6 +158,7 @@ type engine struct {
 	excises   exciseGuard
 	db        *pebble.DB
 	flusher   flusher
+	soleVoter soleVoterFile
 	bursts    burstSizer
 	pacer     scanPacer
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -145,7 +146,10 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	}
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
 	h.valueSurveys.minBytes.Store(response.LargeValueBytes)
-	h.node.ForgetStores(response.ForgottenStoreIds)
+	knownIDs := h.node.ListForgottenStores()
+	if slices.ContainsFunc(response.ForgottenStoreIds, func(storeID uint64) bool { return !slices.Contains(knownIDs, storeID) }) {
+		h.ForgetStores(response.ForgottenStoreIds)
+	}
 }
 
 func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {

@@ -23,6 +23,9 @@ const (
 	kindApplied   = 'a' // protocol.AppliedState
 	kindState     = 's' // protocol.ReplicaState
 	kindTombstone = 't' // protocol.Descriptor; see multiraft.Host.GetTombstone.
+	// kindCheckpoint holds a checkpointNumber under storeRecordID, which is no partition's id.
+	kindCheckpoint = 'c'
+	storeRecordID  = 0
 )
 
 func getRecordPrefix() []byte {

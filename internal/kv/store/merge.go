@@ -231,7 +231,7 @@ func (s *Store) executeMergeStep(ctx context.Context, request *protocol.MergeSte
 			err = wait.Sleep(ctx, mergePollPeriod)
 		}
 		if err == nil {
-			err = s.flush(ctx)
+			err = s.flushWithCheckpoint(ctx, right) // The merge deletes the log of right.
 		}
 		if err != nil {
 			return newUnavailableFailure(err)

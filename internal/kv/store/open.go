@@ -25,7 +25,7 @@ var errTablesMissing = errors.New("the tables are missing")
 // then deletes the files that its MANIFEST does not name, which may be the only copy of a partition.
 func (s *Store) openFiles() error {
 	fileSystem, directory := s.config.FS, s.config.Directory
-	if err := s.finishSalvage(); err != nil {
+	if err := errors.Join(s.finishSalvage(), s.loadSoleVoterFile()); err != nil {
 		return err
 	}
 	if err := osutil.MakePrivateDirectory(fileSystem, s.getPath(tablesDirectoryName)); err != nil {
@@ -121,7 +121,7 @@ func (s *Store) openTables(damage error) (err error) {
 	} else if damage == nil {
 		damage = s.findDamage()
 	}
-	if err = cmp.Or(s.checkLogsOfEmptyTables(), damage); isDamage(err) && !errors.Is(err, ErrSoleCopyDamaged) {
+	if err = cmp.Or(s.checkCheckpoint(), s.checkLogsOfEmptyTables(), damage); isDamage(err) && !errors.Is(err, ErrSoleCopyDamaged) {
 		err = s.salvageTables(damage)
 	}
 	err, s.db = errors.Join(err, s.closeTables()), nil
@@ -159,7 +159,13 @@ func (s *Store) findDamage() error {
 			return err
 		}
 	}
-	return nil
+	return s.visitSoleVoters(func(partition *protocol.Descriptor) error {
+		var applied protocol.AppliedState
+		if _, err := getRecord(s.db, partition.PartitionId, kindApplied, &applied); err != nil {
+			return err
+		}
+		return s.checkSoleCopy(partition, &applied)
+	})
 }
 
 // checkLogsOfEmptyTables fails if the tables of a sole voter show no replica although a log has writes.

@@ -29,6 +29,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -67,7 +68,6 @@ type Store struct {
 	destroyer destroyer
 	witnesses *witnessQueue
 
-	soleVoterMu sync.Mutex // Serializes recordSoleVoter.
 	catalogCopy catalogCopyFile
 	gates       gates
 	// largeReplies counts the bytes of the large replies that are being built.
@@ -99,7 +99,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.setServerIdentity(config.Server)
 	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}}
-	s.raftFiles.engine = &s.engine
+	s.raftFiles.engine, s.soleVoter = &s.engine, soleVoterFile{numberMu: wait.NewMutex(), mu: wait.NewMutex()}
 	s.diskSpace.initialize(s.lifecycle)
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.pool = transport.NewClusterPool(config.Network, s.getCluster())
@@ -255,9 +255,6 @@ func (s *Store) GetLeadership(partitionID uint64) (route *protocol.Route, isLead
 	route = r.getRoute()
 	return route, route.LeaderStoreId == s.config.Identity.StoreId
 }
-
-// ForgetStores makes restarted replicas stop waiting for the given stores.
-func (s *Store) ForgetStores(storeIDs []uint64) { s.node.ForgetStores(storeIDs) }
 
 // raftHost implements multiraft.Host without exporting its methods on Store.
 type raftHost Store
