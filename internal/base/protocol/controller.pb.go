@@ -3643,8 +3643,11 @@ type ProbeControllerResponse struct {
 	// This controller's view of the group; absent if it has no replica.
 	Route            *Route   `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	InitialAddresses []string `protobuf:"bytes,3,rep,name=initial_addresses,json=initialAddresses,proto3" json:"initial_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The heartbeats of stores and the reports of routers that this process has received, as leader or not.
+	StoreRequestCount  uint64 `protobuf:"varint,4,opt,name=store_request_count,json=storeRequestCount,proto3" json:"store_request_count,omitempty"`
+	RouterRequestCount uint64 `protobuf:"varint,5,opt,name=router_request_count,json=routerRequestCount,proto3" json:"router_request_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProbeControllerResponse) Reset() {
@@ -3696,6 +3699,20 @@ func (x *ProbeControllerResponse) GetInitialAddresses() []string {
 		return x.InitialAddresses
 	}
 	return nil
+}
+
+func (x *ProbeControllerResponse) GetStoreRequestCount() uint64 {
+	if x != nil {
+		return x.StoreRequestCount
+	}
+	return 0
+}
+
+func (x *ProbeControllerResponse) GetRouterRequestCount() uint64 {
+	if x != nil {
+		return x.RouterRequestCount
+	}
+	return 0
 }
 
 // JoinControllerRequest adds a controller to the group. It replaces any member
@@ -4072,11 +4089,13 @@ const file_controller_proto_rawDesc = "" +
 	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0e \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xa2\x01\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x84\x02\n" +
 	"\x17ProbeControllerResponse\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12%\n" +
 	"\x05route\x18\x02 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12+\n" +
-	"\x11initial_addresses\x18\x03 \x03(\tR\x10initialAddresses\"L\n" +
+	"\x11initial_addresses\x18\x03 \x03(\tR\x10initialAddresses\x12.\n" +
+	"\x13store_request_count\x18\x04 \x01(\x04R\x11storeRequestCount\x120\n" +
+	"\x14router_request_count\x18\x05 \x01(\x04R\x12routerRequestCount\"L\n" +
 	"\x15JoinControllerRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\"3\n" +
 	"\x17RemoveControllerRequest\x12\x18\n" +

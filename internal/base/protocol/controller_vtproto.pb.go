@@ -3376,6 +3376,16 @@ func (m *ProbeControllerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RouterRequestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouterRequestCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.StoreRequestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreRequestCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.InitialAddresses) > 0 {
 		for iNdEx := len(m.InitialAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.InitialAddresses[iNdEx])
@@ -4896,6 +4906,12 @@ func (m *ProbeControllerResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StoreRequestCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreRequestCount))
+	}
+	if m.RouterRequestCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouterRequestCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13002,6 +13018,44 @@ func (m *ProbeControllerResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InitialAddresses = append(m.InitialAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreRequestCount", wireType)
+			}
+			m.StoreRequestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreRequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterRequestCount", wireType)
+			}
+			m.RouterRequestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RouterRequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -597,9 +597,12 @@ type StoreStatistics struct {
 	// it is much slower than its peers or routers cannot reach it.
 	SlowReason string `protobuf:"bytes,20,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The store is working off the backlog of an outage, and should get no leadership yet.
-	IsCatchingUp  bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCatchingUp bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// Of the stores that share a partition with this one, those that are not live, and the number that are.
+	UnreachableStoreIds []uint64 `protobuf:"varint,22,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	LivePeerCount       uint32   `protobuf:"varint,23,opt,name=live_peer_count,json=livePeerCount,proto3" json:"live_peer_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -735,6 +738,20 @@ func (x *StoreStatistics) GetIsCatchingUp() bool {
 		return x.IsCatchingUp
 	}
 	return false
+}
+
+func (x *StoreStatistics) GetUnreachableStoreIds() []uint64 {
+	if x != nil {
+		return x.UnreachableStoreIds
+	}
+	return nil
+}
+
+func (x *StoreStatistics) GetLivePeerCount() uint32 {
+	if x != nil {
+		return x.LivePeerCount
+	}
+	return 0
 }
 
 // StoreHeartbeatRequest is sent every 250 ms while any partition has load, and
@@ -1007,7 +1024,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
 	"\flarge_values\x18\n" +
 	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xb5\x04\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\x91\x05\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -1025,7 +1042,9 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\tcongested\x18\x1e \x01(\bR\tcongested\x12\x1f\n" +
 	"\vslow_reason\x18\x14 \x01(\tR\n" +
 	"slowReason\x12$\n" +
-	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\"\x8b\x03\n" +
+	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x122\n" +
+	"\x15unreachable_store_ids\x18\x16 \x03(\x04R\x13unreachableStoreIds\x12&\n" +
+	"\x0flive_peer_count\x18\x17 \x01(\rR\rlivePeerCount\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +

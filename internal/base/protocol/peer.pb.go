@@ -544,8 +544,10 @@ type RaftNotice struct {
 	CommitIndex uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// In a report: the sender has recorded the lineage of the probe, and seen no other since.
 	LineageConfirmed bool `protobuf:"varint,31,opt,name=lineage_confirmed,json=lineageConfirmed,proto3" json:"lineage_confirmed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a request to pull a snapshot: the live voters are no quorum without the receiver.
+	IsNeededForQuorum bool `protobuf:"varint,32,opt,name=is_needed_for_quorum,json=isNeededForQuorum,proto3" json:"is_needed_for_quorum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftNotice) Reset() {
@@ -686,6 +688,13 @@ func (x *RaftNotice) GetCommitIndex() uint64 {
 func (x *RaftNotice) GetLineageConfirmed() bool {
 	if x != nil {
 		return x.LineageConfirmed
+	}
+	return false
+}
+
+func (x *RaftNotice) GetIsNeededForQuorum() bool {
+	if x != nil {
+		return x.IsNeededForQuorum
 	}
 	return false
 }
@@ -935,7 +944,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x8b\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xbc\x04\n" +
 	"\n" +
 	"RaftNotice\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12(\n" +
@@ -957,7 +966,8 @@ const file_peer_proto_rawDesc = "" +
 	"unverified\x18\x0e \x01(\bR\n" +
 	"unverified\x12!\n" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12+\n" +
-	"\x11lineage_confirmed\x18\x1f \x01(\bR\x10lineageConfirmed\"\xc1\x01\n" +
+	"\x11lineage_confirmed\x18\x1f \x01(\bR\x10lineageConfirmed\x12/\n" +
+	"\x14is_needed_for_quorum\x18  \x01(\bR\x11isNeededForQuorum\"\xc1\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

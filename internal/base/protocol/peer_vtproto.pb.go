@@ -152,6 +152,7 @@ func (m *RaftNotice) CloneVT() *RaftNotice {
 	r.Unverified = m.Unverified
 	r.CommitIndex = m.CommitIndex
 	r.LineageConfirmed = m.LineageConfirmed
+	r.IsNeededForQuorum = m.IsNeededForQuorum
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -519,6 +520,9 @@ func (this *RaftNotice) EqualVT(that *RaftNotice) bool {
 		return false
 	}
 	if this.LineageConfirmed != that.LineageConfirmed {
+		return false
+	}
+	if this.IsNeededForQuorum != that.IsNeededForQuorum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1016,6 +1020,18 @@ func (m *RaftNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsNeededForQuorum {
+		i--
+		if m.IsNeededForQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LineageConfirmed {
 		i--
@@ -1560,6 +1576,9 @@ func (m *RaftNotice) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	if m.LineageConfirmed {
+		n += 3
+	}
+	if m.IsNeededForQuorum {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2920,6 +2939,26 @@ func (m *RaftNotice) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LineageConfirmed = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNeededForQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNeededForQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4796,6 +4835,26 @@ func (m *RaftNotice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LineageConfirmed = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNeededForQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNeededForQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
