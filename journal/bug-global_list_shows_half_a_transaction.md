@@ -8,6 +8,6 @@
 
 **Fix.** Whoever wrote a key before a shown transaction is shown too, whether or not that key is watched.
 
-**What remains.** If the second transaction changes only columns that the index lacks, the list may show it without the first: see [half an update](bug-global_list_shows_half_an_update.md).
+**What remains.** If the second transaction changes only columns that the index lacks, the list could still show it without the first. That was fixed later: see [half an update](bug-global_list_shows_half_an_update.md).
 
 **Test.** `TestListShowsWriterOfKeyThatAShownWriterReplaced` in `kvclient`.

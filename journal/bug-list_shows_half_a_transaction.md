@@ -13,6 +13,7 @@ follow a stream of inserts.
 
 The same gap lay between a list and the query's other reads, such as the rows of a global index. The router now asks for the writers that the list
 has left out, and then whether one of them wrote what the query read. If that cannot be excluded, the commit of last resort checks the listed range, not only its rows.
+That check was [later replaced by a snapshot](bug-global_list_shows_half_an_update.md).
 
 | Option | Why not |
 |---|---|

@@ -12,8 +12,7 @@ repeated for up to 1 s if that fails. `COMMIT` then checks only the later reads.
 
 **What remains.** A read after the list cannot be proven if its partition has changed its leader, because only the leader has a log of changes.
 Logs on followers would cost every write of every partition. `TestReadOnlyTransactionListsBusySeller` reads the items again, and may repeat that transaction.
-A query whose rows change in every attempt is not proven either: several sellers beside inserts, or a list joined with a busy row.
-`TestReadOnlyTransactionCommitsQueryOfBusyRows` shows both as the known issue `read_only_busy_query_fails_commit`.
+Queries whose rows change in every attempt were [fixed later](bug-read_only_busy_query_fails_commit.md).
 
 **Cost.** The first query's result is held back, and needs one more round trip if it spans partitions.
 

@@ -6,12 +6,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// listAnchor is the first list of a ReadSet. The rows of a busy seller's list are soon
+// listAnchor is the first list of a ReadSet, or the snapshot of a transaction's first query. The rows of a busy seller's list are soon
 // out of date, so the other reads are first validated at the list's instant.
 type listAnchor struct {
-	list      *descendingList
-	pieces    []pieceCursor // With cursors from before the instant.
-	readCount int           // The reads that had ended when the list began.
+	list      *descendingList // Nil for a snapshot.
+	pieces    []pieceCursor   // With cursors from before the instant.
+	readCount int             // The reads that had ended when the list began.
 }
 
 func (s *ReadSet) countReads() int {
@@ -23,22 +23,24 @@ func (s *ReadSet) countReads() int {
 func (s *ReadSet) setAnchor(anchor listAnchor) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.anchor.list == nil {
+	if s.anchor.pieces == nil {
 		s.anchor = anchor
 	}
 }
 
+// hasValidatedAnchor reports whether the first list is part of the query that RunFirstQuery has validated.
+func (s *ReadSet) hasValidatedAnchor() bool { return s.anchor.readCount < s.consistentCount }
+
 // holdsAtAnchor reports whether all reads are known to have been current at the instant of the
 // first list. A later read must be on one of that list's partitions, which have an earlier cursor.
 func (s *ReadSet) holdsAtAnchor(ctx context.Context) (bool, error) {
-	if s.anchor.list == nil {
+	if s.anchor.pieces == nil {
 		return false, nil
 	}
 	var others []*recordedRead
 	var cursors map[uint64]*protocol.ChangeCursor
 	for index := range s.reads {
-		isValidatedWithList := index < s.consistentCount && s.anchor.readCount < s.consistentCount
-		if isValidatedWithList || s.reads[index].list == s.anchor.list {
+		if s.hasValidatedAnchor() && index < s.consistentCount || s.anchor.list != nil && s.reads[index].list == s.anchor.list {
 			continue
 		}
 		read := s.reads[index]

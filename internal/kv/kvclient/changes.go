@@ -15,8 +15,7 @@ type readGroupID struct {
 
 // findChangedReads separates the reads whose rows may have changed since from
 // those whose rows have not. It sends one small request for each partition.
-// If there are writerIDs, which must be sorted, only their applied writes count.
-func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead, writerIDs ...uint64) (changed, unchanged []*recordedRead, err error) {
+func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (changed, unchanged []*recordedRead, err error) {
 	var groups [][]*recordedRead
 	groupIndexes := map[readGroupID]int{}
 	for _, read := range reads {
@@ -34,7 +33,7 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead, wr
 	}
 	requests := make([]*protocol.ReadRequest, len(groups))
 	for index, group := range groups {
-		requests[index] = newChangeCheck(group, writerIDs)
+		requests[index] = newChangeCheck(group)
 	}
 	responses, err := c.readAll(ctx, requests, nil, func(op operation, index int) (*protocol.ReadResponse, error) {
 		return c.readInto(op, groups[index][0].schema, requests[index], &protocol.ReadResponse{})
@@ -56,13 +55,13 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead, wr
 }
 
 // newChangeCheck returns a request whose response also has the partition's version.
-func newChangeCheck(group []*recordedRead, writerIDs []uint64) *protocol.ReadRequest {
+func newChangeCheck(group []*recordedRead) *protocol.ReadRequest {
 	first := group[0]
 	probe := first.selection.WithSpan(first.selection.Start, first.selection.End)
 	probe.Filter = nil
 	request := &protocol.ReadRequest{Key: probe.Start, Scan: &protocol.ScanRequest{Selection: probe, CountOnly: true, RowLimit: 1}}
 	if first.cursor != nil {
-		check := &protocol.ChangeCheck{Cursor: first.cursor, WriterIds: writerIDs}
+		check := &protocol.ChangeCheck{Cursor: first.cursor}
 		for _, read := range group {
 			if check.Selections = append(check.Selections, read.selection); read.cursor.Position < check.Cursor.Position {
 				check.Cursor = read.cursor

@@ -122,6 +122,7 @@ type Client struct {
 	missCalls, refreshCalls chan struct{}
 
 	lists       *listScheduler
+	snapshots   sharedSnapshots
 	childTables childTables
 
 	resolvedTransactions batchCollector[*protocol.TransactionRef]

@@ -50,6 +50,7 @@ type fakeStore struct {
 	replicas          [2]fakeReplica
 	partitions        []*protocol.Descriptor // In key order.
 	nextID            uint64
+	pins              *fakePins
 	sizeBytes         int64
 	delayed           []*protocol.WriteRequest
 	chooseFault       func(*protocol.WriteRequest) writeFault
@@ -83,7 +84,7 @@ func startServer(t testing.TB) (*transport.Server, string) {
 }
 
 func newFakeStore(t testing.TB, seed uint64) *fakeStore {
-	f := &fakeStore{t: t, random: rand.New(rand.NewPCG(seed, 1)), nextID: 2}
+	f := &fakeStore{t: t, random: rand.New(rand.NewPCG(seed, 1)), nextID: 2, pins: newFakePins()}
 	t.Cleanup(f.compareReplicas)
 	server, address := startServer(t)
 	start, end := hashvector.GetGroupSpan(testGroupID)
@@ -189,6 +190,7 @@ func (f *fakeStore) handleWrite(call transport.Call) {
 
 func (f *fakeStore) applyWrite(request *protocol.WriteRequest) *protocol.WriteResponse {
 	partition, timestamp := f.partitions[f.findPartition(request.Key)], time.Now().UnixNano()+f.clockOffset.Load()
+	f.pins.writeCounts[partition.PartitionId]++
 	var responses [2]*protocol.WriteResponse
 	for index, replica := range f.replicas {
 		response, sizeDelta, err := replica.applier.Apply(replica.states[partition.PartitionId], partition, timestamp, request)
@@ -215,6 +217,10 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	}
 	request := &protocol.ReadRequest{}
 	must(0, request.UnmarshalVTUnsafe(call.Payload))
+	if action := request.Pin.GetAction(); action != protocol.PinStep_READ && action != protocol.PinStep_PIN {
+		call.Reply(&protocol.ReadResponse{})
+		return
+	}
 	f.readCount.Add(1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -224,6 +230,13 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	}
 	first, partition := f.replicas[0], f.partitions[f.findPartition(request.Key)]
 	must(0, first.applier.Commit())
+	if request.Pin.GetAction() == protocol.PinStep_PIN {
+		call.Reply(f.pins.pinPartition(first, partition, request.Pin))
+		return
+	} else if request.Pin != nil {
+		call.Reply(f.pins.readPin(request))
+		return
+	}
 	plan, response := first.states[partition.PartitionId].PlanRead(partition, request)
 	if response == nil {
 		iterator := must(first.db.NewIter(nil))
@@ -344,6 +357,7 @@ func (f *fakeStore) compareReplicas() {
 	if _, sizeBytes := f.dumpKeys(1, isUserKey); sizeBytes != f.sizeBytes {
 		f.t.Errorf("size deltas add up to %d bytes, expected %d", f.sizeBytes, sizeBytes)
 	}
+	f.pins.close()
 	for _, replica := range f.replicas {
 		must(0, replica.db.Close())
 	}

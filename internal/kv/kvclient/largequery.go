@@ -1,9 +1,11 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,11 +19,15 @@ const (
 	maxHeldRowCount = 20_000
 	// maxLostSnapshots limits how often a query starts again because a store has lost a pin.
 	maxLostSnapshots = 2
+	// maxListPins limits the partitions whose writes a small query delays. One that needs more locks its reads instead.
+	maxListPins = 512
 )
 
 // errNewSnapshot ends an attempt of a query, which runs again on a new snapshot. A client gets it
 // only if rows were already sent.
 var errNewSnapshot = sqlerror.New(sqlerror.Retryable, "the query read rows outside its snapshot; not applied, retry")
+
+var errTooManyPartitions = errors.New("the snapshot of a list would have too many partitions")
 
 // Extent is the keys that a query may read from one table.
 type Extent struct {
@@ -40,7 +46,7 @@ type largeQuery struct {
 	// requiresSnapshot makes an abandoned set end its attempt, instead of streaming unvalidated rows.
 	requiresSnapshot bool
 	scannedSpans     []keySpan // Guarded by ReadSet.mu.
-	snapshot         *snapshot
+	snapshot         *snapshotView
 	// isComplete says that the snapshot has all extents, and needsExtents that the attempt ended for lack of that.
 	isComplete, needsExtents bool
 	isStreaming              bool
@@ -81,23 +87,53 @@ func (s *ReadSet) addScannedPrefix(prefix []byte) {
 	}
 }
 
-// runOnSnapshot calls body, whose first attempt abandoned first, until it has read one snapshot. That
-// has at first only the partitions that the query is known to read, and grows with each further attempt.
+// runOnSnapshot calls body, whose first attempt abandoned first, until it has read one snapshot.
 func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(context.Context, *ReadSet) error) error {
-	spans, possibleSpans := first.scannedSpans, []keySpan(nil)
-	if first.ListExtents != nil {
-		for _, extent := range first.ListExtents() {
-			if possibleSpans = extent.appendSpans(possibleSpans); extent.Ranges != nil {
-				spans = extent.appendSpans(spans)
-			}
+	spans := first.scannedSpans
+	for _, extent := range first.listExtents() {
+		if extent.Ranges != nil {
+			spans = extent.appendSpans(spans)
 		}
+	}
+	return c.runOnSpans(ctx, first, spans, math.MaxInt, body)
+}
+
+// runListOnSnapshot is runOnSnapshot after an attempt that was small, but had conflicts. It expects the next
+// one to read under the same values of the first partition column. It can return errTooManyPartitions.
+func (c *Client) runListOnSnapshot(ctx context.Context, first *ReadSet, body func(context.Context, *ReadSet) error) error {
+	spans := first.scannedSpans
+	for _, read := range first.reads {
+		if length := hashvector.GetPrefixLength(read.schema.Table.Layout, 1); len(read.selection.Start) >= length {
+			spans = append(spans, newPrefixSpan(read.selection.Start[:length]))
+		}
+	}
+	return c.runOnSpans(ctx, first, spans, maxListPins, body)
+}
+
+func (s *ReadSet) listExtents() []Extent {
+	if s.ListExtents == nil {
+		return nil
+	}
+	return s.ListExtents()
+}
+
+// runOnSpans calls body on a snapshot that has at first only spans, and grows with each further attempt.
+func (c *Client) runOnSpans(
+	ctx context.Context, first *ReadSet, spans []keySpan, maxPinCount int, body func(context.Context, *ReadSet) error,
+) error {
+	var possibleSpans []keySpan
+	for _, extent := range first.listExtents() {
+		possibleSpans = extent.appendSpans(possibleSpans)
 	}
 	for set, lossCount := first, 0; ; {
 		if set.needsExtents {
 			spans = append(spans, possibleSpans...)
 		}
 		spans = uniteSpans(spans)
-		taken, err := c.takeSnapshot(ctx, spans)
+		if pieces, err := c.divideAtPartitions(ctx, spans); err != nil || len(pieces) > maxPinCount {
+			return cmp.Or(err, errTooManyPartitions)
+		}
+		taken, err := c.acquireSnapshot(ctx, spans)
 		if err != nil {
 			return err
 		}
@@ -105,7 +141,7 @@ func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(co
 		set.requiresSnapshot, set.snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans...)
 		set.Abandon()
 		err = body(context.WithValue(ctx, snapshotKey{}, taken), set)
-		taken.close()
+		taken.release()
 		switch missedKey := taken.getMissedKey(); {
 		case err == nil || set.isStreaming:
 			return err
@@ -119,9 +155,9 @@ func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(co
 	}
 }
 
-func (s *snapshot) getMissedKey() []byte {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *snapshotView) getMissedKey() []byte {
+	s.missMu.Lock()
+	defer s.missMu.Unlock()
 	return s.missedKey
 }
 

@@ -38,6 +38,7 @@ type list struct {
 	// The result. The cursors of firstPieces precede the instant, and rows are current at those of lastPieces.
 	rows                    []scannedRow
 	firstPieces, lastPieces []pieceCursor
+	isOneResponse           bool
 
 	isShared, hasBusyPiece bool // In any round; see listDemand.
 

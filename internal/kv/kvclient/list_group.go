@@ -48,8 +48,6 @@ func getListGroupID(selection *protocol.Selection) listGroupID {
 type listScheduler struct {
 	listCount, roundCount, holdCount, forwardCount prometheus.Counter
 
-	cursors cursorHistory
-
 	mu        sync.Mutex
 	groups    map[listGroupID]*listGroup // Guarded by mu.
 	demands   map[listGroupID]listDemand // Guarded by mu.

@@ -3,12 +3,11 @@ package kvclient
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // joinFixture has the orders 0 to 99 of seller 0 in four pieces, and a product in a partition of its own.
@@ -49,56 +48,53 @@ func (f *joinFixture) listOrders(ctx context.Context) []order {
 }
 
 func (f *joinFixture) readProduct(ctx context.Context) order {
-	return listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 1})}))[0])
+	return f.readRow(ctx, 1)
 }
 
-// runJoin runs a query that reads the list, calls afterList and reads the product. It returns the number of attempts.
-func (f *joinFixture) runJoin(afterList func(attemptCount int)) (attemptCount int) {
-	must(f.client.RunQuery(f.t.Context(), func(ctx context.Context, _ *ReadSet) error {
-		f.listOrders(ctx)
-		attemptCount++
-		afterList(attemptCount)
-		f.readProduct(ctx)
-		return nil
-	}))
-	return attemptCount
+// readRow reads an order of seller 1, which stands for another table.
+func (f *joinFixture) readRow(ctx context.Context, id int64) order {
+	return listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, id})}))[0])
 }
 
-func TestListIsValidatedAfterOtherQueriesRefreshCursors(t *testing.T) {
+// An order is inserted and the product changes in each attempt.
+func TestJoinedListOfBusyRowsLocksNothing(t *testing.T) {
 	t.Parallel()
 	f := newJoinFixture(t)
-	insertOrder := func(int) { f.commitMutations(f.newOrderInsert()) }
-	f.runJoin(insertOrder) // Gives the client a cursor of the product's partition.
-	require.Equal(t, 1, f.runJoin(func(attemptCount int) {
-		for index := 0; attemptCount == 1 && index < 4; index++ {
-			time.Sleep(cursorRefreshPeriod + time.Millisecond)
-			f.runJoin(insertOrder)
-		}
-	}))
-}
-
-// The product changes in each attempt until the query has locked it. An order is inserted in each attempt.
-func TestJoinedListDoesNotLockItsRange(t *testing.T) {
-	t.Parallel()
-	f := newJoinFixture(t)
-	isLocked := false
+	var newest, product order
+	writeCount := f.store.writeCount.Load()
 	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
-		require.False(t, isLocked, "the attempt under locks was repeated")
-		isLocked = f.store.countMetadata("pr") > 0
-		f.listOrders(ctx)
-		f.readProduct(ctx)
-		f.commitMutations(f.newOrderInsert()) // Fails if the range is locked.
-		if !isLocked {
-			f.commitMutations(newProductUpdate(1))
-			time.Sleep(starvationTime)
-			waitUntil(t, "all locks are released", func() bool { return f.store.countMetadata("pr") == 0 })
-		}
+		newest = f.listOrders(ctx)[0]
+		f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
+		product = f.readProduct(ctx)
 		return nil
 	}))
-	require.True(t, isLocked)
+	require.Equal(t, newest[columnID]-99, product[columnAmount], "new orders in the list and in the product")
+	require.Equal(t, writeCount, f.store.writeCount.Load(), "writes of the query")
 }
 
-// In the attempt that the query commits, the rows that it has read have their values again, but
+// Its snapshot would delay the writes of too many partitions, so the query locks its reads.
+func TestJoinedListOfManyPartitionsTakesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newJoinFixture(t)
+	for seller := range int64(maxListPins) {
+		f.store.split(getSellerPrefix(seller + 2))
+	}
+	scan := listedTable.newScan(listedTable.Primary)
+	scan.Order, scan.Limit = Descending, 5
+	var newest, product order
+	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		newest = must(listedTable.collectOrders(f.client.Scan(ctx, scan)))[1]
+		if f.lastID < 102 {
+			f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
+		}
+		product = f.readProduct(ctx)
+		return nil
+	}))
+	require.Equal(t, []order{{0, 102}, {1, 1, 0, 0, 3}}, []order{newest, product})
+	require.Zero(t, f.store.countSnapshots())
+}
+
+// In the second attempt, the rows that it has read have their values again, but
 // depend on a transaction that the list omits. Each transaction keeps the product's amount
 // equal to the number of new orders plus the change of the amount of order 99.
 func TestCommittedListShowsNoWriteOfOmittedTransaction(t *testing.T) {
@@ -125,9 +121,6 @@ func TestCommittedListShowsNoWriteOfOmittedTransaction(t *testing.T) {
 					f.commitMutations(newProductUpdate(1))
 					f.commitMutations(newProductUpdate(-1))
 				}
-				if attemptCount == 2 {
-					time.Sleep(starvationTime)
-				}
 				return nil
 			}))
 			require.Equal(t, newest[columnID]-99, product[columnAmount], "new orders in the list and in the product")
@@ -141,22 +134,87 @@ func TestListWithLookupsShowsWholeUpdates(t *testing.T) {
 	t.Parallel()
 	f := newJoinFixture(t)
 	must(f.client.Mutate(t.Context(), listedTable.newMutation(Insert, order{1, 99})))
-	f.runJoin(func(int) {}) // Gives the client a cursor of the rows' partition.
+	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error { // Starts the partitions' logs of changes.
+		f.listOrders(ctx)
+		f.readRow(ctx, 99)
+		return nil
+	}))
 	var newest, row order
 	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		if newest = f.listOrders(ctx)[0]; f.lastID == 99 {
 			f.commitMutations(f.newOrderInsert(), listedTable.newMutation(Insert, order{1, 100}))
 			f.commitMutations(listedTable.newMutation(Update, order{1, 100, 0, 0, 1}), listedTable.newMutation(Update, order{1, 99, 0, 0, 1}))
 		}
-		row = listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 99})}))[0])
+		row = f.readRow(ctx, 99)
 		return nil
 	}))
-	knownissue.Expect(t, "global_list_shows_half_an_update", func() error {
-		if row[columnAmount] == 1 && newest[columnID] != 100 {
-			return knownissue.NewViolation("row 99 is updated, and row 100 of the same update is not listed")
+	require.Equal(t, newest[columnID]-99, row[columnAmount], "new entries in the list and updates of row 99")
+}
+
+// During the first round, after one piece has answered, an order is inserted there. A second transaction then
+// updates a row in that piece and one in the next, which stand for the items of the new order and of a listed one.
+func TestListJoinedInItsPiecesShowsWholeUpdates(t *testing.T) {
+	t.Parallel()
+	f := newJoinFixture(t)
+	f.listOrders(t.Context()) // Loads the routes.
+	findID := func(firstID int64, isAccepted func(partitionIndex int) bool) int64 {
+		for !isAccepted(f.store.findPartition(listedTable.getKey(order{0, firstID}))) {
+			firstID++
 		}
-		return nil
+		return firstID
+	}
+	var newID, itemID int64
+	answeredIndex := -1
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		if index := f.store.findPartition(request.Key); answeredIndex < 0 {
+			answeredIndex = index
+		} else if newID == 0 {
+			isAnswered := func(index int) bool { return index == answeredIndex }
+			newID, itemID = findID(100, isAnswered), findID(0, func(other int) bool { return other == index })
+			f.store.commitLocked(1, listedTable.newMutation(Insert, order{0, newID}))
+			f.store.commitLocked(2, listedTable.newMutation(Update, order{0, findID(0, isAnswered), 0, 0, 1}),
+				listedTable.newMutation(Update, order{0, itemID, 0, 0, 1}))
+		}
 	})
+	var newest, item order
+	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		newest = f.listOrders(ctx)[0]
+		item = listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{0, itemID})}))[0])
+		return nil
+	}))
+	require.Equal(t, []order{{0, newID}, {0, itemID, 0, 0, itemID + 1}}, []order{newest, item})
+}
+
+// The orders of seller 0 stand for the entries of a covering index. After the first round, one transaction inserts
+// an entry. A second changes a listed entry, and in the new row only a column that the index lacks.
+func TestCoveringListShowsWholeUpdates(t *testing.T) {
+	t.Parallel()
+	definition := listedTable.Table.CloneVT()
+	definition.HoldsIndexEntries = true
+	scan := newList(listedTable.Primary, 5)
+	scan.Schema = must(rowcodec.NewSchema(definition))
+	for _, isInTransaction := range []bool{false, true} {
+		f := newJoinFixture(t)
+		f.listOrders(t.Context()) // Loads the routes.
+		f.store.setReadHook(func(request *protocol.ReadRequest) {
+			if len(request.List.GetKeys()) > 0 && f.lastID == 99 {
+				f.store.commitLocked(1, f.newOrderInsert())
+				f.store.commitLocked(2, listedTable.newMutation(Update, order{0, 99, 0, 0, 1}), newProductUpdate(1))
+			}
+		})
+		var listed []order
+		if isInTransaction { // The list is not its first query.
+			transaction := f.client.Begin()
+			transaction.SetReadOnly()
+			listed = must(listedTable.collectOrders(transaction.Scan(t.Context(), scan)))
+			if err := transaction.Commit(t.Context()); IsConflict(err) {
+				continue
+			}
+		} else {
+			listed, _ = runQueryUntil(t, f.client, scan, scan.Limit, func(order) bool { return true })
+		}
+		require.Equal(t, []order{{0, 100}, {0, 99, 0, 0, 100}}, listed[:2])
+	}
 }
 
 // The query's rows change during each of its attempts.
@@ -174,19 +232,49 @@ func TestReadOnlyTransactionCommitsQueryOfBusyRows(t *testing.T) {
 			must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				must(listedTable.collectOrders(transaction.Scan(ctx, scan)))
 				must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1})))
-				if f.commitMutations(f.newOrderInsert()); scan.Limit > 0 {
-					f.commitMutations(newProductUpdate(1))
-					time.Sleep(maxFirstQueryTime / maxListRetries)
+				if f.store.countMetadata("p") == 0 { // Otherwise the query has locked its rows.
+					f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
 				}
 				return nil
 			}))
-			knownissue.Expect(t, "read_only_busy_query_fails_commit", func() error {
-				err := transaction.Commit(t.Context())
-				if sqlerror.HasCode(err, sqlerror.Retryable) {
-					return knownissue.NewViolation("COMMIT after one query: %v", err)
-				}
+			waitUntil(t, "all locks are released", func() bool { return f.store.countMetadata("p") == 0 })
+			f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
+			require.NoError(t, transaction.Commit(t.Context()))
+		})
+	}
+}
+
+// The first query ends on a snapshot. The transaction commits if its next read shows the same instant.
+func TestReadAfterFirstQueryIsValidatedAtItsSnapshot(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		changedID, readID int64
+		isCommitted       bool
+	}{
+		"unchanged row":      {changedID: 1, readID: 2, isCommitted: true},
+		"changed listed row": {changedID: 99, readID: 99, isCommitted: true},
+		"changed other row":  {changedID: 1, readID: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newJoinFixture(t)
+			transaction := f.client.Begin()
+			transaction.SetReadOnly()
+			must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+				must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))
+				f.commitMutations(f.newOrderInsert())
+				_, err := transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))
 				return err
-			})
+			}))
+			require.Equal(t, 1, f.store.countSnapshots())
+			f.commitMutations(listedTable.newMutation(Update, order{0, test.changedID, 0, 0, 1}))
+			row := listedTable.decodeOrder(must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{0, test.readID}))))
+			if err := transaction.Commit(t.Context()); test.isCommitted {
+				require.NoError(t, err)
+				require.Equal(t, test.readID, row[columnAmount])
+			} else {
+				require.ErrorIs(t, err, errConflict)
+			}
 		})
 	}
 }

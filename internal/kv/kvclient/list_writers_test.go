@@ -278,29 +278,22 @@ func TestQueryShowsNoWriteOfTransactionThatItsListOmits(t *testing.T) {
 		waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
 		writtenID, lastID, attemptCount := map[bool]int64{true: 1, false: 2}[writesReadRow], int64(99), 0
 		var newest, counter order
-		runQuery := func() {
-			attemptCount = 0
-			must(client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
-				scanner := client.Scan(ctx, newList(listedTable.Primary, 5))
-				defer scanner.Close()
-				newest, attemptCount = must(listedTable.collectOrders(scanner))[0], attemptCount+1
-				if store.mu.Lock(); attemptCount == 1 {
-					lastID++
-					store.commitLocked(uint64(lastID),
-						listedTable.newMutation(Insert, order{0, lastID}), listedTable.newMutation(Update, order{1, writtenID, 0, 0, 1}))
-				}
-				store.mu.Unlock()
-				rows, err := client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 1})})
-				counter = listedTable.decodeOrder(rows[0])
-				return err
-			}))
-		}
-		runQuery() // Gives the client an earlier cursor of the counter's partition.
-		if runQuery(); writesReadRow {
-			require.Equal(t, newest[columnID]-99, counter[columnAmount], "orders in the list and in the counter")
-		} else {
-			require.Equal(t, 1, attemptCount)
-		}
+		must(client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			scanner := client.Scan(ctx, newList(listedTable.Primary, 5))
+			defer scanner.Close()
+			newest, attemptCount = must(listedTable.collectOrders(scanner))[0], attemptCount+1
+			if store.mu.Lock(); attemptCount == 1 {
+				lastID++
+				store.commitLocked(uint64(lastID),
+					listedTable.newMutation(Insert, order{0, lastID}), listedTable.newMutation(Update, order{1, writtenID, 0, 0, 1}))
+			}
+			store.mu.Unlock()
+			rows, err := client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{1, 1})})
+			counter = listedTable.decodeOrder(rows[0])
+			return err
+		}))
+		require.Equal(t, order{0, 100}, newest)
+		require.Equal(t, 2-writtenID, counter[columnAmount])
 	}
 }
 

@@ -29,9 +29,9 @@ const (
 // to validate runs again on pinned partitions. Before cluster version 3 it is streamed
 // instead, and is not a snapshot.
 //
-// A descending scan that stops before its last row may leave out whole transactions
-// that commit meanwhile. Otherwise the newest rows of a busy range could be listed
-// only by blocking its inserts. See journal/consistent-queries.md.
+// A descending scan of a table that stops before its last row, and is the last read, may leave
+// out whole transactions that commit meanwhile. Otherwise the newest rows of a busy range could
+// be listed only by delaying its inserts. See journal/consistent-queries.md.
 //
 // An error of body that may depend on the rows is validated like a result.
 func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) (isSnapshot bool, err error) {
@@ -51,7 +51,7 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 	var start time.Time // Of the first validation.
 	var locks []*commitAttempt
 	var previousList *descendingList
-	minOpenListRows := 0
+	minOpenListRows, hasTriedSnapshot := 0, false
 	releaseLocks := func() {
 		for _, lock := range locks {
 			lock.finish(errConflict)
@@ -70,20 +70,17 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		if err != nil || set.IsAbandoned() || set.hasSingleVersion() {
 			return !set.IsAbandoned(), err
 		}
-		if isCurrent, err := set.holdsAtAnchor(ctx); isCurrent || err != nil {
-			return true, err
+		if !set.needsListedRange() {
+			if isCurrent, err := set.holdsAtAnchor(ctx); isCurrent || err != nil {
+				return true, err
+			}
 		}
 		if attemptCount == 1 {
 			op, start = c.newOperation(ctx), time.Now()
 		}
-		set.rememberCursors()
 		reads, isList := set.listValidatedReads()
 		changed, unchanged, err := c.findChangedReads(ctx, reads)
-		isConsistent := err == nil && len(changed) == 0
-		if isConsistent {
-			isConsistent, err = set.omitsWholeTransactions(ctx)
-		}
-		if isConsistent || err != nil {
+		if err != nil || len(changed) == 0 {
 			return true, err
 		}
 		minOpenListRows = set.getNextOpenListRows()
@@ -93,20 +90,31 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 			previousList = list
 			continue
 		}
-		if set.anchor.list.isTruncated() && time.Since(start) < starvationTime {
+		// New rows keep entering a list's range, so a commit would conflict, and locks would block the inserts.
+		hasLists := set.requiresSnapshot && len(set.listTruncatedLists()) > 0
+		if hasLists && !hasTriedSnapshot {
+			if hasTriedSnapshot = attemptCount > 1; hasTriedSnapshot {
+				releaseLocks()
+				if err := c.runListOnSnapshot(ctx, set, body); !errors.Is(err, errTooManyPartitions) {
+					return true, err
+				}
+				op = c.newOperation(ctx)
+			}
+			continue
+		}
+		if set.anchor.list.isTruncated() && !hasLists && time.Since(start) < starvationTime {
 			continue // The rows that a list is joined with.
 		}
-		conflictingReads, err := set.validateByCommit(ctx, changed, unchanged)
+		err = c.validateChangedReads(ctx, changed, unchanged)
 		if !errors.Is(err, errConflict) {
 			return true, err
 		}
 		if err = op.checkDeadline("other transactions kept changing the rows"); err == nil {
 			var added []*commitAttempt
-			added, err = c.lockRanges(&op, conflictingReads)
+			added, err = c.lockRanges(&op, reads)
 			locks = append(locks, added...)
 		}
-		hasLists := len(set.listTruncatedLists()) > 0
-		if hasLists && set.requiresSnapshot && sqlerror.HasCode(err, sqlerror.Retryable) { // A list does not fail because rows change.
+		if hasLists && sqlerror.HasCode(err, sqlerror.Retryable) { // A list does not fail because rows change.
 			releaseLocks()
 			return true, c.runOnSnapshot(ctx, set, body)
 		}
@@ -114,27 +122,6 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 			return false, err
 		}
 	}
-}
-
-// validateByCommit validates the reads from listValidatedReads, which findChangedReads has separated.
-// If none has changed, omitsWholeTransactions must have failed. With errConflict it returns the reads to lock.
-//
-// Those include a list's range only if the list may omit part of a transaction, because new rows enter that range.
-func (s *ReadSet) validateByCommit(ctx context.Context, changed, unchanged []*recordedRead) (reads []*recordedRead, err error) {
-	if len(changed) > 0 {
-		reads = slices.Concat(changed, unchanged)
-		if err := s.client.validateChangedReads(ctx, changed, unchanged); err != nil {
-			return reads, err
-		}
-		if isWhole, err := s.omitsWholeTransactions(ctx, reads...); isWhole || err != nil {
-			return reads, err
-		}
-	}
-	reads = s.listRangeReads()
-	if changed, unchanged, err = s.client.findChangedReads(ctx, reads); err != nil || len(changed) == 0 {
-		return reads, err
-	}
-	return reads, s.client.validateChangedReads(ctx, changed, unchanged)
 }
 
 // isTruncated reports whether the scan has stopped early, or began with a full list, which may omit rows.
@@ -152,9 +139,13 @@ func (l *descendingList) sharesRow(other *descendingList) bool {
 
 func compareRowKey(row Row, key []byte) int { return bytes.Compare(row.Key, key) }
 
-// listValidatedReads replaces the pages of each truncated list by the rows that it
-// has returned from them. isList says that one such scan of cluster version 1 made all the reads.
+// listValidatedReads returns the reads that must be unchanged. Before cluster version 3, which has no
+// snapshots, it replaces the pages of each truncated list by the rows that it has returned from
+// them. isList says that one such scan of cluster version 1 made all the reads.
 func (s *ReadSet) listValidatedReads() (reads []*recordedRead, isList bool) {
+	if s.requiresSnapshot {
+		return s.listRangeReads(), false
+	}
 	runsLists := s.client.GetClusterVersion() >= clusterversion.V2
 	isList = s.reads[0].list.isTruncated() && !runsLists
 	for index := range s.reads {

@@ -3,14 +3,10 @@ package kvclient
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
-
-// maxFirstQueryTime limits the attempts of RunFirstQuery.
-const maxFirstQueryTime = time.Second
 
 // SetReadOnly promises that the transaction will not write. Its lists then run as in an autocommit
 // query. Commit succeeds without a log entry, however the first list's range has changed since, if
@@ -23,10 +19,10 @@ func (t *Transaction) SetReadOnly() {
 
 // trackReads returns the context for a read of t.
 func (t *Transaction) trackReads(ctx context.Context) context.Context {
-	if ctx = t.firstRead.attach(ctx); t.readOnlyReads == nil {
+	if ctx = t.firstRead.attach(ctx); t.readOnlyReads == nil || t.isReadOnlySnapshot() {
 		return ctx
 	}
-	if findReadSet(ctx) != nil { // A context has only one set.
+	if set := findReadSet(ctx); set != nil && set != t.readOnlyReads { // A context has only one set.
 		t.readOnlyReads.Abandon()
 		return ctx
 	}
@@ -39,46 +35,34 @@ func (t *Transaction) IsBeforeReadOnlyQuery() bool {
 		!t.readOnlyReads.IsAbandoned()
 }
 
-// RunFirstQuery is Client.RunQuery for a body that reads through t and locks nothing. It validates the reads
-// at once, while the logs of changes can prove them, and repeats a list that fails. Commit validates
-// whatever remains unproven, so the result always counts as a snapshot.
-func (t *Transaction) RunFirstQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
-	for start, attemptCount := time.Now(), 1; ; attemptCount++ {
-		set := t.readOnlyReads
-		if err := body(ctx, set); err != nil || set.IsAbandoned() {
-			return true, err
-		}
-		if set.isConsistent(ctx) {
-			set.consistentCount = len(set.reads)
-			return true, nil
-		}
-		if !set.anchor.list.isTruncated() || attemptCount > maxListRetries && time.Since(start) > maxFirstQueryTime {
-			return true, nil
-		}
-		t.size, t.schemas = transactionSize{}, t.schemas[:0]
-		*t = Transaction{
-			commitBuffers: t.commitBuffers, client: t.client, options: t.options, readOnlyCatalog: t.readOnlyCatalog,
-			readOnlyReads: &ReadSet{client: t.client, minOpenListRows: set.getNextOpenListRows()},
-		}
-		t.firstRead.disprove() // As by any list.
-	}
+// isReadOnlySnapshot reports whether t, which may be nil, is running its first query on a snapshot.
+func (t *Transaction) isReadOnlySnapshot() bool {
+	return t != nil && t.readOnlyReads != nil && t.readOnlyReads.snapshot != nil
 }
 
-// isConsistent reports whether the reads are valid without a commit. That meets an error again, or has no need to.
-func (s *ReadSet) isConsistent(ctx context.Context) bool {
-	if s.hasSingleVersion() {
-		return true
+// RunFirstQuery is Client.RunQuery for a body that reads through t and locks nothing. If no read
+// follows, Commit has nothing left to validate. It does validate a query that is streamed
+// before cluster version 3, so the result always counts as a snapshot.
+func (t *Transaction) RunFirstQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
+	isRetry := false
+	isSnapshot, err = t.client.RunQuery(ctx, func(ctx context.Context, reads *ReadSet) error {
+		if isRetry {
+			t.size, t.schemas = transactionSize{}, t.schemas[:0]
+			*t = Transaction{commitBuffers: t.commitBuffers, client: t.client, options: t.options, readOnlyCatalog: t.readOnlyCatalog}
+			t.firstRead.disprove()
+		}
+		t.readOnlyReads, isRetry = reads, true
+		return body(ctx, reads)
+	})
+	set, pinned := t.readOnlyReads, t.readOnlyReads.snapshot
+	switch set.largeQuery = (largeQuery{}); {
+	case err != nil || !isSnapshot:
+	case pinned != nil:
+		t.readOnlyReads = &ReadSet{client: t.client, anchor: listAnchor{pieces: pinned.listCursors()}}
+	default:
+		set.consistentCount = len(set.reads)
 	}
-	if isCurrent, _ := s.holdsAtAnchor(ctx); isCurrent {
-		return true
-	}
-	s.rememberCursors()
-	reads, _ := s.listValidatedReads()
-	if changed, _, err := s.client.findChangedReads(ctx, reads); err != nil || len(changed) > 0 {
-		return false
-	}
-	isWhole, _ := s.omitsWholeTransactions(ctx)
-	return isWhole
+	return true, err
 }
 
 // isSerializedAtList reports whether a read-only transaction needs no commit.
@@ -89,6 +73,9 @@ func (t *Transaction) isSerializedAtList(ctx context.Context) bool {
 	}
 	if count := t.readOnlyReads.consistentCount; count > 0 && count == len(t.readOnlyReads.reads) {
 		return true
+	}
+	if d := t.readOnlyReads.anchor.list; d != nil && d.mayOmitEntries() && !t.readOnlyReads.hasValidatedAnchor() {
+		return false
 	}
 	isCurrent, _ := t.readOnlyReads.holdsAtAnchor(ctx) // The commit meets the error again, or has no need to.
 	return isCurrent

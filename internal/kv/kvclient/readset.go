@@ -79,7 +79,6 @@ type descendingList struct {
 	isExhausted bool   // The scan ran out of rows before its caller stopped.
 	isTaken     []bool // For each row, once takeRows has sorted them.
 	result      *list  // Nil unless the scan ran as a list.
-	readCount   int    // The reads that had ended when the list began.
 }
 
 type readSetKey struct{}

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -87,6 +88,9 @@ type Scanner struct {
 	stored []scannedRow
 	err    error
 	list   *descendingList
+	schema *rowcodec.Schema
+	// pinnedListRowCount is the rows that would have been a list, had the scan not run on a snapshot.
+	pinnedListRowCount int
 
 	transaction *Transaction // Nil in autocommit.
 	memory      scanMemory
@@ -144,6 +148,9 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		if base.list = s.list; transaction != nil {
 			transaction.firstRead.disprove() // The rounds of a list are shared with other sessions.
 		}
+	}
+	if s.schema = scan.Schema; scan.Order == Descending && transaction.isReadOnlySnapshot() && scan.Limit <= maxQueryKeys {
+		s.pinnedListRowCount = cmp.Or(scan.Limit, firstRoundRows)
 	}
 	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
 	case scan.Order == Unordered:

@@ -75,10 +75,14 @@ func (s *listSource) recordInTransaction(rows []scannedRow) error {
 // cacheListedRow makes a later read of the returned row in the transaction give the listed version. A row
 // that the list has only prefetched must not be cached, because the query's validation leaves it out.
 func (s *Scanner) cacheListedRow(row Row) error {
-	if s.transaction == nil || s.list == nil || s.list.result == nil || s.returnedCount >= len(s.list.result.rows) {
+	listedCount := s.pinnedListRowCount
+	if s.list != nil && s.list.result != nil {
+		listedCount = len(s.list.result.rows)
+	}
+	if s.transaction == nil || s.returnedCount >= listedCount {
 		return nil
 	}
-	return s.transaction.recordRead(s.list.schema, row, rowcodec.AllColumns, false)
+	return s.transaction.recordRead(s.schema, row, rowcodec.AllColumns, false)
 }
 
 func (s *listSource) close() {}
@@ -167,7 +171,7 @@ func (s *listSource) readPages(l *list, isFirst bool) (*listGroup, error) {
 		l.lastPieces = []pieceCursor{
 			{start: s.selection.Start, end: s.selection.End, cursor: page.cursor, version: page.version},
 		}
-		l.rows, l.firstPieces = l.rows[:min(len(l.rows), l.limit)], l.lastPieces
+		l.rows, l.firstPieces, l.isOneResponse = l.rows[:min(len(l.rows), l.limit)], l.lastPieces, true
 		return nil, nil
 	}
 	return s.newPrivateGroup(l, pages.reads, isLast)
@@ -228,7 +232,7 @@ func getCommonVersion(left, right partitionVersion) partitionVersion {
 
 // recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
 func (s *listSource) recordList(l *list, readCount int) {
-	s.list.result, s.list.readCount = l, readCount
+	s.list.result = l
 	pages := s.list.newPages(l.lastPieces, len(l.rows) < l.limit) // Those of a full list are not validated as ranges.
 	s.list.reads.setAnchor(listAnchor{list: s.list, pieces: l.firstPieces, readCount: readCount})
 	s.list.reads.addReads(uint64(len(l.rows)), countRowBytes(l.rows), pages...)

@@ -41,12 +41,13 @@ type snapshot struct {
 	id     uint64
 	spans  []keySpan       // Sorted, and neither overlapping nor adjacent. No other key may be read.
 	pins   []*partitionPin // In key order. Immutable once the snapshot is taken.
+	// lastRoundTime is the start of the round that confirmed pins. They have every write that was acknowledged before.
+	lastRoundTime time.Time
 
 	stopRenewal func()
 
-	mu        sync.Mutex
-	stores    map[transport.Target]bool // Those that may have a pin or a hold. Guarded by mu.
-	missedKey []byte                    // A key of a read outside spans. Guarded by mu.
+	mu     sync.Mutex
+	stores map[transport.Target]bool // Those that may have a pin or a hold. Guarded by mu.
 }
 
 // takeSnapshot pins the partitions of spans, which uniteSpans has returned. The caller closes the result.
@@ -80,17 +81,18 @@ var errKeptChanging = sqlerror.New(sqlerror.Retryable, "its partitions kept chan
 
 // findInstant sets pins within one hold of at least holdDuration. After an error it returns the
 // time until the next can start.
+//
+// The first round starts no hold. Otherwise queries that one partition refuses would use up the
+// time that the others allow, and concurrent ones would never find all partitions ready.
 func (s *snapshot) findInstant(ctx context.Context, holdDuration time.Duration) (holdDelay time.Duration, err error) {
-	step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: s.id, HoldNanoseconds: int64(holdDuration)}
+	step := &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: s.id}
 	start, op := time.Now(), s.client.newOperation(ctx)
 	var previous []*partitionPin
 	for roundCount := 1; ; roundCount++ {
+		s.lastRoundTime = time.Now()
 		current, err := s.pinSpans(ctx, step)
 		if err != nil {
 			return 0, err
-		}
-		if roundCount == 1 {
-			step.HoldNanoseconds = int64(min(max(roundsPerHold*time.Since(start), holdDuration), maxHoldDuration))
 		}
 		var holders []*protocol.LockHolder
 		for _, pin := range current {
@@ -104,12 +106,19 @@ func (s *snapshot) findInstant(ctx context.Context, holdDuration time.Duration) 
 			s.copyPinsToFollowers()
 			return 0, nil
 		}
-		if op.backoff = min(op.backoff, maxDrainBackoff/2); len(holders) > 0 {
+		if roundCount == 1 {
+			step.HoldNanoseconds = int64(min(max(roundsPerHold*time.Since(start), holdDuration), maxHoldDuration))
+			if holdDelay > 0 {
+				s.sendToStores(protocol.PinStep_RELEASE_WRITES) // It may have joined the holds of other snapshots.
+				_ = wait.Sleep(ctx, holdDelay)                  // The next round reports a cancellation.
+			}
+			start, op, holdDelay = time.Now(), s.client.newOperation(ctx), 0
+		} else if op.backoff = min(op.backoff, maxDrainBackoff/2); len(holders) > 0 {
 			if err := s.client.waitForLocks(&op, holders); err != nil {
 				return holdDelay, err
 			}
 		}
-		if roundCount > 1 && (holdDelay > 0 || time.Since(start) > time.Duration(step.HoldNanoseconds)) {
+		if holdDelay > 0 || roundCount > 2 && time.Since(start) > time.Duration(step.HoldNanoseconds) {
 			return holdDelay, errKeptChanging
 		}
 		previous = current
@@ -198,6 +207,14 @@ func (s *snapshot) sendToStores(action protocol.PinStep_Action) {
 func (s *snapshot) close() {
 	s.stopRenewal()
 	s.sendToStores(protocol.PinStep_CLOSE)
+}
+
+// listCursors returns the positions of the snapshot's instant in the leaders' logs of changes.
+func (s *snapshot) listCursors() (pieces []pieceCursor) {
+	for _, pin := range s.pins {
+		pieces = append(pieces, pieceCursor{start: pin.Partition.Start, end: pin.Partition.End, cursor: pin.cursor})
+	}
+	return pieces
 }
 
 // findPin returns the pin that has key, or nil.

@@ -21,12 +21,13 @@ var errSnapshotLost = sqlerror.New(sqlerror.Retryable,
 type partitionPin struct {
 	*protocol.PinResult
 	changeIndex uint64
-	stores      []transport.Target // The leader, which has the pin, and then the others, which may.
-	storeIndex  atomic.Int64       // Of the store that answered last.
+	cursor      *protocol.ChangeCursor // Of that state, in the leader's log of changes.
+	stores      []transport.Target     // The leader, which has the pin, and then the others, which may.
+	storeIndex  atomic.Int64           // Of the store that answered last.
 }
 
 func newPartitionPin(response *protocol.ReadResponse) *partitionPin {
-	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex}
+	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex, cursor: response.ChangeCursor.CloneVT()}
 	for _, replica := range pin.Partition.Replicas {
 		if replica.StoreId == pin.StoreId {
 			pin.stores = slices.Insert(pin.stores, 0, transport.NewTarget(replica))
@@ -44,19 +45,19 @@ func (p *partitionPin) hasSameState(other *partitionPin) bool {
 type snapshotKey struct{}
 
 // findSnapshot returns the snapshot that the reads under ctx must use, or nil.
-func findSnapshot(ctx context.Context) *snapshot {
-	s, _ := ctx.Value(snapshotKey{}).(*snapshot)
+func findSnapshot(ctx context.Context) *snapshotView {
+	s, _ := ctx.Value(snapshotKey{}).(*snapshotView)
 	return s
 }
 
 // read is Client.readInto on the pinned state. It asks the partition's stores in turn.
-func (s *snapshot) read(
+func (s *snapshotView) read(
 	op operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse,
 ) error {
 	pin := s.findPin(request.Key)
 	if pin == nil || !s.coversRead(request, pin.Partition) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		s.missMu.Lock()
+		defer s.missMu.Unlock()
 		s.missedKey = bytes.Clone(request.Key)
 		return errNewSnapshot
 	}

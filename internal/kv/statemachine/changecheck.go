@@ -29,15 +29,9 @@ type changePlan struct {
 // committed and visible in other partitions.
 func (s *State) planChangeCheck(check *protocol.ChangeCheck) *changePlan {
 	plan := &changePlan{selections: check.Selections}
-	addKey := func(changed change) {
-		if _, isNamed := slices.BinarySearch(check.WriterIds, uint64(changed.writer)); isNamed || len(check.WriterIds) == 0 {
-			plan.keys = append(plan.keys, changed.key)
-		}
-	}
+	addKey := func(changed change) { plan.keys = append(plan.keys, changed.key) }
 	plan.isKnown = s.changes.visitChanges(check.Cursor.GetLogId(), check.Cursor.GetPosition(), addKey)
-	if len(check.WriterIds) == 0 {
-		s.visitPreparedWrites(addKey)
-	}
+	s.visitPreparedWrites(addKey)
 	for _, selection := range check.Selections {
 		schema, _ := s.getSchemaForSelection(selection)
 		plan.schemas, plan.isKnown = append(plan.schemas, schema), plan.isKnown && schema != nil

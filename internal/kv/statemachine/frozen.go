@@ -34,6 +34,9 @@ func (s *State) AddPreparedWriters(spanBounds [][]byte, result *protocol.PinResu
 	}
 }
 
+// GetChangeCursor returns the position of the current rows in the log of changes.
+func (s *State) GetChangeCursor() *protocol.ChangeCursor { return s.changes.getCursor() }
+
 // Freeze returns the state that goes with a snapshot of the current rows.
 func (s *State) Freeze(partition *protocol.Descriptor) *FrozenState {
 	return &FrozenState{partition: partition, tables: maps.Clone(s.tables)}

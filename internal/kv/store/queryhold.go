@@ -18,6 +18,8 @@ const (
 	// repays. No hold starts above maxHoldDebt, so holds take at most a fifth of a partition's time.
 	holdDebtFactor = 5
 	maxHoldDebt    = time.Second
+	// Queries wait until the debt is targetHoldDebt. All that have waited can then hold, also if some are late.
+	targetHoldDebt = maxHoldDebt / 4
 )
 
 // snapshotHold delays a leader's new writes while large queries look for an instant at which all their
@@ -37,15 +39,16 @@ type snapshotHold struct {
 	debtEnd         time.Time
 }
 
-// join starts or shares the hold, and returns zero. Otherwise it returns how long no hold can start.
+// join starts or shares the hold, and returns zero. Otherwise it returns how long the query should wait.
+// A step without HoldNanoseconds starts none.
 func (h *snapshotHold) join(step *protocol.PinStep) (delay time.Duration) {
 	var exempt []*write
 	defer func() { proposeHeldWrites(exempt) }()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.isActive.Load() {
-		if debt := time.Until(h.debtEnd); debt > maxHoldDebt {
-			return debt - maxHoldDebt
+		if debt := time.Until(h.debtEnd); debt > maxHoldDebt || step.HoldNanoseconds == 0 {
+			return max(debt, targetHoldDebt) - targetHoldDebt
 		}
 		start := time.Now()
 		h.start, h.duration, h.exemptStartedAt = start, 0, math.MinInt64

@@ -77,3 +77,30 @@ func TestQueryPinsAreBoundedAndExpire(t *testing.T) {
 	require.Equal(t, protocol.FailureCode_EXPIRED, send(read).Failure.GetCode())
 	require.Zero(t, s.exports.queries.pinCount)
 }
+
+// A follower handles COPY only when it has caught up, which a short query does not wait for.
+func TestLateRequestDoesNotReopenClosedSnapshot(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	c.put(makeKey(1), "old")
+	send := func(step *protocol.PinStep) *protocol.ReadResponse {
+		step.SnapshotId = 1
+		return c.stores[0].Read(t.Context(), &protocol.ReadRequest{Key: makeKey(1), Pin: step})
+	}
+	pinned := send(&protocol.PinStep{Action: protocol.PinStep_PIN})
+	require.Nil(t, pinned.Failure)
+	send(&protocol.PinStep{Action: protocol.PinStep_CLOSE})
+	for _, action := range []protocol.PinStep_Action{protocol.PinStep_COPY, protocol.PinStep_READ} {
+		send(&protocol.PinStep{Action: action, PartitionId: pinned.PartitionId, ChangeIndex: pinned.AppliedIndex})
+		require.Empty(t, c.stores[0].exports.queries.snapshots, action)
+	}
+}
+
+func TestPinWithoutHoldOnlyReportsDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hold := snapshotHold{debtEnd: time.Now().Add(maxHoldDebt)}
+		require.Equal(t, maxHoldDebt-targetHoldDebt, hold.join(&protocol.PinStep{SnapshotId: 1}))
+		time.Sleep(maxHoldDebt)
+		require.Zero(t, hold.join(&protocol.PinStep{SnapshotId: 1}))
+		require.False(t, hold.delayWrite(&write{}))
+	})
+}

@@ -14,6 +14,7 @@ import (
 const (
 	maxQuerySnapshots = 256
 	maxQueryPins      = 1 << 16
+	maxClosedIDs      = 1 << 13
 )
 
 // queryPins keeps states of partitions for large queries. See docs/queries.md.
@@ -21,6 +22,9 @@ type queryPins struct {
 	mu        sync.Mutex
 	snapshots map[uint64]*querySnapshot // By id. Guarded by mu, with their fields.
 	pinCount  int                       // Guarded by mu.
+	// closedIDs holds the latest closed snapshots, in two generations. A request that CLOSE has
+	// overtaken would otherwise open its snapshot again, until that is idle. Guarded by mu.
+	closedIDs, earlierClosedIDs map[uint64]bool
 }
 
 type querySnapshot struct {
@@ -112,14 +116,15 @@ func (q *read) planPin() plannedRead {
 	if len(result.Holders) == 0 && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r) {
 		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLimitFailure()}}
 	}
-	return plannedRead{response: &protocol.ReadResponse{Pin: result}}
+	return plannedRead{response: &protocol.ReadResponse{Pin: result, ChangeCursor: r.machine.GetChangeCursor()}}
 }
 
-// useSnapshot returns the snapshot of id, which it creates if needed, or nil at the limit. The caller holds mu.
+// useSnapshot returns the snapshot of id, which it creates if needed, or nil at the limit or after CLOSE.
+// The caller holds mu.
 func (p *queryPins) useSnapshot(id uint64) *querySnapshot {
 	snapshot := p.snapshots[id]
 	if snapshot == nil {
-		if len(p.snapshots) >= maxQuerySnapshots {
+		if len(p.snapshots) >= maxQuerySnapshots || p.closedIDs[id] || p.earlierClosedIDs[id] {
 			return nil
 		}
 		if p.snapshots == nil {
@@ -204,6 +209,12 @@ func (p *queryPins) planRead(request *protocol.ReadRequest) (planned plannedRead
 func (p *queryPins) updateSnapshot(step *protocol.PinStep) {
 	var held map[*replica]bool
 	p.mu.Lock()
+	if step.Action == protocol.PinStep_CLOSE {
+		if p.closedIDs == nil || len(p.closedIDs) == maxClosedIDs {
+			p.earlierClosedIDs, p.closedIDs = p.closedIDs, map[uint64]bool{}
+		}
+		p.closedIDs[step.SnapshotId] = true
+	}
 	if snapshot := p.snapshots[step.SnapshotId]; snapshot != nil {
 		if snapshot.lastUse = time.Now(); step.Action != protocol.PinStep_RENEW {
 			held, snapshot.held = snapshot.held, map[*replica]bool{}
