@@ -2367,11 +2367,9 @@ func (x *ChangeCursor) GetSchemaCount() uint64 {
 // ChangeCheck asks whether a write after cursor, or a prepared one, may affect
 // the selections. Their filters are ignored.
 type ChangeCheck struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Cursor     *ChangeCursor          `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Selections []*Selection           `protobuf:"bytes,2,rep,name=selections,proto3" json:"selections,omitempty"`
-	// If set, sorted: only the applied writes of these WriterIDs count.
-	WriterIds     []uint64 `protobuf:"fixed64,3,rep,packed,name=writer_ids,json=writerIds,proto3" json:"writer_ids,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        *ChangeCursor          `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Selections    []*Selection           `protobuf:"bytes,2,rep,name=selections,proto3" json:"selections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2416,13 +2414,6 @@ func (x *ChangeCheck) GetCursor() *ChangeCursor {
 func (x *ChangeCheck) GetSelections() []*Selection {
 	if x != nil {
 		return x.Selections
-	}
-	return nil
-}
-
-func (x *ChangeCheck) GetWriterIds() []uint64 {
-	if x != nil {
-		return x.WriterIds
 	}
 	return nil
 }
@@ -3137,14 +3128,12 @@ const file_command_proto_rawDesc = "" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
-	"\fschema_count\x18\x03 \x01(\x04R\vschemaCount\"\x91\x01\n" +
+	"\fschema_count\x18\x03 \x01(\x04R\vschemaCount\"x\n" +
 	"\vChangeCheck\x12.\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selections\x12\x1d\n" +
-	"\n" +
-	"writer_ids\x18\x03 \x03(\x06R\twriterIds\"\xe3\x05\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xe3\x05\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
