@@ -46,9 +46,9 @@ func (g *joinGroup) plan(isRepeated bool) {
 	pending := g.members
 	g.members = nil
 	for len(pending) > 0 {
-		bestIndex, bestScore := 0, -1
-		for index, member := range pending {
-			if score := g.scoreMember(member, slices.Delete(slices.Clone(pending), index, index+1)); score > bestScore {
+		bestIndex, bestScore := 0, blockedScore
+		for index := range pending {
+			if score := g.scoreMember(pending, index); score > bestScore {
 				bestIndex, bestScore = index, score
 			}
 		}
@@ -70,23 +70,60 @@ func (g *joinGroup) plan(isRepeated bool) {
 	}
 }
 
-// scoreMember rates member as the next one to join. Optional members come last
-// and keep their written order, in which their ON conditions can be evaluated.
-func (g *joinGroup) scoreMember(member *joinMember, others []*joinMember) int {
+// The scores below those of other tables. If all members are blocked, the first written one is next.
+const (
+	blockedScore = iota - 2
+	deferredScore
+	optionalScore
+)
+
+// scoreMember rates pending[index] as the next member to join. Optional members keep their written order, in
+// which their ON conditions can be evaluated. They come last, except for the tables that are joined only to them.
+func (g *joinGroup) scoreMember(pending []*joinMember, index int) int {
+	member, others := pending[index], slices.Delete(slices.Clone(pending), index, index+1)
 	if member.table == nil {
-		return 0
+		isOptional := func(other *joinMember) bool { return other.table == nil }
+		if len(g.members) == 0 || slices.ContainsFunc(pending[:index], isOptional) || member.optional.dependsOn(others) {
+			return blockedScore
+		}
+		return optionalScore
 	}
 	ready, _ := splitReadyConditions(g.conditions, others)
-	score := 1 + 4*member.table.scoreKeyAccess(ready)
-	for _, condition := range ready {
-		if slices.Contains(condition.Sources, member.table.source) && len(condition.Sources) > 1 {
-			return score + 2
-		}
+	accessScore := member.table.scoreKeyAccess(ready)
+	score := 1 + 4*accessScore
+	if slices.ContainsFunc(ready, member.table.isJoinedBy) {
+		return score + 2
+	}
+	if accessScore != wholeKeyScore && g.isJoinedOnlyToOptional(member, others) {
+		return deferredScore // It would form a cross product.
 	}
 	if len(ready) > 0 {
 		score++
 	}
 	return score
+}
+
+func (t *table) isJoinedBy(condition *scalar.Expression) bool {
+	return slices.Contains(condition.Sources, t.source) && len(condition.Sources) > 1
+}
+
+// isJoinedOnlyToOptional reports whether member has join conditions, and each
+// waits for an optional one of others that can precede member.
+func (g *joinGroup) isJoinedOnlyToOptional(member *joinMember, others []*joinMember) bool {
+	joins := slices.DeleteFunc(slices.Clone(g.conditions), func(condition *scalar.Expression) bool { return !member.table.isJoinedBy(condition) })
+	independent := slices.DeleteFunc(slices.Clone(others), func(other *joinMember) bool {
+		return other.table != nil || other.optional.dependsOn([]*joinMember{member})
+	})
+	ready, _ := splitReadyConditions(joins, independent)
+	return len(joins) > 0 && len(ready) == 0
+}
+
+// dependsOn reports whether a condition of g, at any depth, waits for one of pending. g is not planned yet.
+func (g *joinGroup) dependsOn(pending []*joinMember) bool {
+	_, waiting := splitReadyConditions(g.conditions, pending)
+	return len(waiting) > 0 || slices.ContainsFunc(g.members, func(member *joinMember) bool {
+		return member.table == nil && member.optional.dependsOn(pending)
+	})
 }
 
 // splitReadyConditions separates the conditions that read no pending member.
