@@ -57,6 +57,7 @@ func TestInvalidSchemaChangesLeaveTheCatalogAlone(t *testing.T) {
 			{sqlerror.TableExists, newCreateTable("Orders", "", 0)},
 			{sqlerror.TableGroupMismatch, newCreateTable("items", "missing", 0)},
 			{sqlerror.TooManyPartitions, newCreateTable("items", "", 1<<20)},
+			{sqlerror.TooManyPartitions, newCreateTable("items", "", 1<<14+1)},
 			{sqlerror.WrongArguments, newDropGroup("tg")},
 			{sqlerror.UnknownTable, newDropTable(999)},
 			{sqlerror.WrongArguments, newCreateIndex(orders.Id, nil)},

@@ -12,7 +12,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
-const maxInitialPartitionCount = 65536
+const (
+	maxInitialPartitionCount = 65536
+	// maxInitialReplicasPerStore bounds the elections that a new group starts at once. Four times
+	// as many time out before they are answered, and leave the store no time for other tables.
+	maxInitialReplicasPerStore = 16384
+)
 
 // findTable returns the current definition of a table. The caller holds mu.
 func (s *clusterState) findTable(tableID uint32) (*protocol.Table, error) {
@@ -131,6 +136,9 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	// During an outage a majority suffices; the planner adds the rest later.
 	if factor := int(s.cluster.Settings.ReplicationFactor); memberCount < factor || 2*upCount <= factor {
 		return sqlerror.New(sqlerror.CapacityExceeded, "Can't create table: %d stores are up and the replication factor is %d; start more stores", upCount, factor)
+	}
+	if limit := maxInitialReplicasPerStore * upCount / min(upCount, int(s.cluster.Settings.ReplicationFactor)); partitionCount > limit {
+		return sqlerror.New(sqlerror.TooManyPartitions, "Too many partitions: %d, the limit for %d running stores is %d", partitionCount, upCount, limit)
 	}
 	groupRecord := &protocol.GroupRecord{
 		GroupId: group.Id, Creating: true,

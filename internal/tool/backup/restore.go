@@ -19,6 +19,9 @@ import (
 // Smaller groups start with the cluster's default and split as they fill.
 const minPresplitCount = 16
 
+// maxPresplitCountPerStore keeps a table within the initial replicas that the controller allows on a store.
+const maxPresplitCountPerStore = 1024
+
 // restoredTable is a table of the backup and its counterpart in the cluster, which has other ids.
 type restoredTable struct{ source, target *rowcodec.Schema }
 
@@ -132,7 +135,7 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 		}
 		halfFullCount := 2 * groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
 		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
-			request.PartitionCount = uint32(min(halfFullCount, 1<<16))
+			request.PartitionCount = uint32(min(halfFullCount, maxPresplitCountPerStore*uint64(len(status.Stores)), 1<<16))
 		}
 		if err := s.Controller.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}); err != nil {
 			return nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
