@@ -241,6 +241,17 @@ func TestExceededQuotaStopsNoStore(t *testing.T) {
 	}
 }
 
+func TestStoreWithoutAFreeByteStopsCleanly(t *testing.T) {
+	c, disks := startLimitedCluster(t, 3)
+	c.put(makeKey(1), "unflushed")
+	c.exhaustDisk(0, disks[0])
+	disks[0].setFreeBytes(0)
+	c.stop(0) // It requires that Close succeeds.
+	disks[0].setFreeBytes(1 << 30)
+	c.start(0)
+	c.expectValue(makeKey(1), "unflushed")
+}
+
 func TestFullVoterThatNeedsASnapshotCountsForNoQuorum(t *testing.T) {
 	c, disks := startLimitedCluster(t, 3)
 	c.exhaustDisk(2, disks[2])

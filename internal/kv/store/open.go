@@ -63,7 +63,11 @@ func (s *Store) closeTables() error {
 	if s.db == nil {
 		return nil
 	}
-	return s.db.Close()
+	// The Raft log holds whatever the tables could not save.
+	if err := s.db.Close(); !isDiskFullError(err) {
+		return err
+	}
+	return nil
 }
 
 // isDamage reports whether an error from reading the tables is caused by their content. Any other

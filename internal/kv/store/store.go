@@ -218,7 +218,7 @@ func (s *Store) Close() error {
 	s.prefetcher.Close()
 	s.sources.closeIdle(0)
 	s.exports.closeIdle(0)
-	if isHealthy {
+	if isHealthy && !s.diskSpace.isExhausted.Load() {
 		if flushed, err := s.db.AsyncFlush(); err == nil {
 			select {
 			case <-flushed:
