@@ -16,6 +16,9 @@ type Error struct {
 	Message string
 }
 
+// ErrInterrupted reports a statement that was cancelled before it had any effect.
+var ErrInterrupted error = New(Interrupted, "Query execution was interrupted")
+
 // New returns an Error with a formatted message.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

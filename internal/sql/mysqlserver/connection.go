@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/poller"
 )
 
@@ -215,6 +216,9 @@ func (c *connection) waitForCommand() error {
 // sendResponse ends a command. An error ends the connection.
 func (c *connection) sendResponse(commandErr error) error {
 	if commandErr != nil {
+		if c.server.isDraining.Load() && c.ctx.Err() != nil && errors.Is(commandErr, sqlerror.ErrInterrupted) {
+			commandErr = errShutdown
+		}
 		c.writeError(commandErr)
 	}
 	err := c.flush()

@@ -28,7 +28,7 @@ func TestCloseAnswersStatementsAndTransactions(t *testing.T) {
 	transaction.sendCommand(commandQuery, "begin")
 	transaction.requireOK()
 	server.Close()
-	requireEqual(t, running.receive()[0], markerError)
+	running.requireError(sqlerror.ServerShutdown)
 	transaction.sequence = 1
 	transaction.requireError(sqlerror.ServerShutdown)
 }

@@ -149,7 +149,7 @@ func (s *testSession) Query(ctx context.Context, statement []byte, writer *Resul
 		case <-s.handler.unblock:
 			return Result{}, nil
 		case <-ctx.Done():
-			return Result{}, ctx.Err()
+			return Result{}, sqlerror.ErrInterrupted
 		}
 	case "panic":
 		if s.handler.blocked != nil {

@@ -27,7 +27,7 @@ func convertError(err error) error {
 	case errors.Is(err, kvclient.ErrStaleSchema):
 		return sqlerror.New(sqlerror.Retryable, "a table definition changed; not applied, retry")
 	case errors.Is(err, context.Canceled):
-		return sqlerror.New(sqlerror.Interrupted, "Query execution was interrupted")
+		return sqlerror.ErrInterrupted
 	case errors.Is(err, controlclient.ErrUnavailable):
 		return sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err)
 	case errors.Is(err, context.DeadlineExceeded):
@@ -48,11 +48,15 @@ func convertChangeError(err error) error {
 // transaction. That includes 1205, which Connector/J reports with SQLSTATE 40001.
 func convertErrorAfterCommit(err error) error {
 	converted := sqlerror.From(convertError(err))
-	if converted.Code == sqlerror.Retryable || converted.Code == sqlerror.LockWaitTimeout {
+	switch converted.Code {
+	case sqlerror.Retryable, sqlerror.LockWaitTimeout:
 		return sqlerror.New(sqlerror.Unknown,
 			"the open transaction is committed, but the statement failed: %s", converted.Message)
+	case sqlerror.Interrupted:
+		return sqlerror.New(converted.Code, "%s after the open transaction was committed", converted.Message)
+	default:
+		return converted
 	}
-	return converted
 }
 
 // adviseOnLargeWrite appends to error 1197 how to run node in batches.
