@@ -4,6 +4,6 @@
 
 **Cause.** A partition was told one range, from the query's first seller in it to its last, which covers the sellers between them.
 
-**Fix.** It gets each range. A query that pins whole table groups, such as a large join, still waits for all their commits.
+**Fix.** It gets each range. A query that pins whole table groups, such as a [large join](bug-large_join_waits_for_other_sellers.md), still waits for all their commits.
 
 **Test.** `TestPinWaitsOnlyForPreparedWritesOfItsKeys` in `store`.

@@ -141,26 +141,45 @@ func TestStreamedSnapshotOutlastsChangesAndAStore(t *testing.T) {
 	require.Equal(t, balanceCount, rowCount)
 }
 
+// All stores restart while the queries are sending rows. One transaction has changed the first and the last row before.
 func TestStreamedSnapshotBesideARollingRestart(t *testing.T) {
 	c, db := startLedger(t, 2000)
-	rows, err := db.Query("SELECT amount, padding FROM balances WHERE seller_id = 1 ORDER BY id")
-	require.NoError(t, err)
-	defer rows.Close()
-	require.True(t, rows.Next())
-	c.Execute(db, "UPDATE balances SET amount = 1 WHERE seller_id = 1 AND id < 100")
+	startQuery := func(columns string, firstID int) *sql.Rows {
+		rows, err := db.Query(fmt.Sprintf("SELECT %s, padding FROM balances WHERE seller_id = 1 AND id >= %d ORDER BY id", columns, firstID))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = rows.Close() })
+		return rows
+	}
+	// readRows requires each id from firstID on once.
+	readRows := func(rows *sql.Rows, firstID int) (amountSum int, err error) {
+		nextID := firstID
+		for ; rows.Next(); nextID++ {
+			var id, amount int
+			require.NoError(t, rows.Scan(&id, &amount, new(sql.RawBytes)))
+			require.Equal(t, nextID, id)
+			amountSum += amount
+		}
+		require.True(t, rows.Err() != nil || nextID == balanceCount, "the result ends before id %d", nextID)
+		return amountSum, rows.Err()
+	}
+	withFirstRow := startQuery("id, amount", 0)
+	// The first runs from a template, and the second in the engine.
+	withoutFirstRow := []*sql.Rows{startQuery("id, amount", 1), startQuery("id, amount + 0", 1)}
+	c.Execute(db, fmt.Sprintf("UPDATE balances SET amount = IF(id = 0, -1, 1) WHERE seller_id = 1 AND id IN (0, %d)", balanceCount-1))
 	for _, node := range c.Stores {
 		require.NoError(t, node.Stop())
 		c.Restart(node)
 	}
+	for _, rows := range withoutFirstRow {
+		_, err := readRows(rows, 1)
+		require.NoError(t, err)
+	}
+	amountSum, err := readRows(withFirstRow, 0)
+	require.Zero(t, amountSum)
 	knownissue.Expect(t, "rolling_restart_fails_streamed_query", func() error {
-		for rows.Next() {
-			var amount int
-			require.NoError(t, rows.Scan(&amount, new(sql.RawBytes)))
-			require.Zero(t, amount)
-		}
-		if err := rows.Err(); err == nil || checkErrorCode(err, sqlerror.Retryable) != nil {
+		if err == nil || checkErrorCode(err, sqlerror.Retryable) != nil {
 			return err
 		}
-		return knownissue.NewViolation("%v", rows.Err())
+		return knownissue.NewViolation("%v", err)
 	})
 }

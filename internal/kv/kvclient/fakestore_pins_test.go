@@ -38,7 +38,10 @@ func (p *fakePins) pinPartition(replica fakeReplica, partition *protocol.Descrip
 
 // readPin answers PinStep_READ.
 func (p *fakePins) readPin(request *protocol.ReadRequest) *protocol.ReadResponse {
-	pin := p.pins[partitionVersion{request.Pin.PartitionId, request.Pin.ChangeIndex}]
+	pin, found := p.pins[partitionVersion{request.Pin.PartitionId, request.Pin.ChangeIndex}]
+	if !found {
+		return &protocol.ReadResponse{Failure: protocol.NewFailure(protocol.FailureCode_EXPIRED, "no such pin")}
+	}
 	plan, response := pin.state.PlanRead(request)
 	if response == nil {
 		iterator := must(pin.rows.NewIter(nil))
@@ -52,6 +55,7 @@ func (p *fakePins) close() {
 	for _, pin := range p.pins {
 		must(0, pin.rows.Close())
 	}
+	clear(p.pins)
 }
 
 // countSnapshots returns the number of snapshots that have asked for a pin.

@@ -17,15 +17,17 @@ import (
 const (
 	// maxHeldRowCount and maxQueryBytes limit the result that a query holds back.
 	maxHeldRowCount = 20_000
-	// maxLostSnapshots limits how often a query starts again because a store has lost a pin.
+	// maxLostSnapshots limits how often a query starts again because a store has lost a pin, without sending a row.
 	maxLostSnapshots = 2
 	// maxListPins limits the partitions whose writes a small query delays. One that needs more locks its reads instead.
 	maxListPins = 512
 )
 
-// errNewSnapshot ends an attempt of a query, which runs again on a new snapshot. A client gets it
-// only if rows were already sent.
+// errNewSnapshot ends an attempt of a query, which runs again on a new snapshot.
 var errNewSnapshot = sqlerror.New(sqlerror.Retryable, "the query read rows outside its snapshot; not applied, retry")
+
+var errSentRowsChanged = sqlerror.New(sqlerror.Retryable,
+	"no store has the snapshot of this large query any more, and its table or the rows that it has sent have changed; retry")
 
 var errTooManyPartitions = errors.New("the snapshot of a list would have too many partitions")
 
@@ -40,7 +42,7 @@ type Extent struct {
 // largeQuery is the state of a ReadSet of RunQuery that concerns snapshots.
 type largeQuery struct {
 	// ListExtents may be set by RunQuery's body, and is called after it has returned. Without
-	// it, a query that sends rows before it has used a partition can fail.
+	// it, a query that sends rows before it has used a partition fails if those rows change.
 	ListExtents func() []Extent
 
 	// requiresSnapshot makes an abandoned set end its attempt, instead of streaming unvalidated rows.
@@ -50,10 +52,12 @@ type largeQuery struct {
 	// isComplete says that the snapshot has all extents, and needsExtents that the attempt ended for lack of that.
 	isComplete, needsExtents bool
 	isStreaming              bool
+	sent                     *sentRows // Shared by the attempts on snapshots.
 }
 
 // MayStream reports whether RunQuery's body must send the rows that it has held back, of which
-// it passes the number and the size, and all further ones. After an error it must return.
+// it passes the number and the size, and all further ones, through RecordStreamedRow. After an
+// error it must return.
 func (s *ReadSet) MayStream(heldRowCount, heldBytes int) (bool, error) {
 	isFull := heldRowCount >= maxHeldRowCount || heldBytes > maxQueryBytes
 	if isFull {
@@ -125,12 +129,12 @@ func (c *Client) runOnSpans(
 	for _, extent := range first.listExtents() {
 		possibleSpans = extent.appendSpans(possibleSpans)
 	}
-	for set, lossCount := first, 0; ; {
+	for set, sent, lossCount := first, new(sentRows), 0; ; {
 		if set.needsExtents {
 			spans = append(spans, possibleSpans...)
 		}
 		spans = uniteSpans(spans)
-		if pieces, err := c.divideAtPartitions(ctx, spans); err != nil || len(pieces) > maxPinCount {
+		if pieces, err := c.divideAtPartitions(ctx, spans); err != nil || len(pieces) > maxPinCount && !set.isStreaming {
 			return cmp.Or(err, errTooManyPartitions)
 		}
 		taken, err := c.acquireSnapshot(ctx, spans)
@@ -139,12 +143,19 @@ func (c *Client) runOnSpans(
 		}
 		set = &ReadSet{client: c}
 		set.requiresSnapshot, set.snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans...)
+		set.sent, set.isStreaming = sent, sent.sentCount > 0
 		set.Abandon()
 		err = body(context.WithValue(ctx, snapshotKey{}, taken), set)
 		taken.release()
+		if sent.sentCount > 0 && (err == nil && sent.producedCount < sent.sentCount || errors.Is(err, ErrStaleSchema)) {
+			return errSentRowsChanged
+		}
+		if sent.startAttempt() {
+			lossCount = 0
+		}
 		switch missedKey := taken.getMissedKey(); {
-		case err == nil || set.isStreaming:
-			return err
+		case err == nil:
+			return nil
 		case missedKey != nil:
 			spans = append(spans, newGroupSpan(hashvector.GetGroupID(missedKey)))
 		case errors.Is(err, errSnapshotLost) && lossCount < maxLostSnapshots:

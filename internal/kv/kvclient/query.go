@@ -25,9 +25,9 @@ const (
 
 // RunQuery calls body, which reads through the Client under the context that it
 // is given, until those reads are serializable. body must hold its result back
-// until reads.MayStream, and is not called again after that. A query that is too large
-// to validate runs again on pinned partitions. Before cluster version 3 it is streamed
-// instead, and is not a snapshot.
+// until reads.MayStream. After that it is called again only if the stores have lost its
+// snapshot; see RecordStreamedRow. A query that is too large to validate runs again on
+// pinned partitions. Before cluster version 3 it is streamed instead, and is not a snapshot.
 //
 // A descending scan of a table that stops before its last row, and is the last read, may leave
 // out whole transactions that commit meanwhile. Otherwise the newest rows of a busy range could

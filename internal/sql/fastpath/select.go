@@ -123,7 +123,7 @@ func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (er
 	if !isMatch {
 		return nil
 	}
-	return s.writeRow(e, row)
+	return s.writeRow(e, row, nil)
 }
 
 func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *query.BoundScan, offset int) (err error) {
@@ -143,7 +143,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 		return s.scanRanges(ctx, e, reader, bound, offset, reads)
 	})
 	if err == nil {
-		err = s.writeHeldRows(e)
+		err = s.writeHeldRows(e, nil)
 	}
 	e.dropHeldRows()
 	return err
@@ -187,7 +187,7 @@ func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, 
 			return err
 		}
 		if e.heldRows = append(e.heldRows, row.Value); mayStream {
-			err = s.writeHeldRows(e)
+			err = s.writeHeldRows(e, reads)
 		} else {
 			err = e.memory.Set(&e.heldCharge, int(e.heldCharge)+len(row.Key)+len(row.Value))
 		}
@@ -198,23 +198,29 @@ func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, 
 	return scanner.Err()
 }
 
-func (s *selectOperation) writeHeldRows(e *execution) error {
+func (s *selectOperation) writeHeldRows(e *execution, reads *kvclient.ReadSet) error {
 	defer e.dropHeldRows()
 	for _, row := range e.heldRows {
-		if err := s.writeRow(e, row); err != nil {
+		if err := s.writeRow(e, row, reads); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *selectOperation) writeRow(e *execution, encodedRow []byte) (err error) {
+// writeRow skips a row that an earlier attempt has sent. reads is nil unless it is streaming.
+func (s *selectOperation) writeRow(e *execution, encodedRow []byte, reads *kvclient.ReadSet) (err error) {
 	if e.row, err = e.schema.DecodeRow(e.row[:0], encodedRow); err != nil {
 		return err
 	}
 	e.fields = e.fields[:0]
 	for _, columnIndex := range s.columnIndexes {
 		e.fields = append(e.fields, e.row[columnIndex])
+	}
+	if reads != nil {
+		if isUnsent, err := reads.RecordStreamedRow(e.fields); !isUnsent {
+			return err
+		}
 	}
 	e.returnedRowCount++
 	return e.writer.WriteRow(e.fields)

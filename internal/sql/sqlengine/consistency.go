@@ -149,6 +149,12 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 		}
 		statement.Context, heldRows, isRetry, reads.ListExtents = ctx, nil, true, statement.ListExtents
 		heldBytes, reservation := 0, statement.NewReservation("the result")
+		emitUnsent := func(row []rowcodec.Value) error {
+			if isUnsent, err := reads.RecordStreamedRow(row[:len(relation.Fields)]); !isUnsent {
+				return err
+			}
+			return emit(row)
+		}
 		return relation.Run(func(row []rowcodec.Value) error {
 			mayStream, err := reads.MayStream(len(heldRows), heldBytes)
 			if err != nil {
@@ -158,7 +164,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 				released := append(heldRows, row) //nolint:gocritic // heldRows is dropped.
 				heldRows = nil
 				defer reservation.Release()
-				return scalar.EmitRows(released, emit)
+				return scalar.EmitRows(released, emitUnsent)
 			}
 			held, err := reservation.RetainRow(row[:len(relation.Fields)], 0)
 			for _, value := range held {
