@@ -81,9 +81,10 @@ func (m *sessionModel) addStatement(text, effect string) {
 		if m.open == nil {
 			m.startTransaction()
 		}
-		if effect == "INSERT" {
+		switch effect {
+		case "INSERT":
 			m.open.entryIDs = append(m.open.entryIDs, m.entryCount)
-		} else if effect == "SAVEPOINT s" {
+		case "SAVEPOINT s":
 			m.savepoint = len(m.open.entryIDs)
 		}
 		if statement.transactions = append(statement.transactions, m.open); isAlone {

@@ -83,7 +83,10 @@ func testWidenedColumn(t *testing.T, f *fixture, c *client) {
 	c.mustRun("CREATE TABLE exhausted (id TINYINT AUTO_INCREMENT PRIMARY KEY)")
 	c.mustRun("INSERT INTO exhausted VALUES (127)")
 	c.expect("INSERT INTO exhausted VALUES (NULL)", "error 1467")
+	c.mustRun("CREATE TABLE checked (id INT PRIMARY KEY, body TEXT, CONSTRAINT is_json CHECK (json_valid(body)))")
+	c.expect("INSERT INTO checked VALUES (1, 'text')", "error 3819")
 	outdated := f.engines[0].watcher.Get()
+	c.mustRun("ALTER TABLE checked DROP CHECK is_json")
 	c.expect("SELECT id FROM t WHERE id = 5000000000", "no rows")
 	c.expect("INSERT INTO t VALUES (5000000000, 'paid', '')", "error 1264")
 	for _, clause := range []string{"id BIGINT", "status ENUM('paid', 'refunded')", "note CHAR(2)"} {
@@ -91,7 +94,7 @@ func testWidenedColumn(t *testing.T, f *fixture, c *client) {
 	}
 	c.mustRun("ALTER TABLE exhausted MODIFY id INT AUTO_INCREMENT")
 	for _, text := range []string{
-		"INSERT INTO exhausted VALUES (NULL)",
+		"INSERT INTO exhausted VALUES (NULL)", "INSERT INTO checked VALUES (1, 'text')",
 		"SELECT id FROM t WHERE id = 5000000000", "SELECT COUNT(*) FROM t WHERE id > 5000000000",
 		"SELECT id FROM t WHERE status = 'refunded'", "DELETE FROM t WHERE id = 5000000000",
 		"INSERT INTO t VALUES (5000000000, 'paid', '')", "INSERT INTO t VALUES (1, 'refunded', '')", "INSERT INTO t VALUES (1, 'paid', 'ab')",
