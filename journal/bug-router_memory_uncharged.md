@@ -22,8 +22,7 @@
 With 32 concurrent statements on that router, JSON comparisons still reached 439 MiB, `MAX` of JSON 374 MiB and `HEX` 336 MiB. They and `TO_BASE64` are now charged too.
 Twelve other string functions stayed below 210 MiB.
 
-**Still uncharged** are the trees of JSON values that are sort or hash keys (505 MiB for `ORDER BY`), because a sort's comparison cannot return an error.
-`TestStatementsStayWithinLimits/JSON_keys` shows it.
+The trees of JSON values that are [sort or hash keys](bug-json_keys_uncharged.md) came last.
 
 **Tests.** `TestStatementsStayWithinLimits/memory` in `sqlengine`, and `TestRowsThatWritesReadAreCharged` in `test/clients`.
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func repeatList(item string, count int) string { return item + strings.Repeat(","+item, count-1) }
@@ -42,6 +41,12 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 			"UPDATE events SET name = REPEAT(name, 5000)",
 			"SELECT id FROM arrays WHERE document < CAST(id AS JSON)",
 			"SELECT MAX(document) FROM arrays",
+			"SELECT id FROM arrays ORDER BY document",
+			"SELECT id FROM arrays ORDER BY document LIMIT 1 FOR UPDATE SKIP LOCKED",
+			"SELECT RANK() OVER (ORDER BY document) FROM arrays",
+			"SELECT COUNT(DISTINCT document) FROM arrays",
+			"SELECT COUNT(*) FROM arrays GROUP BY document",
+			"SELECT COUNT(*) FROM arrays a JOIN arrays b USING (document)",
 			"SELECT LENGTH(HEX(REPEAT('a', 1000000)))",
 			"SELECT LENGTH(TO_BASE64(REPEAT('a', 1000000)))",
 			"SELECT " + repeatList("("+repeatList("id", 500)+") < ("+repeatList("id", 500)+")", 5) + " FROM documents",
@@ -55,19 +60,6 @@ func TestStatementsStayWithinLimits(t *testing.T) {
 				t.Errorf("%.60s: error %v after allocating %d MiB", statement, err, allocated>>20)
 			}
 		}
-	})
-
-	t.Run("JSON keys", func(t *testing.T) {
-		knownissue.Expect(t, "json_keys_uncharged", func() error {
-			for _, statement := range []string{"SELECT id FROM arrays ORDER BY document", "SELECT COUNT(DISTINCT document) FROM arrays"} {
-				if _, err := c.run(statement); err == nil {
-					return knownissue.NewViolation("%s parsed trees beyond the statement's memory limit", statement)
-				} else if !sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
-					return err
-				}
-			}
-			return nil
-		})
 	})
 
 	t.Run("key conditions", func(t *testing.T) {

@@ -33,6 +33,16 @@ func compareRows(keys []sortKey, left, right []rowcodec.Value) int {
 	return 0
 }
 
+// reserveSortKeys precedes the comparisons of row by keys.
+func reserveSortKeys(environment *scalar.Environment, keys []sortKey, row []rowcodec.Value) error {
+	for _, key := range keys {
+		if err := environment.ReserveKeyTrees(&key.Type, row[key.position]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // output is the last stage of a query block: projection, DISTINCT, ORDER BY and LIMIT.
 type output struct {
 	*Statement
@@ -183,6 +193,9 @@ type sorter struct {
 }
 
 func (s *sorter) addRow(row []rowcodec.Value) error {
+	if err := reserveSortKeys(s.environment, s.keys, row); err != nil {
+		return err
+	}
 	if s.isTruncated && compareRows(s.keys, row, s.rows[s.maxRowCount-1]) >= 0 {
 		return nil
 	}

@@ -81,12 +81,13 @@ func (r *unlockedRead) scanCandidates() error {
 	// A volatile condition is evaluated once, on the locked row.
 	residual = slices.DeleteFunc(residual, func(condition *scalar.Expression) bool { return condition.IsVolatile })
 	consume := r.newConsumer(residual, func() error {
-		found := candidate{key: r.schema.AppendKey(nil, r.source.Row)}
-		if !needsSort {
-			found.sortValues = r.listSortValues()
+		found, err := r.newCandidate(r.schema.AppendKey(nil, r.source.Row))
+		if err != nil {
+			return err
+		} else if !needsSort {
 			return r.addCandidate(found)
 		}
-		found.sortValues, err = r.reservation.RetainRow(r.listSortValues(), len(found.key))
+		found.sortValues, err = r.reservation.RetainRow(found.sortValues, len(found.key))
 		unsorted = append(unsorted, found)
 		return err
 	})
@@ -105,12 +106,13 @@ func (r *unlockedRead) scanCandidates() error {
 	return nil
 }
 
-func (r *unlockedRead) listSortValues() []rowcodec.Value {
+// newCandidate describes the current row, which has rowKey.
+func (r *unlockedRead) newCandidate(rowKey []byte) (candidate, error) {
 	values := make([]rowcodec.Value, len(r.sortKeys))
 	for position, key := range r.sortKeys {
 		values[position] = r.source.Row[key.ColumnIndex]
 	}
-	return values
+	return candidate{rowKey, values}, reserveSortKeys(r.Environment, r.sortKeys, values)
 }
 
 // addCandidate locks the pending candidates once they could reach the limit; without a limit, one at a time.
@@ -157,7 +159,10 @@ func (r *unlockedRead) emitMoved(next *candidate) error {
 // emitIfInOrder emits the current row, which is the locked value of expected. A row that has moved
 // before the last emitted one is omitted, as by an index scan that has passed its position.
 func (r *unlockedRead) emitIfInOrder(expected candidate) error {
-	locked := candidate{expected.key, r.listSortValues()}
+	locked, err := r.newCandidate(expected.key)
+	if err != nil {
+		return err
+	}
 	if r.compareCandidates(expected, locked) != 0 {
 		if r.lastEmitted == nil || compareRows(r.sortKeys, r.lastEmitted, locked.sortValues) <= 0 {
 			position, _ := slices.BinarySearchFunc(r.moved, locked, r.compareCandidates)

@@ -156,7 +156,7 @@ func (t *table) run(emit func() error) error {
 	if err := t.CheckInterrupt(); err != nil {
 		return err
 	}
-	key, isNull, err := t.cache.encodeKey(false)
+	key, isNull, err := t.cache.encodeKey(t.Environment, false)
 	if err != nil || isNull {
 		return err
 	}
@@ -209,7 +209,7 @@ func (t *table) fillCache(maxBytes, maxRowCount int) error {
 	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, keys: t.findHashKeys()}
 	reservation := t.NewReservation("join")
 	err := t.readRows(t.localConditions, false, func() error {
-		key, isNull, err := cache.encodeKey(true)
+		key, isNull, err := cache.encodeKey(t.Environment, true)
 		if err != nil || isNull {
 			return err
 		}
@@ -246,8 +246,9 @@ func (t *table) findHashKeys() []hashKey {
 }
 
 // encodeKey evaluates the table's own side of the equalities, or the other side.
-func (c *rowCache) encodeKey(isOwnSide bool) (key []byte, isNull bool, err error) {
-	for _, part := range c.keys {
+func (c *rowCache) encodeKey(environment *scalar.Environment, isOwnSide bool) (key []byte, isNull bool, err error) {
+	for index := range c.keys {
+		part := &c.keys[index]
 		side := part.other
 		if isOwnSide {
 			side = part.own
@@ -256,7 +257,9 @@ func (c *rowCache) encodeKey(isOwnSide bool) (key []byte, isNull bool, err error
 		if err != nil || value.IsNull() {
 			return nil, true, err
 		}
-		key = part.hashType.AppendHashKey(key, value)
+		if key, err = environment.AppendHashKey(key, &part.hashType, value); err != nil {
+			return nil, true, err
+		}
 	}
 	return key, false, nil
 }

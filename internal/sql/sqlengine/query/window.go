@@ -150,6 +150,11 @@ func (w *windowStage) run(runInput func(emit func() error) error, emit func() er
 	}
 	for index, function := range w.functions {
 		keys := slices.Concat(function.partition, function.order)
+		for _, row := range rows {
+			if err := reserveSortKeys(g.scope.Environment, keys, row); err != nil {
+				return err
+			}
+		}
 		if err := sortRows(g.scope.Environment, keys, rows); err != nil {
 			return err
 		}

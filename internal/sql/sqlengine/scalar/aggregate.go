@@ -326,10 +326,10 @@ func (s *accumulator) AddRow() error {
 	if a.isDistinct {
 		var key []byte
 		for index, value := range a.values[:a.argumentCount] {
-			if err := s.reservation.environment.CheckInterrupt(); err != nil {
+			var err error
+			if key, err = s.reservation.environment.AppendHashKey(key, &a.operands[index].Type, value); err != nil {
 				return err
 			}
-			key = a.operands[index].AppendHashKey(key, value)
 		}
 		if _, isSeen := s.seen[string(key)]; isSeen {
 			return nil

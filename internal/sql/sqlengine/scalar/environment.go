@@ -54,8 +54,10 @@ type Environment struct {
 	reuseState
 	err           error
 	reservedBytes int
-	checkCount    int
-	nodeCount     int
+	// keyTreeBytes is the part of reservedBytes that ReserveKeyTrees has added.
+	keyTreeBytes int
+	checkCount   int
+	nodeCount    int
 }
 
 // Fail records a compilation error and returns a placeholder.

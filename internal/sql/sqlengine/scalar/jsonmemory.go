@@ -16,6 +16,10 @@ const (
 
 // addJSONTrees precedes the parsing of values as documents or paths.
 func (r *Reservation) addJSONTrees(values ...Value) error {
+	return r.addBytes(estimateTreeBytes(values...))
+}
+
+func estimateTreeBytes(values ...Value) int {
 	byteCount := 0
 	for _, value := range values {
 		text := value.Text()
@@ -25,7 +29,26 @@ func (r *Reservation) addJSONTrees(values ...Value) error {
 		}
 		byteCount += nodeCount*bytesPerJSONNode + jsonTextCopies*len(text)
 	}
-	return r.addBytes(byteCount)
+	return byteCount
+}
+
+// ReserveKeyTrees precedes the use of value as a sort or hash key of keyType. A comparison cannot fail, so the
+// statement keeps the memory for two trees of its largest JSON key.
+func (e *Environment) ReserveKeyTrees(keyType *Type, value Value) error {
+	if !keyType.IsJSON {
+		return nil
+	}
+	growth := 2*estimateTreeBytes(value) - e.keyTreeBytes
+	if growth <= 0 {
+		return nil
+	}
+	reservation := e.NewReservation(jsonOperation)
+	if err := reservation.addBytes(growth); err != nil {
+		reservation.Release()
+		return err
+	}
+	e.keyTreeBytes += growth
+	return nil
 }
 
 // withJSONTrees returns compute, which may parse each of its values.

@@ -40,7 +40,7 @@ func (e *Environment) NewReservation(operation string) *Reservation {
 // ReleaseMemory ends all reservations of the statement.
 func (e *Environment) ReleaseMemory() {
 	_ = e.Memory.Add(-e.reservedBytes)
-	e.reservedBytes = 0
+	e.reservedBytes, e.keyTreeBytes = 0, 0
 	e.releaseCount++
 }
 

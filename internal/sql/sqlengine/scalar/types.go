@@ -277,10 +277,10 @@ func GetHashType(left, right Type) (hashType Type, ok bool) {
 	return Type{}, false
 }
 
-// AppendHashKey appends an encoding that is equal exactly for equal values, and
+// appendKey appends an encoding that is equal exactly for equal values, and
 // that is no prefix of another. One that would make key long is replaced by its SHA-256,
 // because the key of a row is built before it is charged. key must hold only such encodings.
-func (t *Type) AppendHashKey(key []byte, value Value) []byte {
+func (t *Type) appendKey(key []byte, value Value) []byte {
 	const nullTag, encodingTag, digestTag, maxKeyLength = 0, 1, 2, 64 << 10
 	if value.IsNull() {
 		return append(key, nullTag)
@@ -312,13 +312,23 @@ func (t *Type) appendHashEncoding(key []byte, value Value) []byte {
 	return binary.BigEndian.AppendUint64(key, t.toUTC(value).Uint())
 }
 
+// AppendHashKey appends an encoding of value that is equal exactly for equal values of keyType.
+func (e *Environment) AppendHashKey(key []byte, keyType *Type, value Value) ([]byte, error) {
+	if err := e.CheckInterrupt(); err != nil {
+		return key, err
+	}
+	if err := e.ReserveKeyTrees(keyType, value); err != nil {
+		return key, err
+	}
+	return keyType.appendKey(key, value), nil
+}
+
 // AppendRowHashKey appends the hash keys of the first len(types) values of row.
-func (e *Environment) AppendRowHashKey(key []byte, types []Type, row []Value) ([]byte, error) {
+func (e *Environment) AppendRowHashKey(key []byte, types []Type, row []Value) (_ []byte, err error) {
 	for index := range types {
-		if err := e.CheckInterrupt(); err != nil {
+		if key, err = e.AppendHashKey(key, &types[index], row[index]); err != nil {
 			return key, err
 		}
-		key = types[index].AppendHashKey(key, row[index])
 	}
 	return key, nil
 }
