@@ -101,3 +101,14 @@ SET sql_mode = 'ANSI';
 SELECT b FROM notes GROUP BY a; -- error
 SET sql_mode = 'STRICT_ALL_TABLES';
 SELECT a FROM notes GROUP BY b;
+-- The order of an operand of a set operation does not matter, nor do the values under EXISTS.
+SET sql_mode = 'ONLY_FULL_GROUP_BY';
+CREATE TABLE operand (id INT PRIMARY KEY, a INT, b INT);
+INSERT INTO operand VALUES (1, 1, 1), (2, 1, 2), (3, 2, 3);
+(SELECT a FROM operand GROUP BY a ORDER BY b) UNION SELECT 5 ORDER BY 1;
+SELECT 2 INTERSECT (SELECT DISTINCT a FROM operand ORDER BY b);
+(SELECT a FROM operand GROUP BY a ORDER BY b) ORDER BY 1;
+(SELECT a FROM operand GROUP BY a ORDER BY b) LIMIT 1; -- error
+SELECT 5 UNION (SELECT a FROM operand GROUP BY a ORDER BY b LIMIT 1); -- error
+SELECT 5 UNION SELECT b FROM operand GROUP BY a; -- error
+SELECT EXISTS (SELECT b FROM operand GROUP BY a UNION SELECT 1);

@@ -74,7 +74,7 @@ func (s *scope) checkGrouping(node *ast.Select) {
 	if s.isExistsOperand && len(s.grouping.aggregates) == 0 && node.Having == nil {
 		return
 	}
-	ignoresOrder := s.isSubquery && node.Limit == nil
+	ignoresOrder := s.isUnordered && node.Limit == nil
 	if s.grouping.isNeeded() {
 		s.checkGroupedColumns(node.GroupBy, ignoresOrder)
 	}

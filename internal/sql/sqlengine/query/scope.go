@@ -55,8 +55,8 @@ type scope struct {
 	output *output
 	// isOutermost says that the rows of this block are those of FOUND_ROWS().
 	isOutermost bool
-	// isSubquery says that this block is an operand of an expression, and isExistsOperand that this is EXISTS.
-	isSubquery, isExistsOperand bool
+	// isUnordered says that the block's consumer ignores the order of its rows, and isExistsOperand their values too.
+	isUnordered, isExistsOperand bool
 }
 
 func (s *Statement) newScope() *scope {
@@ -229,7 +229,7 @@ func (s *scope) CompileExistsSubquery(node ast.Query) *scalar.Relation {
 
 func (s *scope) compileAsSubquery(node ast.Query) *scalar.Relation {
 	previousCount := s.VolatileNodeCount
-	s.isSubquery = true
+	s.isUnordered = true
 	relation := s.compileQuery(node)
 	relation.IsVolatile = s.VolatileNodeCount > previousCount
 	return relation

@@ -30,10 +30,20 @@ type setOperands struct {
 func (s *scope) compileSetOperation(node *ast.SetOperation) *scalar.Relation {
 	if node.Right == nil && !hasSetOperator(node) {
 		s.declareCommonTables(node.With)
-		return s.applyOrderAndLimit(s.compileSibling(node.Left), &node.QueryClauses)
+		operand := s.newOperandScope(node).compileQuery(node.Left)
+		s.importSources(s.parent, operand.OuterSources)
+		return s.applyOrderAndLimit(operand, &node.QueryClauses)
 	}
 	var operands setOperands
 	return operands.buildRelation(operands.compileTree(s, node))
+}
+
+// newOperandScope returns the scope of an operand of node, whose own scope is s.
+func (s *scope) newOperandScope(node *ast.SetOperation) *scope {
+	operand := s.newSibling()
+	operand.isUnordered = node.Right != nil || len(node.OrderBy) > 0 || s.isUnordered && node.Limit == nil
+	operand.isExistsOperand = s.isExistsOperand && node.Limit == nil && (node.Right == nil || node.Operator == "union")
+	return operand
 }
 
 func hasSetOperator(node ast.Query) bool {
@@ -54,7 +64,7 @@ func (o *setOperands) compileTree(block *scope, node ast.Query) *setNode {
 	result := &setNode{block: block, operation: node.(*ast.SetOperation)}
 	block.declareCommonTables(result.operation.With)
 	compileOperand := func(operand ast.Query) *setNode {
-		compiled := o.compileTree(block.newSibling(), operand)
+		compiled := o.compileTree(block.newOperandScope(result.operation), operand)
 		block.importSources(block.parent, compiled.block.outerSources)
 		return compiled
 	}
