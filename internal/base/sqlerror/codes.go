@@ -101,6 +101,7 @@ const (
 	CannotRevokeAll           Code = 1269
 	UnknownCollation          Code = 1273
 	WrongIndexName            Code = 1280
+	UnknownEngine             Code = 1286
 	NotUpdatable              Code = 1288
 	OptionPreventsStatement   Code = 1290
 	DuplicateEnumValue        Code = 1291
@@ -142,8 +143,11 @@ const (
 	UnknownPartition          Code = 1735
 	TableGroupMismatch        Code = 1736
 	ReadOnlyTransaction       Code = 1792
+	UnknownAlgorithm          Code = 1800
+	UnknownLockType           Code = 1801
 	WrongPasswordHash         Code = 1827
 	MalformedPacket           Code = 1835
+	UnsupportedAlgorithm      Code = 1845
 	QueryTimeout              Code = 3024
 	WrongLockName             Code = 3057
 	NamedLockDeadlock         Code = 3058
@@ -197,6 +201,8 @@ func (c Code) GetSQLState() string {
 		return "25006"
 	case AccessDenied:
 		return "28000"
+	case UnsupportedAlgorithm:
+		return "0A000"
 	case NoDatabaseSelected:
 		return "3D000"
 	case Retryable:
@@ -205,7 +211,7 @@ func (c Code) GetSQLState() string {
 		WrongColumnSpecifier, Syntax, DuplicateAlias, InvalidDefault, MultiplePrimaryKeys,
 		TooManyIndexes, TooManyKeyColumns, KeyTooLong, UnknownKeyColumn, ColumnLengthTooBig,
 		WrongAutoIncrementKey, CannotDropColumnOrIndex, WrongDatabaseName,
-		WrongTableName, ColumnSpecifiedTwice, TableWithoutColumns, UnknownCharacterSet, RowTooLarge,
+		UnknownEngine, WrongTableName, ColumnSpecifiedTwice, TableWithoutColumns, UnknownCharacterSet, RowTooLarge,
 		TableAccessDenied, WrongColumnName, BlobInKey, NullablePrimaryKey, PrimaryKeyRequired, UnknownIndex,
 		PrivilegeRequired, WrongVariableValue, NotSupported, WrongIndexName, DoesNotExist, ScaleTooBig,
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -142,6 +143,10 @@ func ValidateAlteration(current, final *protocol.Table) error {
 	})
 	after.Indexes = slices.DeleteFunc(after.Indexes, func(index *protocol.Index) bool { return index.Id == 0 })
 	before.Indexes = slices.DeleteFunc(before.Indexes, func(index *protocol.Index) bool { return after.FindIndexByID(index.Id) == nil })
+	// The order of the indexes decides only which duplicate an upsert finds first, and may change.
+	for _, indexes := range [][]*protocol.Index{before.Indexes, after.Indexes} {
+		slices.SortFunc(indexes, func(left, right *protocol.Index) int { return cmp.Compare(left.Id, right.Id) })
+	}
 	if err := ValidateRedefinition(before, after); err != nil {
 		return err
 	}

@@ -25,3 +25,14 @@ INSERT INTO members VALUES (1, 1, 1, 0), (2, 2, 2, 0);
 ALTER TABLE members MODIFY phone INT NOT NULL;
 INSERT INTO members VALUES (9, 1, 2, 0) ON DUPLICATE KEY UPDATE visits = visits + 1;
 SELECT * FROM members ORDER BY id;
+-- Each ALTER TABLE sorts the keys again, starting from their previous order.
+CREATE TABLE resorted (id INT PRIMARY KEY, phone INT UNIQUE, login INT NOT NULL, visits INT);
+INSERT INTO resorted VALUES (1, 1, 1, 0), (2, 2, 2, 0);
+ALTER TABLE resorted ADD UNIQUE (login);
+ALTER TABLE resorted MODIFY phone INT NOT NULL;
+INSERT INTO resorted VALUES (9, 1, 2, 0) ON DUPLICATE KEY UPDATE visits = visits + 1;
+SELECT id, visits FROM resorted ORDER BY id;
+ALTER TABLE resorted MODIFY login INT NULL;
+ALTER TABLE resorted MODIFY phone INT NULL;
+INSERT INTO resorted VALUES (9, 1, 2, 0) ON DUPLICATE KEY UPDATE visits = visits + 10;
+SELECT id, visits FROM resorted ORDER BY id;

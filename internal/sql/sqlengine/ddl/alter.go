@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -26,6 +27,10 @@ type alteration struct {
 // current, while positions, new indexes and new constraints use the final names.
 func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, version clusterversion.Version) (*protocol.Table, error) {
 	a := &alteration{current, current.CloneVT(), clauses, evaluate, version}
+	keepsKeyOrder := version >= clusterversion.V3 // Older controllers cannot reorder indexes.
+	if keepsKeyOrder {
+		sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
+	}
 	for _, step := range []func() error{a.dropConstraints, a.alterColumns, a.alterIndexes, a.addChecks} {
 		if err := step(); err != nil {
 			return nil, err
@@ -36,7 +41,49 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, vers
 			a.final.Comment = *options.Comment
 		}
 	}
-	return a.final, catalog.ValidateAlteration(current, a.final)
+	if keepsKeyOrder {
+		sortUniqueIndexes(a.final)
+	}
+	if err := catalog.ValidateAlteration(current, a.final); err != nil {
+		return a.final, err
+	}
+	return a.final, cmp.Or(a.checkAutoIncrementKey(), a.checkAlgorithm())
+}
+
+// checkAutoIncrementKey keeps a key that starts with the AUTO_INCREMENT column, without which MySQL cannot load the table's dump.
+func (a *alteration) checkAutoIncrementKey() error {
+	for _, column := range a.final.Columns {
+		if column.AutoIncrement && startsKey(a.current, column.Id) && !startsKey(a.final, column.Id) {
+			return sqlerror.New(sqlerror.WrongAutoIncrementKey,
+				"Incorrect table definition; the AUTO_INCREMENT column '%s' must remain the first column of a key", column.Name)
+		}
+	}
+	return nil
+}
+
+func startsKey(table *protocol.Table, columnID uint32) bool {
+	return table.PrimaryKeyColumnIds[0] == columnID ||
+		slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool { return index.ColumnIds[0] == columnID })
+}
+
+// checkAlgorithm refuses ALGORITHM = INSTANT for a change that reads every row.
+func (a *alteration) checkAlgorithm() error {
+	isInstant := false
+	for _, options := range ListClauses[*syntax.ObjectOptions](a.clauses) {
+		if options.Algorithm != "" {
+			isInstant = options.Algorithm == "instant"
+		}
+	}
+	buildsIndex := slices.ContainsFunc(a.final.Indexes, func(index *protocol.Index) bool { return index.Id == 0 })
+	// The check of an added column stops at the first row.
+	scansRows := slices.ContainsFunc(catalog.ListRowChecks(a.current, a.final), func(check catalog.RowCheck) bool {
+		return check.Err.Code != sqlerror.InvalidDefault
+	})
+	if isInstant && (buildsIndex || scansRows) {
+		return sqlerror.New(sqlerror.UnsupportedAlgorithm,
+			"ALGORITHM=INSTANT is not supported for this operation, which reads every row. Try ALGORITHM=INPLACE.")
+	}
+	return nil
 }
 
 // ListClauses returns the clauses of one type.

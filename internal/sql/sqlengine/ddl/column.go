@@ -49,7 +49,7 @@ func newColumn(node *syntax.ColumnDefinition, tableCollation string, evaluate Ev
 		Nullable: !node.IsNotNull && !node.IsAutoIncrement, Comment: node.Comment,
 	}
 	if node.OnUpdate != nil {
-		if column.OnUpdateSql = formatCurrentTimestamp(node.OnUpdate, columnType); column.OnUpdateSql == "" {
+		if column.OnUpdateSql = formatCurrentTimestamp(node.OnUpdate, columnType); column.OnUpdateSql == "" || !hasClockScale(node.OnUpdate, columnType) {
 			return nil, sqlerror.New(sqlerror.InvalidOnUpdate, "Invalid ON UPDATE clause for '%s' column", node.Name)
 		}
 	}
@@ -132,7 +132,7 @@ func checkTypeAttributes(node *syntax.ColumnDefinition, name string) error {
 	isText := strings.HasSuffix(name, "char") || strings.HasSuffix(name, "text") || name == "enum" || name == "set"
 	var attribute string
 	switch {
-	case node.IsUnsigned && !hasFraction && !strings.HasSuffix(name, "int"):
+	case node.IsUnsigned && !hasFraction && !strings.HasSuffix(name, "int") && name != "year":
 		attribute = "UNSIGNED"
 	case node.Type.Scale != ast.NoSize && !hasFraction:
 		attribute = "scale"
@@ -215,6 +215,8 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 		return err
 	case isParenthesized && !value.IsNull() && dependsOnEvaluation(node, column.Type):
 		column.DefaultSql = "(" + ast.Format(node) + ")"
+	case formatCurrentTimestamp(node, column.Type) != "" && !hasClockScale(node, column.Type):
+		return newInvalidDefaultError(column)
 	case !isLiteral:
 		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+ast.Format(node)+")")
 	case value.Kind() == rowcodec.KindFloat:
@@ -235,8 +237,15 @@ func dependsOnEvaluation(node ast.Expr, columnType *protocol.ColumnType) bool {
 	if formatCurrentTimestamp(node, columnType) == "" {
 		return columnType.Kind == protocol.TypeKind_TYPE_TIMESTAMP
 	}
-	scale, isClock := scalar.GetClockScale(node)
-	return !isClock || scale != int(columnType.Scale)
+	return !hasClockScale(node, columnType)
+}
+
+// hasClockScale reports whether node, a call of NOW or a synonym, has the fractional digits of columnType.
+func hasClockScale(node ast.Expr, columnType *protocol.ColumnType) bool {
+	call := *node.(*ast.Call)
+	call.Name = "now"
+	scale, isClock := scalar.GetClockScale(&call)
+	return isClock && scale == int(columnType.Scale)
 }
 
 // formatFloatExactly gives more than the six digits of a FLOAT's text if those are another value.
@@ -293,7 +302,11 @@ func evaluateDefault(definition *protocol.Column, node ast.Expr, evaluate Evalua
 	}
 	value, err := evaluate(node, &rowcodec.Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable})
 	if err != nil || definition.AutoIncrement {
-		return value, sqlerror.New(sqlerror.InvalidDefault, "Invalid default value for '%s'", definition.Name)
+		return value, newInvalidDefaultError(definition)
 	}
 	return value, nil
+}
+
+func newInvalidDefaultError(column *protocol.Column) error {
+	return sqlerror.New(sqlerror.InvalidDefault, "Invalid default value for '%s'", column.Name)
 }

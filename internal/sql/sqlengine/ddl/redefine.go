@@ -140,6 +140,10 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 		if value, err = evaluateDefault(column, defaultNode, evaluate); err != nil {
 			return err
 		}
+	case !column.Nullable && column.Type.Kind == protocol.TypeKind_TYPE_JSON:
+		if value, err = evaluateDefault(column, &ast.Literal{Value: rowcodec.NewString("null")}, evaluate); err != nil {
+			return err
+		}
 	case !column.Nullable:
 		columnType, err := rowcodec.NewType(column.Type)
 		if err != nil {

@@ -3,8 +3,10 @@ package syntax
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
@@ -53,6 +55,8 @@ type Check struct {
 // ObjectOptions holds the options of a table or database. The physical ones, such as ENGINE, are dropped.
 type ObjectOptions struct {
 	CharacterSet, Collation string
+	// Algorithm is in lower case.
+	Algorithm string
 	// Comment and AutoIncrement are nil if they are absent.
 	Comment       *string
 	AutoIncrement *uint64
@@ -220,11 +224,41 @@ func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 	return true
 }
 
+// readEngine refuses the engines whose tables do not hold the rows that are written to them.
+func (p *parser) readEngine() {
+	switch name := p.readOptionName(); strings.ToLower(name) {
+	case "innodb", "innobase", "myisam", "aria", "memory", "heap", "archive", "csv", "rocksdb", "tokudb", "ndb", "ndbcluster":
+	case "blackhole", "merge", "mrg_myisam", "federated", "connect", "spider", "performance_schema":
+		p.fail(NewUnsupportedError("ENGINE = %s", name))
+	default:
+		p.fail(sqlerror.New(sqlerror.UnknownEngine, "Unknown storage engine '%.64s'", name))
+	}
+}
+
+// readAlterOption reads ALGORITHM or LOCK. Every change is online, and a write
+// that runs meanwhile precedes it as it would precede a lock, so LOCK has no effect.
+func (p *parser) readAlterOption(options *ObjectOptions) (isFound bool) {
+	switch {
+	case p.accept("ALGORITHM"):
+		options.Algorithm = strings.ToLower(p.readOptionName())
+		if !slices.Contains([]string{"default", "instant", "nocopy", "inplace", "copy"}, options.Algorithm) {
+			p.fail(sqlerror.New(sqlerror.UnknownAlgorithm, "Unknown ALGORITHM '%.64s'", options.Algorithm))
+		}
+	case p.accept("LOCK"):
+		if name := p.readOptionName(); !slices.Contains([]string{"default", "none", "shared", "exclusive"}, strings.ToLower(name)) {
+			p.fail(sqlerror.New(sqlerror.UnknownLockType, "Unknown LOCK type '%.64s'", name))
+		}
+	default:
+		return false
+	}
+	return true
+}
+
 // skipPhysicalOption reports whether it consumed an option that has no effect on results.
 func (p *parser) skipPhysicalOption() (isFound bool) {
-	if isFound = p.acceptAny("ALGORITHM", "AUTOEXTEND_SIZE", "AVG_ROW_LENGTH", "CHECKSUM", "COMPRESSION", "CONNECTION",
-		"DATA DIRECTORY", "DELAY_KEY_WRITE", "ENGINE", "ENGINE_ATTRIBUTE", "INDEX DIRECTORY", "INSERT_METHOD",
-		"KEY_BLOCK_SIZE", "LOCK", "MAX_ROWS", "MIN_ROWS", "PACK_KEYS", "PAGE_CHECKSUM", "PAGE_COMPRESSED",
+	if isFound = p.acceptAny("AUTOEXTEND_SIZE", "AVG_ROW_LENGTH", "CHECKSUM", "COMPRESSION", "CONNECTION",
+		"DATA DIRECTORY", "DELAY_KEY_WRITE", "ENGINE_ATTRIBUTE", "INDEX DIRECTORY", "INSERT_METHOD",
+		"KEY_BLOCK_SIZE", "MAX_ROWS", "MIN_ROWS", "PACK_KEYS", "PAGE_CHECKSUM", "PAGE_COMPRESSED",
 		"PAGE_COMPRESSION_LEVEL", "PASSWORD", "ROW_FORMAT", "SECONDARY_ENGINE", "SECONDARY_ENGINE_ATTRIBUTE",
 		"STATS_AUTO_RECALC", "STATS_PERSISTENT", "STATS_SAMPLE_PAGES", "STORAGE", "TABLE_CHECKSUM", "TABLESPACE",
 		"TRANSACTIONAL"); isFound {
@@ -258,6 +292,8 @@ func (p *parser) readObjectOption(options *ObjectOptions) (isFound bool) {
 		}
 	case isDefault:
 		p.failAtToken("CHARACTER SET or COLLATE")
+	case p.accept("ENGINE"):
+		p.readEngine()
 	case p.acceptAny("COMMENT =", "COMMENT"):
 		options.Comment = new(p.readString())
 	case p.acceptAny("AUTO_INCREMENT =", "AUTO_INCREMENT"):

@@ -52,7 +52,7 @@ func (p *parser) readJoinOperator() *ast.Join {
 	if p.refuse("FULL JOIN", "FULL JOIN", "FULL OUTER"); side != "" {
 		p.accept("OUTER")
 		p.expect("JOIN")
-	} else if !p.acceptAny("JOIN", "INNER JOIN", "CROSS JOIN", "STRAIGHT_JOIN") {
+	} else if !p.acceptAny("JOIN", "INNER JOIN") && (isNatural || !p.acceptAny("CROSS JOIN", "STRAIGHT_JOIN")) {
 		if isNatural {
 			p.failAtToken("JOIN")
 		}

@@ -122,8 +122,7 @@ func parseCreate(p *parser) any {
 	p.readIndexName(index)
 	statement := p.readIndexTable(index)
 	p.readIndexParts(index)
-	p.skipPhysicalOptions()
-	return statement
+	return p.readIndexOptions(statement)
 }
 
 func (p *parser) readIndexTable(clause any) *AlterTable {
@@ -131,10 +130,16 @@ func (p *parser) readIndexTable(clause any) *AlterTable {
 	return &AlterTable{Table: p.readTableName(), Clauses: []any{clause}, IsIndexStatement: true}
 }
 
-func (p *parser) skipPhysicalOptions() {
-	for p.skipPhysicalOption() {
+// readIndexOptions reads the end of CREATE INDEX or DROP INDEX.
+func (p *parser) readIndexOptions(statement *AlterTable) *AlterTable {
+	options := &ObjectOptions{}
+	for p.readAlterOption(options) || p.skipPhysicalOption() {
 		continue
 	}
+	if options.Algorithm != "" {
+		statement.Clauses = append(statement.Clauses, options)
+	}
+	return statement
 }
 
 func parseCreateTable(p *parser) any {
@@ -179,8 +184,7 @@ func parseDrop(p *parser) any {
 		defer p.acceptAny("RESTRICT", "CASCADE")
 		return &DropTables{IfExists: p.accept("IF EXISTS"), Tables: readList(p, p.readTableName)}
 	case p.accept("INDEX"):
-		defer p.skipPhysicalOptions()
-		return p.readIndexTable(p.readDropIndex(AnyIndex))
+		return p.readIndexOptions(p.readIndexTable(p.readDropIndex(AnyIndex)))
 	}
 	return nil
 }
@@ -290,7 +294,7 @@ func (p *parser) readAlterClause() any {
 func (p *parser) readAlterOptions() *ObjectOptions {
 	options, start := &ObjectOptions{}, p.Start
 	p.accept("CONVERT TO")
-	for p.readObjectOption(options) || p.acceptAny("FORCE", "WITH VALIDATION", "WITHOUT VALIDATION") {
+	for p.readAlterOption(options) || p.readObjectOption(options) || p.acceptAny("FORCE", "WITH VALIDATION", "WITHOUT VALIDATION") {
 		continue
 	}
 	if p.Start == start {

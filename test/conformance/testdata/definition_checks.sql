@@ -1,0 +1,30 @@
+-- An AUTO_INCREMENT column remains the first column of a key.
+CREATE TABLE orders (seller_id INT, id INT AUTO_INCREMENT, PRIMARY KEY (seller_id, id), KEY by_id (id));
+DROP INDEX by_id ON orders; -- error
+ALTER TABLE orders DROP INDEX by_id, ADD INDEX later (seller_id, id); -- error
+ALTER TABLE orders DROP INDEX by_id, ADD INDEX by_both (id, seller_id);
+-- The current time has the fractional digits of its column.
+CREATE TABLE clock (id INT PRIMARY KEY, t DATETIME(3) DEFAULT NOW()); -- error
+CREATE TABLE clock (id INT PRIMARY KEY, t TIMESTAMP DEFAULT CURRENT_TIMESTAMP(3)); -- error
+CREATE TABLE clock (id INT PRIMARY KEY, t DATETIME(6) ON UPDATE LOCALTIME(3)); -- error
+CREATE TABLE clock (id INT PRIMARY KEY, t DATETIME(3) DEFAULT LOCALTIMESTAMP(3) ON UPDATE NOW(3), u DATETIME(0) DEFAULT NOW(0), v DATETIME DEFAULT LOCALTIME);
+ALTER TABLE clock MODIFY u DATETIME(2) DEFAULT CURRENT_TIMESTAMP; -- error
+-- Options have known values.
+CREATE TABLE t (id INT PRIMARY KEY, a INT) ENGINE = InnoDB;
+INSERT INTO t VALUES (1, 1);
+ALTER TABLE t ADD b INT, LOCK = sometimes; -- error
+ALTER TABLE t ADD b INT, ALGORITHM = quick; -- error
+ALTER TABLE t ADD b INT, ALGORITHM = INSTANT;
+ALTER TABLE t ADD INDEX by_a (a), ALGORITHM = INSTANT; -- error
+CREATE INDEX by_a ON t (a) ALGORITHM = INSTANT; -- error
+ALTER TABLE t MODIFY a INT NOT NULL, ALGORITHM = INSTANT; -- error
+CREATE INDEX by_a ON t (a) ALGORITHM = INPLACE LOCK = NONE;
+DROP INDEX by_a ON t LOCK = DEFAULT ALGORITHM = DEFAULT;
+SET sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION';
+CREATE TABLE u (id INT PRIMARY KEY) ENGINE = InnoDV; -- error
+-- The existing rows get the JSON value null.
+ALTER TABLE t ADD j JSON NOT NULL;
+SELECT j, j IS NULL, JSON_TYPE(j) FROM t;
+UPDATE t SET a = 2;
+SELECT a, j FROM t WHERE JSON_TYPE(j) = 'NULL';
+INSERT INTO t (id) VALUES (2); -- error
