@@ -87,17 +87,13 @@ func TestReadOnlyTransactionCommitsItsOnlyQuery(t *testing.T) {
 		"seller_id = 1 AND MOD(order_id, 200) = 0 ORDER BY order_id DESC LIMIT 4",
 		"seller_id IN (1, 2) ORDER BY order_id DESC LIMIT 20",
 	} {
-		for attemptCount := 1; ; attemptCount++ { // A new leader or an unresolved write can leave a query unproven.
-			transaction, err := f.db.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true})
-			requireNoError(t, err)
-			queryLines(t, transaction, "SELECT * FROM sales WHERE "+clauses)
-			f.Execute(f.db, fmt.Sprintf("INSERT INTO sales VALUES (1, %d, 1, 0)", 701+20*index+2*attemptCount),
-				"UPDATE sales SET total = total + 1 WHERE seller_id = 1 AND order_id IN (600, 698)")
-			if err = transaction.Commit(); err == nil {
-				break
-			} else if attemptCount == 5 {
-				t.Fatalf("COMMIT after %q: %v", clauses, err)
-			}
+		transaction, err := f.db.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true})
+		requireNoError(t, err)
+		queryLines(t, transaction, "SELECT * FROM sales WHERE "+clauses)
+		f.Execute(f.db, fmt.Sprintf("INSERT INTO sales VALUES (1, %d, 1, 0)", 701+2*index),
+			"UPDATE sales SET total = total + 1 WHERE seller_id = 1 AND order_id IN (600, 698)")
+		if err = transaction.Commit(); err != nil {
+			t.Fatalf("COMMIT after %q: %v", clauses, err)
 		}
 	}
 }
