@@ -8,6 +8,7 @@ INSERT INTO numbers VALUES (1, 20240102), (2, 240305);
 SELECT id FROM texts WHERE v IN (SELECT v FROM days) ORDER BY id;
 SELECT texts.id FROM texts JOIN days ON texts.v = days.v ORDER BY 1;
 SELECT id FROM texts WHERE v IN (SELECT DATE '2024-03-05') ORDER BY id;
+SELECT id FROM texts WHERE v IN (SELECT v FROM days UNION SELECT v FROM days) ORDER BY id;
 SELECT id FROM days WHERE v IN (SELECT v FROM texts) ORDER BY id;
 SELECT id FROM days WHERE v IN (SELECT v FROM numbers) ORDER BY id;
 SELECT id FROM numbers WHERE v IN (SELECT v FROM days) ORDER BY id;

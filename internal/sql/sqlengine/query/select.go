@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -168,9 +169,9 @@ func (s *scope) compileGroupBy(nodes []ast.Expr) {
 	s.clause, s.aliasRule = groupClause, aliasesLast
 	for _, node := range nodes {
 		var key *scalar.Expression
-		// Here a table's column takes precedence over a select item.
+		// Here a table's column takes precedence over a select item, unless several tables have one, even by USING.
 		name, isName := ast.StripParentheses(node).(*ast.Column)
-		if index := s.findSortItem(node); index >= 0 && (!isName || len(s.findColumns(name)) != 1) {
+		if index := s.findSortItem(node); index >= 0 && (!isName || s.from.countColumns(name.Name) != 1) {
 			key = s.selectList[index].Expression
 		} else {
 			key = s.compile(node)
@@ -184,6 +185,18 @@ func (s *scope) compileGroupBy(nodes []ast.Expr) {
 		}
 		s.grouping.keys = append(s.grouping.keys, key)
 	}
+}
+
+// countColumns returns how many columns of the tables have name, before USING merges any.
+func (f *fromClause) countColumns(name string) (count int) {
+	for _, joined := range f.tables {
+		for _, field := range joined.fields {
+			if strings.EqualFold(field.Name, name) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // bindRowCount sets *count to an operand of LIMIT in each execution, unless node is nil.

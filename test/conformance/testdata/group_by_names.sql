@@ -1,0 +1,17 @@
+-- In GROUP BY, a select item hides a column of USING, but not a column that only one table has.
+CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT);
+INSERT INTO t VALUES (1, 2, 9), (2, 3, NULL), (3, 1, 2), (4, 5, 4), (5, 5, 5);
+CREATE TABLE u (id INT PRIMARY KEY, a INT);
+INSERT INTO u VALUES (1, 3), (2, 1), (3, 2);
+SELECT 2 AS id, COUNT(*) FROM t JOIN u USING (id) GROUP BY id;
+SELECT id DIV 2 AS id, COUNT(*) FROM u RIGHT JOIN t USING (id) GROUP BY id ORDER BY 1, 2;
+SELECT id DIV 2 AS id, COUNT(*) FROM t NATURAL JOIN (SELECT id FROM u) d GROUP BY (id) HAVING id > 0;
+SELECT u.id, COUNT(*) FROM t LEFT JOIN u USING (id) GROUP BY id ORDER BY 1, 2;
+SELECT id, COUNT(*) FROM t LEFT JOIN u USING (id) GROUP BY id HAVING id > 1 ORDER BY 1, 2;
+SELECT id DIV 2 AS k, COUNT(*) FROM t JOIN u USING (id) GROUP BY id ORDER BY 1, 2;
+SELECT id DIV 2 AS id, COUNT(*) FROM t JOIN u USING (id) GROUP BY id + 0 ORDER BY 1, 2;
+SELECT id DIV 2 AS b, COUNT(*) FROM t JOIN u USING (id) GROUP BY b ORDER BY 1, 2;
+SELECT MAX(b) AS id FROM t JOIN u USING (id) GROUP BY id; -- error
+SET sql_mode = 'ONLY_FULL_GROUP_BY';
+SELECT * FROM t JOIN u USING (id) GROUP BY id ORDER BY id;
+SELECT id DIV 2 AS id, COUNT(*) FROM t JOIN u USING (id) GROUP BY id ORDER BY 1, 2;
