@@ -89,6 +89,8 @@ func (g *Group) requestPull(m *member) {
 	g.node.sendNotice(m.peer, &protocol.RaftNotice{
 		PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PULL, To: m.ReplicaId, From: g.replicaID,
 		Term: g.hardState.Term, Index: g.storage.baseIndex, Partition: g.partition, Urgent: g.urgent,
+		IsNeededForQuorum: hasQuorum(g.members, (*member).isLive) &&
+			!hasQuorum(g.members, func(other *member) bool { return other != m && other.isLive() }),
 	})
 }
 

@@ -38,6 +38,8 @@ type diskSpace struct {
 	floorBytes uint64 // Zero without Config.KeepsBallast.
 
 	isExhausted atomic.Bool
+	// surplusBytes is what the store could write, at the last update, before it is exhausted.
+	surplusBytes atomic.Uint64
 	// freeBytes is the free space at the last update, less the rows that were admitted since.
 	freeBytes atomic.Int64
 	// allowanceUsedBytes counts the rows that were admitted since the free space fell below the floor.
@@ -118,6 +120,7 @@ func (d *diskSpace) update(availableBytes uint64) (isExhausted bool, err error) 
 	}
 	totalBytes := availableBytes + d.ballast.sizeBytes
 	d.setFreeBytes(availableBytes)
+	d.surplusBytes.Store(totalBytes - min(totalBytes, 4*d.floorBytes))
 	isExhausted = totalBytes < 4*d.floorBytes || d.hasFailedWrite()
 	if isExhausted && d.ballast.sizeBytes > 0 {
 		err = errors.Join(err, d.ballast.release())
@@ -149,6 +152,13 @@ func (d *diskSpace) admitRows(rowBytes int64, isNeededForQuorum bool) bool {
 	}
 	d.freeBytes.Add(-rowBytes)
 	return true
+}
+
+// hasSpaceForSnapshot reports whether the store may copy remainingBytes more for notice. A full store
+// does so only to restore a quorum, and only if it does not become exhausted.
+func (s *Store) hasSpaceForSnapshot(notice *protocol.RaftNotice, remainingBytes uint64) bool {
+	d := &s.diskSpace
+	return !s.diskFull.Load() || notice.IsNeededForQuorum && !d.isExhausted.Load() && remainingBytes < d.surplusBytes.Load()
 }
 
 // admitFollowerWrites implements multiraft.Config.AdmitWrites.

@@ -108,7 +108,7 @@ func (p *snapshotPulls) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, 
 	}
 	pull.notice.Store(notice)
 	pull.noticeTime.Store(int64(time.Since(p.store.start)))
-	if isNew && len(p.active) < maxWaitingPulls && !p.store.diskFull.Load() {
+	if isNew && len(p.active) < maxWaitingPulls && p.store.hasSpaceForSnapshot(notice, 0) {
 		ctx, cancel := context.WithCancelCause(p.store.ctx)
 		pull.cancel, p.active[notice.PartitionId] = cancel, pull
 		pull.routineCtx, pull.endRoutine = context.WithCancel(ctx)
@@ -192,7 +192,7 @@ func (p *snapshotPull) checkRequired(index uint64) error {
 	if time.Since(p.store.start)-time.Duration(p.noticeTime.Load()) > pullAbandonTimeout {
 		return fmt.Errorf("no member has asked for the snapshot for %v", pullAbandonTimeout)
 	}
-	if p.store.diskFull.Load() {
+	if totalBytes := p.totalBytes.Load(); !p.store.hasSpaceForSnapshot(p.notice.Load(), totalBytes-min(p.copiedBytes.Load(), totalBytes)) {
 		return errors.New("the disk is full")
 	}
 	return nil
