@@ -159,5 +159,8 @@ func (c *Controller) answerProbe(request *protocol.ProbeControllerRequest) *prot
 			c.store.Load().ForgetStores([]uint64{replica.StoreId})
 		}
 	}
-	return &protocol.ProbeControllerResponse{Identity: c.identity.Load(), Route: route, InitialAddresses: c.config.InitialAddresses}
+	return &protocol.ProbeControllerResponse{
+		Identity: c.identity.Load(), Route: route, InitialAddresses: c.config.InitialAddresses,
+		StoreRequestCount: c.requests.fromStores.Load(), RouterRequestCount: c.requests.fromRouters.Load(),
+	}
 }

@@ -75,6 +75,7 @@ type Controller struct {
 	// then the local descriptor may be from before a demotion.
 	hasJoined       atomic.Bool
 	witnessWarnings rate.Sometimes
+	requests        requestCounts
 
 	failed    chan error
 	cancel    context.CancelFunc

@@ -88,6 +88,7 @@ func handleOnLeader[Request any, P interface {
 }, Response marshaler](c *Controller, method protocol.Method, handler func(*service, context.Context, P) (Response, error)) {
 	var largeCount atomic.Int64
 	transport.HandleUnary(c.config.Server, method, func(ctx context.Context, encoded *encodedMessage) (*protocol.ControllerReply, error) {
+		c.requests.addRequest(method)
 		// Refusals precede decoding: after a failover every store repeats a full report,
 		// and decoding those kept the new leader from loading its state.
 		s, err := c.getService(method)
@@ -115,6 +116,7 @@ func handleOnLeader[Request any, P interface {
 
 // handleWatch parks the call without a goroutine: every router has one open.
 func (c *Controller) handleWatch(call transport.Call) {
+	c.requests.addRequest(protocol.MethodWatch)
 	request := &protocol.WatchRequest{}
 	if err := request.UnmarshalVT(call.Payload); err != nil {
 		call.Fail(err)

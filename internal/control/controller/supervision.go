@@ -21,11 +21,13 @@ const (
 // Silence is counted in probes, so a pause of this process demotes nobody.
 func (m *membership) superviseMembers() {
 	silentProbes := map[uint64]int{} // By controller id.
+	detectors := newCutDetectors()
 	for wait.Sleep(m.state.ctx, memberProbeInterval) == nil {
 		route, _ := m.state.controller.getLeadership()
 		group, previous := route.GetPartition(), silentProbes
 		silentProbes = map[uint64]int{}
-		for index, probe := range m.state.controller.probeControllers(m.state.ctx, listAddresses(group)) {
+		probes := m.state.controller.probeControllers(m.state.ctx, listAddresses(group))
+		for index, probe := range probes {
 			if storeID := group.Replicas[index].StoreId; probe.GetIdentity().GetStoreId() != storeID {
 				silentProbes[storeID] = previous[storeID] + 1
 			}
@@ -34,6 +36,7 @@ func (m *membership) superviseMembers() {
 		for _, member := range group.GetReplicas() {
 			m.correctRole(group, member, silentProbes)
 		}
+		m.handOverIfCutOff(detectors, probes)
 	}
 }
 

@@ -1,0 +1,97 @@
+package controller
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// A leader hands over after missedProbeCount probes have each shown new requests at
+// another controller, while it has received none from that kind of node.
+const missedProbeCount = 4
+
+// requestCounts counts the periodic requests that reach this process, as leader or not.
+type requestCounts struct{ fromStores, fromRouters atomic.Uint64 }
+
+func (c *requestCounts) addRequest(method protocol.Method) {
+	switch method { //nolint:exhaustive // Other requests are not periodic.
+	case protocol.MethodStoreHeartbeat:
+		c.fromStores.Add(1)
+	case protocol.MethodReportRouter, protocol.MethodWatch:
+		c.fromRouters.Add(1)
+	}
+}
+
+// cutDetector tells a leader whether one kind of node reaches another controller but not itself. Nodes
+// ask a follower only when they start or the leader has not answered, and are then referred to the leader.
+type cutDetector struct {
+	nodeKind string
+	getCount func(*protocol.ProbeControllerResponse) uint64
+	counts   map[uint64]uint64 // At the last answered probe, by controller id.
+	// missedCounts holds, by controller id, the probes with new requests since the leader's last one.
+	missedCounts map[uint64]int
+}
+
+func newCutDetectors() []*cutDetector {
+	newDetector := func(nodeKind string, getCount func(*protocol.ProbeControllerResponse) uint64) *cutDetector {
+		return &cutDetector{nodeKind: nodeKind, getCount: getCount, counts: map[uint64]uint64{}, missedCounts: map[uint64]int{}}
+	}
+	return []*cutDetector{
+		newDetector("stores", (*protocol.ProbeControllerResponse).GetStoreRequestCount),
+		newDetector("routers", (*protocol.ProbeControllerResponse).GetRouterRequestCount),
+	}
+}
+
+// findSuccessor takes one round of probes, and returns the voter that should lead, or nil. own is the leader's answer.
+func (d *cutDetector) findSuccessor(own *protocol.ProbeControllerResponse, probes []*protocol.ProbeControllerResponse) *protocol.Replica {
+	hasNewRequests := func(probe *protocol.ProbeControllerResponse) bool {
+		controllerID := probe.Identity.GetStoreId()
+		previous, isKnown := d.counts[controllerID]
+		d.counts[controllerID] = d.getCount(probe)
+		return isKnown && d.getCount(probe) > previous
+	}
+	isReached := hasNewRequests(own)
+	var successor *protocol.Replica
+	for _, probe := range probes {
+		member := own.Route.GetPartition().FindReplicaOnStore(probe.GetIdentity().GetStoreId())
+		if member == nil || member.StoreId == own.Identity.StoreId || !hasNewRequests(probe) {
+			continue
+		}
+		if d.missedCounts[member.StoreId]++; d.missedCounts[member.StoreId] >= missedProbeCount && member.Role == protocol.ReplicaRole_ROLE_VOTER {
+			successor = member
+		}
+	}
+	if isReached {
+		clear(d.missedCounts)
+		return nil
+	}
+	return successor
+}
+
+// handOverIfCutOff makes one attempt to transfer the leadership if a detector asks for that.
+func (m *membership) handOverIfCutOff(detectors []*cutDetector, probes []*protocol.ProbeControllerResponse) {
+	own := m.state.controller.answerProbe(&protocol.ProbeControllerRequest{})
+	for _, detector := range detectors {
+		if successor := detector.findSuccessor(own, probes); successor != nil {
+			m.state.logger.Warn("handing over the leadership, because nodes reach only another controller",
+				"nodes", detector.nodeKind, "successor", successor.Address)
+			m.transferLeadership(own.Route.Partition, successor)
+			return
+		}
+	}
+}
+
+func (m *membership) transferLeadership(group *protocol.Descriptor, successor *protocol.Replica) {
+	ctx, cancel := context.WithTimeout(m.state.ctx, adminTimeout)
+	defer cancel()
+	if group.IsJoint() || !m.lock.acquire(ctx) {
+		return
+	}
+	defer m.lock.release()
+	transfer := &protocol.Reconfigure{Replicas: group.Replicas, LeaderStoreId: successor.StoreId, Urgent: true}
+	m.state.store.Admin(ctx, &protocol.AdminRequest{
+		PartitionId: protocol.ControllerPartitionID, ExpectedGeneration: group.Generation,
+		Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: transfer},
+	})
+}
