@@ -19,3 +19,17 @@ would need all peers for every vote, so no failure could be survived.
 **A named lock's lease without fencing.** A paused or cut-off holder looks like a dead one. Either its lock is never freed, and one dead router blocks all waiters for ever, or it
 expires while the client still believes in it. Only the resource that the client changes can reject a former holder, and `GET_LOCK` returns no token to give it.
 MySQL has the same gap when it drops a holder's connection. For rows, use `SELECT ... FOR UPDATE`, which the commit validates.
+
+**A restart during a move, beside a lost disk.** A restarted voter's marker counts only if a quorum of each possible membership has recorded its lineage. A store that never heard it before the
+restart cannot tell that lineage from one whose disk has meanwhile run elsewhere and been rolled back.
+
+**Two restarts of five voters while two are down.** Five voters promise to survive two old disks. If both restarted disks ran elsewhere, committed a write with an absent voter and were rolled back,
+they confirm each other's markers exactly as two current disks do, and the third has seen nothing.
+
+**A substitution without a third party.** A and the learner C cannot tell a failed B from one that is cut off and has taken C as its own substitute, or moved on with an A whose disk was since rolled back. Only a
+saved grant excludes that, so it needs the controllers, and the controller group has none. A rebooted A may also have lost writes that only B has.
+
+**A grant that was not used.** If B returns just after A was granted a substitute, and A fails before the learner is promoted, B gets no grant. The controllers cannot tell this from an A
+that has used its grant and promoted C, whose disk was then rolled back. The grant ends with the next promotion.
+
+**A ring of one-way cuts.** If A cannot send to B, B to C and C to A, no two of the three have a connection, so each is a minority. Serving would need a relay of Raft's traffic, not another rule.

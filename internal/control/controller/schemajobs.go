@@ -183,6 +183,7 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route) e
 		calls.Wait()
 		missing = slices.DeleteFunc(missing, func(replica *protocol.Replica) bool { return replica == nil })
 		if 2*len(missing) < len(route.Partition.Replicas) {
+			j.addAbsentLearner(ctx, route.Partition, missing)
 			return nil
 		}
 		// A dropped group's partitions are created only to be fenced, which skips a lost one.

@@ -60,6 +60,7 @@ func (g *Group) startRecovery() {
 		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now, startTerm: g.hardState.Term,
 		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.logGeneration),
 		claim: claim, hasLostRecords: claim.ReplicaID == 0 && marker.HasLostRecords(),
+		mayReplaySplit: g.logGeneration > g.partition.Generation,
 	})
 	g.tickRecovery(now)
 }

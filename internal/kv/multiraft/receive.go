@@ -294,7 +294,7 @@ func (n *Node) receivePull(p *peer, g *Group, notice *protocol.RaftNotice) {
 		}
 		return
 	}
-	if notice.Partition == nil {
+	if notice.Partition == nil || g != nil && g.recovery.isAwaitingConfirmation(time.Now()) {
 		return
 	}
 	// Invariant: a snapshot discards no entry that may be committed after it. One that

@@ -16,6 +16,8 @@ const (
 	fenceDelay = 400 * time.Millisecond
 	// directoryInterval separates a waiting replica's requests for a newer membership.
 	directoryInterval = 2 * time.Second
+	// confirmationTimeout is how long a replica with a claim postpones a snapshot.
+	confirmationTimeout = 2 * time.Second
 	// fenceTermGap exceeds the terms that a silent candidate can be ahead.
 	fenceTermGap = 1024
 )
@@ -73,6 +75,8 @@ type recoveryConfig struct {
 	startTerm  uint64  // The saved term.
 	// startGeneration is the highest generation that applying the whole log could give.
 	startGeneration uint64
+	// mayReplaySplit is set if an unapplied entry of the log could change the descriptor.
+	mayReplaySplit bool
 	// claim is the replica's entry in the restart marker, or the zero value.
 	claim restartmarker.Replica
 	// hasLostRecords is set if the marker shows that the log lacks synced records.
@@ -125,6 +129,12 @@ func (r *recovery) admitsVote(request *protocol.RaftMessage) bool {
 
 // mustChildRecover reports whether the children of the split at index may have run before.
 func (r *recovery) mustChildRecover(index uint64) bool { return r.waiting || index <= r.inheritIndex }
+
+// isAwaitingConfirmation reports whether a snapshot should not replace the replica yet. Only
+// a replica whose claim is confirmed can show that the children of the splits that it missed are new.
+func (r *recovery) isAwaitingConfirmation(now time.Time) bool {
+	return r.waiting && r.claim.ReplicaID == r.replicaID && now.Sub(r.startTime) < confirmationTimeout
+}
 
 // tick repeats the probes, and ends the recovery once the log has reached the floor.
 func (r *recovery) tick(local localState, now time.Time) recoveryActions {
@@ -369,7 +379,10 @@ func (r *recovery) evaluate(local localState, now time.Time) recoveryActions {
 	memberships := r.listPossibleMemberships(local)
 	if r.waiting && r.isClaimConfirmed(memberships) {
 		r.waiting, r.reports = false, nil
-		r.floorTerm, r.inheritIndex = r.claim.FloorTerm, max(r.claim.InheritIndex, r.startEntry.index)
+		r.floorTerm, r.inheritIndex = r.claim.FloorTerm, r.claim.InheritIndex
+		if r.mayReplaySplit { // Otherwise the complete log shows that no later split has been applied here.
+			r.inheritIndex = max(r.inheritIndex, r.startEntry.index)
+		}
 		return recoveryActions{hasEndedWait: true, hasFinished: true, isClaimConfirmed: true}
 	}
 	isSufficient, needsFence := r.checkReports(memberships)

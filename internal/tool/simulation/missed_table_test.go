@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 // Store 3 receives the new partitions by snapshot. It need not wait for a report from the lost disk.
@@ -56,13 +57,12 @@ func TestOlderPartitionRecoversAfterASnapshot(t *testing.T) {
 	})
 }
 
-// As above, but store 3 was killed, and restarts with its disk and its restart marker.
-func TestTableThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) {
-	const symptom = "the new table waits for the lost store"
-	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
-		s := newScenario(newDefaultOptions())
+// runMissedTable creates a table when store 3 has been killed for outage. Store 3 restarts with
+// its disk and its restart marker, but only after store 2 is lost. No operator acts.
+func runMissedTable(t *testing.T, outage time.Duration) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
 		s.getStore(3).kill()
+		time.Sleep(outage)
 		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 		defer cancel()
 		create := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: newTable("missed")}}
@@ -74,6 +74,63 @@ func TestTableThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) {
 		time.Sleep(stepTimeout)
 		status, err := s.control.GetStatus(ctx)
 		if requireSuccess("get the status", err); status.UnavailableCount > 0 {
+			failf("the new table waits for the lost store")
+		}
+	})
+}
+
+func TestTableThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) { runMissedTable(t, 0) }
+func TestTableCreatedBesideADownStoreSurvivesALostDisk(t *testing.T) {
+	runMissedTable(t, 5*time.Second)
+}
+
+// Store 3 is killed with entries that it does not know to be committed, and needs snapshots of the parent and the child.
+func TestSplitThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) {
+		s.workloads.stop()
+		time.Sleep(time.Second)
+		s.intercept = func(frame simnet.Frame) bool {
+			return frame.To == "store3" && hasMessage(frame, func(m *protocol.RaftMessage) bool { return len(m.Entries) == 0 })
+		}
+		s.writeWatchedRow()
+		time.Sleep(100 * time.Millisecond)
+		s.getStore(3).kill()
+		s.intercept = nil
+		s.move(s.parentID, 2, 1, 3) // A new leader does not know which entries store 3 has.
+		s.move(s.parentID, 1, 2, 3)
+		s.outrunLog()
+		s.splitAtWatchedRow()
+		s.outrunLog()
+		restore := s.getStore(2).cutPower()
+		s.getStore(3).start()
+		s.writeWatchedRow()
+		restore()
+	})
+}
+
+// Store 3 restarts once more between the snapshots of the parent and of the child.
+func TestMissedSplitSurvivesASecondRestartAndALostDisk(t *testing.T) {
+	const symptom = "the child waits for the lost store"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() {
+		s := startScenario(newDefaultOptions())
+		s.workloads.stop()
+		third := s.getStore(3)
+		third.kill()
+		s.outrunLog()
+		childID := s.splitAtWatchedRow()
+		s.outrunLog()
+		s.intercept = func(frame simnet.Frame) bool { return getOpenedPartition(frame) == childID }
+		third.start()
+		waitFor("install the parent on store 3", func() bool {
+			route, _ := third.getLocalRoute(s.parentID)
+			return route != nil && !route.Partition.ContainsKey(s.getWatchedBoundary())
+		})
+		third.kill()
+		s.getStore(2).loseDisk()
+		s.intercept = nil
+		third.start()
+		if time.Sleep(stepTimeout); s.tryWriteWatchedRow() != nil {
 			failf(symptom)
 		}
 	})
