@@ -8,8 +8,6 @@
 
 **Fix.** After a repair has stalled, its targets are the last choice of repairs for 2 minutes.
 
-**Not covered.** The voters that such a store already has are not replaced until it is stopped or drained. Where zones leave no other choice, it stays the target.
-Leaders report only that a voter lags, which a slow one does too, so replacing it needs a new report and a new store state in the planner.
-`TestVotersOnAStoreThatItsPeersCannotReachAreReplaced` is expected to fail.
+**Not covered.** Where zones leave no other choice, it stays the target. The voters that it already has needed [another fix](bug-cut_off_store_keeps_voters.md).
 
 **Test.** `TestDrainEndsBesideAStoreThatItsPeersCannotReach` in the simulation.

@@ -40,6 +40,7 @@ func (s *scheduler) runPlanner() {
 		s.state.mu.Lock()
 		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
+		s.state.updateIsolation()
 		s.operators.cancelBlockedOperators()
 		if s.state.stores.isAwaitingReports() {
 			s.state.mu.Unlock()
@@ -108,7 +109,8 @@ func (s *clusterState) fillView(view *placement.Cluster) {
 	for _, state := range s.stores.listStores() {
 		view.Stores = append(view.Stores, placement.Store{
 			ID: state.record.StoreId, Zone: state.record.Zone, Machine: state.record.Machine,
-			State: s.stores.getPlacementState(state), IsDraining: state.record.Draining, Statistics: state.statistics,
+			State: s.stores.getPlacementState(state), IsDraining: state.record.Draining, IsIsolated: state.isIsolated,
+			Statistics: state.statistics,
 		})
 	}
 	s.directory.byStart.Ascend(func(entry *directoryEntry) bool {

@@ -33,6 +33,8 @@ type storeState struct {
 	fullReportTime   time.Time // Zero while a full report is required.
 	copyTime         time.Time // When a copy to the store last advanced.
 	isDead           bool      // As last logged.
+	cutOffTime       time.Time // Since when isCutOff holds, or zero.
+	isIsolated       bool      // See updateIsolation.
 }
 
 func (s *storeState) isRunning() bool {

@@ -42,6 +42,8 @@ type Store struct {
 	State   StoreState
 	// IsDraining asks for all replicas to be moved away.
 	IsDraining bool
+	// IsIsolated is set for a store that cannot reach its peers. The planner drains it.
+	IsIsolated bool
 	// Statistics is from the latest heartbeat and may be nil.
 	Statistics *protocol.StoreStatistics
 }

@@ -78,7 +78,7 @@ type HotValue struct {
 type Plan struct {
 	// Operators are to be started now, all in parallel.
 	Operators []Operator
-	// Cancellations lists the partition ids whose running Move is to be
+	// Cancellations lists the partition ids whose running Move or size split is to be
 	// abandoned. The planner removes any learner that it leaves behind.
 	Cancellations []uint64
 	// ReleasedPins are to be removed from Cluster.Pins.

@@ -97,17 +97,41 @@ func (r *round) hasStalledRepair(s *store) bool { return r.now < s.history.stall
 // store is a voter, a restart of either other one blocks the partition until the
 // operator forgets the store.
 func (r *round) demoteLostVoter(p *partition) bool {
-	lostIndex := slices.IndexFunc(p.voters, func(s *store) bool { return s.State == StoreLost })
-	if lostIndex < 0 || len(p.voters) != 3 || p.descriptor.IsJoint() || r.isAtOperatorLimit() {
+	lost := p.findLostVoter()
+	if lost == nil || r.isAtOperatorLimit() {
 		return false
 	}
-	lost := p.voters[lostIndex]
 	target := placement{voters: removeStore(p.voters, lost)}
 	if p.leader != lost {
 		target.leader = p.leader
 	}
-	r.addRepair(p, target, Operator{Learners: []uint64{lost.ID}, Reason: r.describeDamage(p, false)})
+	learnerIDs := []uint64{lost.ID}
+	for _, replica := range p.descriptor.Replicas {
+		// The copy of a cancelled move continues, and the repair promotes it.
+		if replica.Role == protocol.ReplicaRole_ROLE_LEARNER && r.getStore(replica.StoreId).State != StoreLost {
+			learnerIDs = append(learnerIDs, replica.StoreId)
+		}
+	}
+	r.addRepair(p, target, Operator{Learners: learnerIDs, Reason: r.describeDamage(p, false)})
 	return true
+}
+
+// findLostVoter returns the store that demoteLostVoter would demote, or nil.
+func (p *partition) findLostVoter() *store {
+	lostIndex := slices.IndexFunc(p.voters, func(s *store) bool { return s.State == StoreLost })
+	if lostIndex < 0 || len(p.voters) != 3 || p.descriptor.IsJoint() {
+		return nil
+	}
+	return p.voters[lostIndex]
+}
+
+// cancelForDemotion cancels the copy or the scan that a demotion would wait for. That counts as no failure.
+func (r *round) cancelForDemotion(p *partition) {
+	isSlow := p.operator.Kind == Move || p.operator.Kind == Split && len(p.operator.SplitKeys) == 0
+	if lost := p.findLostVoter(); isSlow && lost != nil && !slices.Contains(p.operator.Learners, lost.ID) {
+		p.history.hasPendingResult, p.history.repairTargetIDs = false, nil
+		r.cancelOperator(p)
+	}
 }
 
 // getMinConflictCount returns the conflicts of the best possible placement.
@@ -207,6 +231,8 @@ func (r *round) describeDamage(p *partition, lacksStore bool) string {
 			reason = fmt.Sprintf("store %d is lost", s.ID)
 		case s.State == StoreDead:
 			reason = fmt.Sprintf("store %d is dead", s.ID)
+		case s.IsIsolated:
+			reason = fmt.Sprintf("store %d cannot reach its peers", s.ID)
 		case s.IsDraining:
 			reason = fmt.Sprintf("store %d is draining", s.ID)
 		}

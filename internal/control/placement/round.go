@@ -161,7 +161,9 @@ func (r *round) addRunningOperators() {
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		p.operator = operators[p.history.partitionID]
+		if p.operator = operators[p.history.partitionID]; p.operator != nil {
+			r.cancelForDemotion(p)
+		}
 		switch {
 		case p.operator == nil && p.history.hasPendingResult:
 			p.history.recordOperatorEnd(p.Route, r.now)
@@ -292,8 +294,13 @@ func (r *round) addMove(p *partition, target placement, operator Operator) {
 }
 
 func (r *round) cancelMove(p *partition) {
-	partitionID := p.descriptor.PartitionId
-	if p.operator.Kind == Move && !slices.Contains(r.plan.Cancellations, partitionID) {
+	if p.operator.Kind == Move {
+		r.cancelOperator(p)
+	}
+}
+
+func (r *round) cancelOperator(p *partition) {
+	if partitionID := p.descriptor.PartitionId; !slices.Contains(r.plan.Cancellations, partitionID) {
 		r.plan.Cancellations = append(r.plan.Cancellations, partitionID)
 	}
 }

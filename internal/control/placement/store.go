@@ -63,6 +63,7 @@ const maxCopiesPerStore = 4
 
 func (r *round) addStore(reported Store) *store {
 	s := &store{Store: reported, index: len(r.stores), availableBytes: math.Inf(1)}
+	s.IsDraining = s.IsDraining || s.IsIsolated
 	s.zoneNumber = internName(r.zoneNumbers, s.Zone)
 	if s.Machine == "" {
 		s.Machine = "store " + strconv.FormatUint(s.ID, 10)

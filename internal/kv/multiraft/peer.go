@@ -278,6 +278,22 @@ func (n *Node) logAfterUnlock(level slog.Level, message string, attributes ...an
 	n.callbacks = append(n.callbacks, func() { n.config.Logger.Log(context.Background(), level, message, attributes...) })
 }
 
+// ListUnreachableStores returns, in id order, the stores that share a group with this one and are not live,
+// and the number of those that are.
+func (n *Node) ListUnreachableStores() (storeIDs []uint64, liveCount int) {
+	n.mu.Lock()
+	defer n.unlock()
+	for storeID, p := range n.peers {
+		if p.groupCount > 0 && p.live {
+			liveCount++
+		} else if p.groupCount > 0 {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	slices.Sort(storeIDs)
+	return storeIDs, liveCount
+}
+
 // IsStoreLive reports whether a store that shares a group with this one is live.
 func (n *Node) IsStoreLive(storeID uint64) bool {
 	n.mu.Lock()

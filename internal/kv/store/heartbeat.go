@@ -166,6 +166,8 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 	_, statistics.LogBytes = h.log.GetUsage()
 	statistics.DiskUsedBytes = statistics.LogBytes + h.metrics.tableBytes.Load()
 	statistics.SlowReason, statistics.IsCatchingUp = h.node.GetSlowReason(), h.node.IsCatchingUp()
+	unreachableIDs, liveCount := h.node.ListUnreachableStores()
+	statistics.UnreachableStoreIds, statistics.LivePeerCount = unreachableIDs, uint32(liveCount)
 	statistics.DiskFull, statistics.Stopping = h.diskFull.Load(), h.stopping.Load()
 }
 

@@ -1,12 +1,12 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // Store 1 reaches the controllers but no other store. It leads nothing, so it looks like the best target.
@@ -24,27 +24,36 @@ func TestDrainEndsBesideAStoreThatItsPeersCannotReach(t *testing.T) {
 
 // Store 1 reaches the controllers but no other store, and the fourth store is a spare.
 func TestVotersOnAStoreThatItsPeersCannotReachAreReplaced(t *testing.T) {
-	const symptom = "the cut-off store keeps its voter"
-	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
-		options := newDefaultOptions()
-		shortenDeadTimeout(&options)
-		options.storeCount = 4
-		s := newScenario(options)
+	runWithControllers(t, 1, func(o *clusterOptions) { shortenDeadTimeout(o); o.storeCount = 4 }, func(s *scenario) {
 		s.workloads.stop()
 		s.move(s.parentID, 2, 3, 1)
-		s.cut(s.stores[:1], s.stores)
+		defer s.cut(s.stores[:1], s.stores)()
 		time.Sleep(3 * time.Second)
 		s.writeWatchedRow()
-		time.Sleep(3 * time.Duration(options.settings.StoreDeadTimeoutNanoseconds))
-		if s.findLeader(s.parentID).Partition.FindReplicaOnStore(1) != nil {
-			failf(symptom)
+		time.Sleep(3 * time.Duration(s.options.settings.StoreDeadTimeoutNanoseconds))
+		if route := s.waitForLeader(s.parentID); slices.Contains(route.Partition.ListVoterStoreIDs(), 1) {
+			failf("the cut-off store keeps its voter: %s", formatRoute(route))
 		}
+		s.getStore(2).kill()
+		s.writeWatchedRow()
 	})
-	knownissue.Expect(t, "cut_off_store_keeps_voters", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
+}
+
+// Each store reaches the controllers and no other store, so none is a better place for a replica.
+func TestStoresThatAreAllCutOffAreNotIsolated(t *testing.T) {
+	runWithControllers(t, 1, func(o *clusterOptions) { shortenDeadTimeout(o); o.storeCount, o.partitionCount = 4, 8 }, func(s *scenario) {
+		s.workloads.stop()
+		heal := s.cut(s.stores, s.stores)
+		time.Sleep(3 * time.Duration(s.options.settings.StoreDeadTimeoutNanoseconds))
+		ctx, cancel := newCallContext()
+		defer cancel()
+		events, err := s.control.ListEvents(ctx, &protocol.ListEventsRequest{})
+		requireSuccess("list the events", err)
+		for _, event := range events {
+			if strings.Contains(event.Description, "cannot reach") {
+				failf("unexpected event: %s", event.Description)
+			}
 		}
-		return err
+		heal()
 	})
 }

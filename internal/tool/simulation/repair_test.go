@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,31 @@ func TestManualMoveWaitsForARepair(t *testing.T) {
 		requireSuccess("move the leader", s.changePartitions(newMoveRequest(s.parentID, s.getStore(2)), stepTimeout))
 		if route := s.waitForLeader(s.parentID); len(route.Partition.ListVoterStoreIDs()) != 3 {
 			failf("the move has cancelled the repair: %s", formatRoute(route))
+		}
+	})
+}
+
+// Store 3 is dead, and its repair is still copying to store 4, when it returns with an empty disk.
+func TestDemotionDoesNotWaitForACopy(t *testing.T) {
+	runWithControllers(t, 2, func(o *clusterOptions) { shortenDeadTimeout(o); o.storeCount = 4 }, func(s *scenario) {
+		s.move(s.parentID, 1, 2, 3)
+		held := s.holdFrames(isSnapshotChunk)
+		s.getStore(3).loseDisk()
+		held.waitForFrame()
+		time.Sleep(time.Second) // A heartbeat tells the controller of the learner.
+		learnerID := s.waitForLeader(s.parentID).Partition.FindReplicaOnStore(4).GetReplicaId()
+		s.getStore(3).start()
+		// The leader works on the last request of the cancelled move for up to a second.
+		waitUntil("demote store 3", time.Second+demotionTimeout, func() error {
+			if route := s.waitForLeader(s.parentID); route.Partition.IsJoint() || slices.Contains(route.Partition.ListVoterStoreIDs(), 3) {
+				return fmt.Errorf("it votes in %s", formatRoute(route))
+			}
+			return nil
+		})
+		held.release()
+		s.waitForVoters(3)
+		if route := s.waitForLeader(s.parentID); route.Partition.FindReplica(learnerID) == nil {
+			failf("the demotion has removed learner %d: %s", learnerID, formatRoute(route))
 		}
 	})
 }
