@@ -8,6 +8,9 @@
 
 **Fix.** It steps unless a vector has many writes. And a request finds out once, for all ranges with one span and table, whether a large fragment writes there at all.
 
-**Not covered.** Many wide ranges of the table that the fragment writes still cost their product.
+Ranges of the table that the fragment writes still cost their product: 3 of 4 such readers got 1213. The first of them now sorts the fragment's keys without their
+hash vectors, and each range is one binary search in those. All 4 committed within 0.7 s (one run each).
 
-**Test.** `TestWideRangesOfAnotherTableDoNotMultiplyWithWrites`.
+**Cost.** One sort, and 24 bytes for each write until the fragment is resolved.
+
+**Test.** `TestWideRangesDoNotMultiplyWithWrites`.

@@ -17,9 +17,10 @@ import (
 // lockFilter rules out most conflicts with one map lookup, instead of a search
 // in each fragment.
 type lockFilter struct {
-	keyCounts map[uint64]int                            // The number of locks, by the hash of their key.
-	ranges    map[*protocol.PreparedFragment]rangeIndex // For the fragments that have read ranges.
-	batches   map[string]incrementBatch                 // By key.
+	keyCounts map[uint64]int                             // The number of locks, by the hash of their key.
+	ranges    map[*protocol.PreparedFragment]rangeIndex  // For the fragments that have read ranges.
+	suffixes  map[*protocol.PreparedFragment]suffixIndex // For some large fragments. Used only while applying.
+	batches   map[string]incrementBatch                  // By key.
 }
 
 // countFragment adds delta, 1 or -1, for each lock of fragment.
@@ -46,6 +47,7 @@ func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta in
 	}
 	if delta < 0 {
 		delete(f.ranges, fragment)
+		delete(f.suffixes, fragment)
 	} else if len(fragment.ReadRanges) > 0 {
 		if f.ranges == nil {
 			f.ranges = map[*protocol.PreparedFragment]rangeIndex{}
@@ -160,10 +162,10 @@ func (e *evaluation) checkLocks(key []byte, conflicts func(*protocol.PreparedFra
 
 func (e *evaluation) checkSelectionLocks(selection *protocol.Selection) error {
 	for _, fragment := range e.state.prepared {
-		if !e.mayAffectSelection(fragment, selection) {
+		if bytes.Equal(fragment.Transaction.Id, e.transactionID) || !e.mayAffectSelection(fragment, selection) {
 			continue
 		}
-		if key := findWriteInSelection(fragment, selection); key != nil && !bytes.Equal(fragment.Transaction.Id, e.transactionID) {
+		if key := findWriteInSelection(fragment, selection); key != nil {
 			return newLocked(newLockHolder(fragment, key))
 		}
 	}

@@ -80,8 +80,8 @@ func (s writeScope) hasWrite(selection *protocol.Selection) bool {
 	return findWriteInSelection(s.fragment, whole) != nil
 }
 
-// mayAffectSelection is false if fragment has no write in the scope of selection. The ranges of a
-// request often share their scope, so a large fragment is searched once for all of them.
+// mayAffectSelection is false if fragment has no write in the scope of selection, or none with its suffixes.
+// The ranges of a request often share their scope, so a large fragment is searched once for all of them.
 func (e *evaluation) mayAffectSelection(fragment *protocol.PreparedFragment, selection *protocol.Selection) bool {
 	const minMemoizedWrites, maxMemoizedScopes = 256, 1024
 	if len(fragment.Writes) < minMemoizedWrites || selection.TableId == 0 {
@@ -90,14 +90,48 @@ func (e *evaluation) mayAffectSelection(fragment *protocol.PreparedFragment, sel
 	scope := writeScope{fragment, string(selection.Start), string(selection.End), getScannedID(selection)}
 	hasWrite, isKnown := e.writtenScopes[scope]
 	if !isKnown && len(e.writtenScopes) == maxMemoizedScopes {
-		return true
+		hasWrite = true
 	} else if !isKnown {
 		if hasWrite = scope.hasWrite(selection); e.writtenScopes == nil {
 			e.writtenScopes = map[writeScope]bool{}
 		}
 		e.writtenScopes[scope] = hasWrite
 	}
-	return hasWrite
+	return hasWrite && e.state.locks.hasAffectingSuffix(fragment, selection)
+}
+
+// hasAffectingSuffix is false if no write of fragment has a suffix that affects selection. The search of
+// a range over many hash vectors visits each write, so the suffixes are sorted once instead.
+func (f *lockFilter) hasAffectingSuffix(fragment *protocol.PreparedFragment, selection *protocol.Selection) bool {
+	vectorLength := int(selection.VectorLength)
+	index, isBuilt := f.suffixes[fragment]
+	if !isBuilt {
+		if index = newSuffixIndex(fragment.Writes, vectorLength); f.suffixes == nil {
+			f.suffixes = map[*protocol.PreparedFragment]suffixIndex{}
+		}
+		f.suffixes[fragment] = index
+	}
+	return index.vectorLength != vectorLength || slices.ContainsFunc(listAffectingRanges(selection), index.hasSuffix)
+}
+
+// suffixIndex holds the keys of a fragment's writes without their hash vectors.
+type suffixIndex struct {
+	vectorLength int
+	suffixes     [][]byte // Sorted.
+}
+
+func newSuffixIndex(writes []*protocol.PreparedWrite, vectorLength int) suffixIndex {
+	suffixes := make([][]byte, len(writes))
+	for position, write := range writes {
+		suffixes[position] = write.Key[min(vectorLength, len(write.Key)):]
+	}
+	slices.SortFunc(suffixes, bytes.Compare)
+	return suffixIndex{vectorLength, suffixes}
+}
+
+func (i suffixIndex) hasSuffix(bounds keyBounds) bool {
+	position, _ := slices.BinarySearchFunc(i.suffixes, bounds.lower, bytes.Compare)
+	return position < len(i.suffixes) && bytes.Compare(i.suffixes[position], bounds.upper) < 0
 }
 
 // rangeIndex finds out whether a key affects any of a fragment's read ranges, without visiting each.

@@ -10,12 +10,13 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
+// The ranges are of the written table and of another, and hold no write.
 // Searching the fragment for each range would take longer than the test's timeout.
-func TestWideRangesOfAnotherTableDoNotMultiplyWithWrites(t *testing.T) {
-	const count = 100_000
+func TestWideRangesDoNotMultiplyWithWrites(t *testing.T) {
+	const count = 200_000
 	f := newFixture(t, smallMemTable)
-	newWideCheck := func(schema *rowcodec.Schema) *protocol.RangeCheck {
-		keys := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+	newWideCheck := func(schema *rowcodec.Schema, firstSeller int64) *protocol.RangeCheck {
+		keys := schema.NewRange(schema.Primary, nil, rowcodec.Bound{Value: rowcodec.NewInt(firstSeller), Inclusive: true}, rowcodec.Bound{})
 		return &protocol.RangeCheck{Digest: &protocol.Digest{}, Selection: &protocol.Selection{
 			TableId: schema.Table.Id, TableVersion: 1, Start: f.partition.Start, End: f.partition.End,
 			Lower: keys.Lower, Upper: keys.Upper, VectorLength: uint32(hashvector.GetVectorLength(f.partition.Layout)),
@@ -23,11 +24,11 @@ func TestWideRangesOfAnotherTableDoNotMultiplyWithWrites(t *testing.T) {
 	}
 	reader, writer := &protocol.WriteRequest{Key: f.partition.Start}, &protocol.WriteRequest{}
 	for seller := range int64(count) {
-		reader.RangeChecks = append(reader.RangeChecks, newWideCheck(f.items))
+		reader.RangeChecks = append(reader.RangeChecks, newWideCheck([]*rowcodec.Schema{f.items, f.orders}[seller%2], count))
 		writer.Mutations = append(writer.Mutations, newInsert(f.orders, seller, 1, 0))
 	}
 	require.Zero(t, f.sendStep(protocol.TransactionStep_PREPARE, 1, writer))
 	require.Nil(t, f.write(reader).Failure)
-	reader.RangeChecks = append(reader.RangeChecks[:10], newWideCheck(f.orders))
+	reader.RangeChecks = append(reader.RangeChecks[:10], newWideCheck(f.orders, count-1))
 	require.Equal(t, protocol.FailureCode_LOCKED, f.write(reader).Failure.GetCode())
 }
