@@ -11,4 +11,12 @@ found no difference:
 $ go test ./test/conformance -run WriteStructures -first-seed 2000 -seeds 20 -writes 5000
 ```
 
+Later runs on fresh seeds:
+
+| Grammar | Seeds | Statements | Differences |
+|---|---|---|---|
+| Writes | 16 of 71000 to 71019, which ended before the run's timeout; 73000 to 73007 | 80,000; 20,000 | None |
+| Queries (`-run QueryStructures`) | 72000 to 72199 | 100,000 | 3, of [one kind](bug-group_by_ignores_alias_of_using_column.md) |
+| Queries, after that fix | 74000 to 74199 | 100,000 | None |
+
 The grammar has no `LOAD DATA` and no volatile function; the scripts in `test/conformance/testdata` cover those.
