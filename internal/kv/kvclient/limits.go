@@ -38,6 +38,8 @@ type scanSize struct {
 	rangeByteCount      int // Included in transactionSize.byteCount.
 	scannedKeyCount     uint64
 	hasUnrecordedRanges bool
+	// hasFailedCount says that the stores could not make an upper bound exact. scannedKeyCount is then zero.
+	hasFailedCount bool
 }
 
 func (s *transactionSize) addRange(byteCount int) {
@@ -54,6 +56,10 @@ func (s transactionSize) check() error {
 	if s.byteCount > MaxTransactionBytes || s.hasUnrecordedReads || s.hasUnrecordedRanges {
 		return sqlerror.New(sqlerror.TransactionTooLarge,
 			"transaction has more than %d bytes of written rows and read keys; not applied, use smaller transactions", MaxTransactionBytes)
+	}
+	if s.hasFailedCount {
+		return sqlerror.New(sqlerror.Retryable,
+			"the keys that an earlier scan of this transaction visited could not be counted; not applied, retry the transaction")
 	}
 	if s.scannedKeyCount > MaxScannedKeys {
 		return sqlerror.New(sqlerror.TransactionTooLarge,

@@ -31,7 +31,7 @@ func getMaxVectorCost(selection *protocol.Selection) uint64 {
 // addScannedKeys counts keyCount more keys against MaxScannedKeys. They are an upper bound
 // for an extension of scanned, unless that is nil.
 func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange, keyCount uint64) error {
-	if t.size.scannedKeyCount > MaxScannedKeys {
+	if t.size.scannedKeyCount > MaxScannedKeys || t.size.hasFailedCount {
 		return nil
 	}
 	if t.size.scannedKeyCount += keyCount; scanned != nil {
@@ -41,6 +41,7 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 		if r := t.orderedRanges[index]; !r.isExact {
 			cost, err := t.client.readValidationCost(ctx, r.schema, r.check.Selection)
 			if err != nil {
+				t.size.scannedKeyCount, t.size.hasFailedCount = 0, true
 				return err
 			}
 			t.size.scannedKeyCount, r.keyCount, r.isExact = t.size.scannedKeyCount-r.keyCount+cost, cost, true

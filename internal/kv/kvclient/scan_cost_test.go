@@ -1,0 +1,29 @@
+package kvclient
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+func TestFailedCountOfScannedKeysIsRetryable(t *testing.T) {
+	t.Parallel()
+	store, _ := newListFixture(t, 30, 1)
+	transaction := store.newClient(Config{}).Begin()
+	scan := Scan{Schema: listedTable.Schema, Order: Descending, Limit: 10}
+	scan.Range = listedTable.NewRange(listedTable.Primary, toValues(0), rowcodec.Bound{}, rowcodec.Bound{})
+	must(listedTable.collectOrders(transaction.Scan(t.Context(), scan)))
+
+	// An upper bound above the limit makes the stores count, which the canceled context prevents.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, transaction.addScannedKeys(ctx, transaction.orderedRanges[0], MaxScannedKeys+1))
+	isValidated, err := transaction.RunSearch(func() error { return nil })
+	require.NoError(t, err)
+	require.True(t, isValidated, "a write with a LIMIT would get 1197")
+	expectCode(t, transaction.Commit(t.Context()), sqlerror.Retryable)
+}
