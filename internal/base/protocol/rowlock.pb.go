@@ -304,8 +304,10 @@ type LockRequest struct {
 	Extensions []*LockExtension `protobuf:"bytes,17,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	// The owner is in the queue already.
 	IsRepeatedPoll bool `protobuf:"varint,18,opt,name=is_repeated_poll,json=isRepeatedPoll,proto3" json:"is_repeated_poll,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long the owner's scan has waited for rows that then left it. It joins the queue as if it had arrived that much earlier.
+	EarlierWaitUs uint64 `protobuf:"varint,19,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -462,6 +464,13 @@ func (x *LockRequest) GetIsRepeatedPoll() bool {
 		return x.IsRepeatedPoll
 	}
 	return false
+}
+
+func (x *LockRequest) GetEarlierWaitUs() uint64 {
+	if x != nil {
+		return x.EarlierWaitUs
+	}
+	return 0
 }
 
 // LockExtension holds the fields of a RENEW that differ between owners.
@@ -960,7 +969,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xb6\x06\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xde\x06\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -984,7 +993,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"\n" +
 	"extensions\x18\x11 \x03(\v2\x17.hotsplit.LockExtensionR\n" +
 	"extensions\x12(\n" +
-	"\x10is_repeated_poll\x18\x12 \x01(\bR\x0eisRepeatedPoll\"`\n" +
+	"\x10is_repeated_poll\x18\x12 \x01(\bR\x0eisRepeatedPoll\x12&\n" +
+	"\x0fearlier_wait_us\x18\x13 \x01(\x04R\rearlierWaitUs\"`\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +

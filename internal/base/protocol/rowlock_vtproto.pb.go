@@ -61,6 +61,7 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.HasOtherLocks = m.HasOtherLocks
 	r.Wait = m.Wait.CloneVT()
 	r.IsRepeatedPoll = m.IsRepeatedPoll
+	r.EarlierWaitUs = m.EarlierWaitUs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -425,6 +426,9 @@ func (this *LockRequest) EqualVT(that *LockRequest) bool {
 	if this.IsRepeatedPoll != that.IsRepeatedPoll {
 		return false
 	}
+	if this.EarlierWaitUs != that.EarlierWaitUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -780,6 +784,13 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWaitUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsRepeatedPoll {
 		i--
@@ -1488,6 +1499,9 @@ func (m *LockRequest) SizeVT() (n int) {
 	}
 	if m.IsRepeatedPoll {
 		n += 3
+	}
+	if m.EarlierWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWaitUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2298,6 +2312,25 @@ func (m *LockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRepeatedPoll = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWaitUs", wireType)
+			}
+			m.EarlierWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4025,6 +4058,25 @@ func (m *LockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRepeatedPoll = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWaitUs", wireType)
+			}
+			m.EarlierWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ type lockSet struct {
 	started *PendingCall
 	// emptyPrefix is the latest locked prefix that had no row.
 	emptyPrefix []byte
+	// scanStart is set while a locking scan is repeated. It keeps its position in the order of arrival.
+	scanStart time.Time
 	// waitCount counts the locks that were granted after a wait.
 	waitCount      int
 	isPipelined    bool // See TransactionOptions.PipelinesLocks.

@@ -130,6 +130,9 @@ func (s *lockSet) initializePoll(request *protocol.LockRequest, timeout time.Dur
 	if request.HasOtherLocks = s.countLocks() > 0; request.HasOtherLocks && request.Mode != rowlock.Batch {
 		timeout = min(timeout, deadlockCheckDelay)
 	}
+	if !s.scanStart.IsZero() {
+		request.EarlierWaitUs = uint64(time.Since(s.scanStart).Microseconds())
+	}
 	request.Owner, request.PollTimeoutMs = s.owner, toPollTimeout(min(timeout, attemptTimeout/2))
 }
 

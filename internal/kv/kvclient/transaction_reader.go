@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -115,7 +116,8 @@ func (r *reader) Scan(ctx context.Context, scan Scan) *Scanner {
 	if ctx = withScanPolicy(ctx, r.Policy); r.Policy == SkipLocked {
 		return r.scanCandidates(ctx, scan)
 	}
-	mark := r.markScans()
+	mark, locks, start := r.markScans(), r.getLocks(r.client), time.Now()
+	defer func() { locks.scanStart = time.Time{} }()
 	for range maxLockingScanAttempts {
 		rows, isComplete, err := r.collectRows(ctx, scan)
 		isCurrent := false
@@ -131,6 +133,7 @@ func (r *reader) Scan(ctx context.Context, scan Scan) *Scanner {
 		} else if !isComplete {
 			break
 		}
+		locks.scanStart = start
 	}
 	return r.Transaction.Scan(ctx, scan)
 }

@@ -30,7 +30,8 @@ type claim struct {
 
 	// Of a waiter; see protocol.LockRequest.
 	acceptsProposed, preemptsIncrements, hasOtherLocks bool
-	isUnderPrefix                                      bool // It asked for a longer key than the entry's.
+	isUnderPrefix                                      bool          // It asked for a longer key than the entry's.
+	waitStart                                          time.Duration // Orders the waiters that are no upgrades.
 
 	wait           *protocol.LockWait // Set while the owner waits for another lock.
 	writeCount     int                // The owner's writes that are proposed and not finished.
@@ -45,7 +46,7 @@ func newClaim(e *entry, o *owner, request *protocol.LockRequest, now time.Durati
 	return &claim{
 		entry: e, owner: o, mode: request.Mode, increments: request.Increments, expiry: now + Lease,
 		acceptsProposed: request.AcceptsProposed, preemptsIncrements: request.PreemptsIncrements,
-		hasOtherLocks: request.HasOtherLocks,
+		hasOtherLocks: request.HasOtherLocks, waitStart: now - time.Duration(request.EarlierWaitUs)*time.Microsecond,
 	}
 }
 

@@ -117,6 +117,8 @@ func parseRequest(owner uint64, words []string) *protocol.LockRequest {
 		switch amount, _ := strconv.ParseInt(value, 10, 64); name {
 		case "nowait":
 			request.PollTimeoutMs = 0
+		case "waited-ms":
+			request.EarlierWaitUs = uint64(amount) * 1000
 		case "add":
 			request.Increments = []*protocol.ColumnIncrement{{NegativeSum: min(amount, 0), PositiveSum: max(amount, 0)}}
 		case "awaits":

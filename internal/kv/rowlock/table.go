@@ -142,6 +142,7 @@ func (t *Table) Acquire(request *protocol.LockRequest, key []byte, now time.Dura
 			t.Withdraw(o.id)
 		}
 	case isWaiting && (held == nil || held.mode != Increment && e.waiters[0] == o.waiting):
+		requested.waitStart = o.waiting.waitStart
 		*o.waiting = *requested
 		t.grantWaiters(e)
 	case isWaiting: // The waiters before it may wait for its own lock, and deadlock detection has no such edge.
@@ -184,6 +185,9 @@ func (t *Table) enqueue(waiter, held *claim) {
 	}
 	t.Withdraw(waiter.owner.id)
 	position := len(e.waiters)
+	for position > e.upgradeCount && e.waiters[position-1].waitStart > waiter.waitStart {
+		position--
+	}
 	if held != nil {
 		if position = 0; held.mode == Increment {
 			position = e.upgradeCount
