@@ -1,9 +1,11 @@
-# A write with LIMIT on a large table can miss a row (open)
+# A write with LIMIT on a large table could miss a row
 
 - **Found by:** A model that did not write the code, reading the documented limits.
-- **Symptom:** An autocommit `DELETE ... LIMIT 5000` searches over 250,000 keys while other transactions copy one of its rows. The copies
-  precede it, since they read that row, but some remain. It gives warning 1105. No row is changed that does not match.
-- **Cause:** The commit validates only the chosen rows of so large a search; see [large-writes.md](large-writes.md).
+- **Symptom:** An autocommit `DELETE ... LIMIT 5000` searched over 250,000 keys while other transactions copied one of its rows. The copies
+  precede it, since they read that row, but some remained. It gave warning 1105. No row was changed that did not match.
+- **Cause:** The commit validated only the chosen rows of so large a search; see [large-writes.md](large-writes.md).
+- **Fix:** The leaders [watch the range](../docs/transactions.md#large-searches) during the search, and a short range lock covers the time from
+  their last report to the commit. No log entry changes its meaning; the watches need cluster version 3.
 
 | Option | Why it was not built |
 |---|---|
@@ -12,6 +14,6 @@
 | Prepare the write, then search a snapshot | Serializable, but readers of the prepared rows would wait for the whole search, and abort it after 1 s |
 | Refuse with 1197 | The last statement of every retention loop would fail, on every attempt |
 
-A fix needs a lock at the stores that fails the statement when another write matches its filter, and that survives splits, moves and elections.
-
-- **Test:** `TestWritesOnTableAboveTransactionLimits` marks it as a known issue.
+- **Cost:** Such a statement searches twice, and blocks the other writers of its range for one commit. A batch that reaches its limit without `ORDER BY` pays nothing.
+- **What remains:** A `READ COMMITTED` transaction, which permits this anomaly, and a cluster below version 3 still get the warning.
+- **Tests:** `TestLargeWriteIsSerializable` in `sqlengine` forces eight interleavings. `TestWritesOnTableAboveTransactionLimits` had the expected failure, which is now an assertion.

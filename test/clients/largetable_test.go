@@ -12,7 +12,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // executeAndDescribe returns the affected rows and the number of warnings. db must have one connection.
@@ -55,7 +54,7 @@ func TestWritesOnTableAboveTransactionLimits(t *testing.T) {
 	requireErrorCode(t, err, sqlerror.TransactionTooLarge)
 	f.Execute(db, "COMMIT")
 
-	requireEqual(t, executeAndDescribe(t, db, "DELETE FROM logs WHERE age < 90 ORDER BY age LIMIT 50"), "50 rows, 1 warnings")
+	requireEqual(t, executeAndDescribe(t, db, "DELETE FROM logs WHERE age < 90 ORDER BY age LIMIT 50"), "50 rows, 0 warnings")
 	requireEqual(t, queryText(t, db, "SELECT MIN(age), COUNT(*) FROM logs"), "50|262093")
 	f.Execute(db, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN", "DELETE FROM logs WHERE id = 51")
 	requireEqual(t, executeAndDescribe(t, db, "UPDATE logs SET age = 100 WHERE ABS(age) < 60 LIMIT 50"), "9 rows, 1 warnings")
@@ -82,12 +81,12 @@ func TestWritesOnTableAboveTransactionLimits(t *testing.T) {
 	requireNoError(t, updater.Wait())
 	requireEqual(t, queryText(t, db, "SELECT SUM(age < 400), SUM(age = 1000000) FROM logs"), fmt.Sprint("0|", renewedRowCount))
 
-	knownissue.Expect(t, "limited_write_misses_row", func() error { return checkLimitedDeleteIsSerializable(t, db, other) })
+	checkLimitedDeleteIsSerializable(t, db, other)
 }
 
 // checkLimitedDeleteIsSerializable copies a row for as long as a DELETE has not removed it. Each copy has read that
-// row, so it precedes the DELETE, which must remove it too. A round in which no copy lands behind the search is repeated.
-func checkLimitedDeleteIsSerializable(t *testing.T, deleter, writer *sql.DB) error {
+// row, so it precedes the DELETE, which must remove it too.
+func checkLimitedDeleteIsSerializable(t *testing.T, deleter, writer *sql.DB) {
 	for id := 1000; id < 1020; id++ {
 		_, err := writer.Exec("UPDATE logs SET age = -1 WHERE id = ?", id)
 		requireNoError(t, err)
@@ -104,14 +103,12 @@ func checkLimitedDeleteIsSerializable(t *testing.T, deleter, writer *sql.DB) err
 				break
 			}
 		}
-		if deletion.Wait() != nil {
+		if err := deletion.Wait(); err != nil {
+			requireErrorCode(t, err, sqlerror.Retryable)
 			continue
 		}
-		if count := queryText(t, writer, "SELECT COUNT(*) FROM logs WHERE age = -1"); count != "0" {
-			return knownissue.NewViolation("the DELETE left %s rows that earlier transactions had inserted", count)
-		}
+		requireEqual(t, queryText(t, writer, "SELECT COUNT(*) FROM logs WHERE age = -1"), "0")
 	}
-	return nil
 }
 
 func TestInsertSelectInBatches(t *testing.T) {

@@ -91,6 +91,7 @@ type commitAttempt struct {
 	preparedSpans     []*protocol.KeySpan      // Including those whose outcome is unknown.
 	budget            *prepareBudget           // Nil before begin, and below cluster version 3.
 	hasPendingPrepare bool                     // A prepare may still be applied.
+	onPrepared        func(*workload)          // If not nil, called for each part that is prepared.
 }
 
 func (a *commitAttempt) run(op *operation) (err error) {
@@ -305,7 +306,9 @@ func (a *commitAttempt) recordPrepare(op *operation, part *workload, response *p
 	case response.Failure != nil:
 		return a.newRefusedPart(part, response)
 	}
-	a.preparedSpans = append(a.preparedSpans, part.getSpan())
+	if a.preparedSpans = append(a.preparedSpans, part.getSpan()); a.onPrepared != nil {
+		a.onPrepared(part)
+	}
 	if len(response.RangeDigests) != len(part.rangeChecks) {
 		return sqlerror.New(sqlerror.Unknown, "store returned %d digests for %d ranges", len(response.RangeDigests), len(part.rangeChecks))
 	}

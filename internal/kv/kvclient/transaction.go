@@ -28,6 +28,7 @@ type Transaction struct {
 	options        TransactionOptions
 	startedRequest *protocol.LockRequest // Sent by StartInsert.
 	parent         parentInsert
+	rangeLocks     *rangeLocks // Nil unless a RowWatch has locked its span.
 
 	rowChecks   []*protocol.RowCheck
 	reads       map[string]rowRead
@@ -307,8 +308,13 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	isNeeded, err := t.planCommit()
 	isNeeded = isNeeded && !t.isSerializedAtList(ctx)
+	if err != nil {
+		t.ReleaseRangeLocks()
+	}
 	buffers := t.commitBuffers
 	switch t.commitBuffers = nil; {
+	case t.rangeLocks != nil:
+		err = t.rangeLocks.commit(t.client.newOperation(ctx), buffers)
 	case t.startedCommit != nil:
 		_, err = t.startedCommit.FinishMutate(ctx)
 	case isNeeded:

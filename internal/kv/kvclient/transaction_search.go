@@ -5,11 +5,11 @@ package kvclient
 // it uses again by key.
 func (t *Transaction) RunSearch(search func() error) (isValidated bool, err error) {
 	mark := t.markScans()
-	if err = search(); err != nil || t.size.scannedKeyCount <= MaxScannedKeys && !t.size.hasUnrecordedRanges {
+	if err = search(); t.size.scannedKeyCount <= MaxScannedKeys && !t.size.hasUnrecordedRanges {
 		return true, err
 	}
-	t.forgetScans(mark)
-	return false, nil
+	t.forgetScans(mark) // Error 1197 would otherwise replace err, which one row has caused.
+	return false, err
 }
 
 // TryScans runs scan, which the statement can do without. Unless that succeeds and visits at most

@@ -141,6 +141,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		write := &a.writeSet.Writes[index]
 		sizeDelta += write.Annotation
 		a.current.recordChange(write.Key, write.Value)
+		state.watches.notifyWatches(write.Key, write.Value, timestamp)
 		word, bit := state.getRunKeyBit(write.Key)
 		*word |= bit
 		a.uncommittedWrites = state.rows.recordWrite(a.uncommittedWrites, write.Key, write.Value)

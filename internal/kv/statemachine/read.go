@@ -73,7 +73,7 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		}
 	}
 	// A ListStep reports the prepared writes instead.
-	if err == nil && len(s.prepared) > 0 && (request.List == nil || request.Scan == nil) {
+	if err == nil && len(s.prepared) > 0 && !request.Watch.GetCloses() && (request.List == nil || request.Scan == nil) {
 		err = s.checkReadLocks(partition, request)
 	}
 	if err == nil && request.Scan != nil {
@@ -83,7 +83,9 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 		}
 		var page *protocol.ReadResponse
 		if page, err = s.planScan(&plan); page != nil {
-			page.ChangeCursor = plan.cursor
+			if request.Watch == nil {
+				page.ChangeCursor = plan.cursor
+			}
 			return plan, page
 		}
 	}
@@ -116,6 +118,8 @@ func (s *State) planPointRead(plan *ReadPlan) (response *protocol.ReadResponse) 
 func (s *State) planScan(plan *ReadPlan) (_ *protocol.ReadResponse, err error) {
 	scan, step := plan.request.Scan, plan.request.List
 	switch {
+	case plan.request.Watch != nil:
+		return s.watches.readWatch(plan.schema, plan.selection, plan.request.Watch)
 	case step == nil && scan.Order == protocol.ScanOrder_ORDER_STORAGE:
 	case plan.schema == nil || scan.CountOnly:
 		err = newInvalidRequest("an ordered scan requires a table and rows")

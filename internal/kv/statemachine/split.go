@@ -22,6 +22,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 	}
 	states := []*State{state}
 	state.restartChangeLog()
+	state.watches.deleteAll()
 	// Every child gets every outcome, and requests wait meanwhile. In key order, a
 	// memtable insert starts where the previous one ended.
 	ids := slices.SortedFunc(maps.Keys(state.outcomes), func(a, b slotID) int { return bytes.Compare(a[:], b[:]) })
@@ -68,6 +69,7 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 	}
 	maps.DeleteFunc(a.unsavedFragments, func(_ *protocol.PreparedFragment, unsaved unsavedFragment) bool { return unsaved.state == right })
 	left.restartChangeLog()
+	left.watches.deleteAll()
 	for id, recorded := range right.outcomes {
 		united := *recorded
 		if existing := left.outcomes[id]; existing != nil {

@@ -60,6 +60,7 @@ type State struct {
 	changes     *changeLog             // Replaced whenever the partition's span changes.
 	schemaCount uint64                 // See protocol.ChangeCursor.
 	rows        cachedRows
+	watches     rowWatches
 	// lastRunKeys has the bit of each key that the last run wrote; see getRunKeyBit.
 	lastRunKeys [32]uint64
 }

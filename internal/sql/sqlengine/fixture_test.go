@@ -40,11 +40,14 @@ func startFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) startEngine(t *testing.T) *Engine {
-	pool := transport.NewPool(transport.TCP{})
+func (f *fixture) startEngine(t *testing.T) *Engine { return f.startEngineWith(t, transport.TCP{}, 0) }
+
+// startEngineWith takes the kvclient.Config.Timeout.
+func (f *fixture) startEngineWith(t *testing.T, network transport.Network, timeout time.Duration) *Engine {
+	pool := transport.NewPool(network)
 	t.Cleanup(pool.Close)
 	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
-	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller})
+	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller, Timeout: timeout})
 	t.Cleanup(kv.Close)
 	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{
 		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion,

@@ -20,6 +20,8 @@ type change struct {
 	isDelete bool
 	// matches produces the columns of all tables for each matching row.
 	matches *output
+	// conditions are those of WHERE, before the plan has assigned them to tables.
+	conditions []*scalar.Expression
 }
 
 func (s *scope) compileUpdate(node *ast.Update) Write {
@@ -78,6 +80,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	hasOrderOrLimit := node.Clauses.OrderBy != nil || node.Clauses.Limit != nil
 	c.checkPrivileges(privilege, node.Where != nil || node.Clauses.OrderBy != nil)
 	c.compileWhere(node.Where)
+	c.conditions = slices.Clone(c.from.group.conditions)
 	for _, changed := range c.targets {
 		changed.readOptions.Lock = kvclient.ForUpdate
 	}
@@ -207,11 +210,10 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 	return counts, c.applyChanges(mutations)
 }
 
-// collectMatches returns the matching rows. Without ORDER BY they are in primary
+// collectRows returns the rows of matches. Without ORDER BY they are in primary
 // key order, because that decides in MySQL whether a key update meets a duplicate.
-func (c *change) collectMatches() (rows [][]rowcodec.Value, err error) {
-	reservation := c.NewReservation("UPDATE or DELETE")
-	err = c.matches.run(func(row []rowcodec.Value) (err error) {
+func (c *change) collectRows(matches *output, reservation *scalar.Reservation) (rows [][]rowcodec.Value, err error) {
+	err = matches.run(func(row []rowcodec.Value) (err error) {
 		rows, err = retainForWrite(reservation, rows, row)
 		return err
 	})

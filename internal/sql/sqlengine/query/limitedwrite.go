@@ -22,37 +22,55 @@ var (
 		"other transactions kept changing the matching rows; not applied, retry")
 )
 
-// findMatches is collectMatches, except that a write of one table with a LIMIT may search any number
-// of keys. If the commit cannot validate that search, it validates the chosen rows alone.
-//
-// That is serializable if the rows reach the limit and there is no ORDER BY, because any matching rows
-// are then a correct choice. Otherwise the result also depends on the absence of other rows.
+// findMatches returns the matching rows. A write of one table with a LIMIT may search any number of keys. If the commit
+// cannot validate that search, it validates the chosen rows, and in autocommit a watch proves the absence of others.
 func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
+	reservation := c.NewReservation("UPDATE or DELETE")
+	canWatch := c.IsAutocommit && c.Transaction.CanWatchRows()
 	if c.matches.limit == noLimit || len(c.storedTables) != 1 {
-		return c.collectMatches()
+		return c.collectRows(c.matches, reservation)
 	}
+	var watch *kvclient.RowWatch
+	defer func() {
+		if watch != nil {
+			watch.Close()
+		}
+	}()
 	for range maxSearchAttempts {
 		isValidated, err := c.Transaction.RunSearch(func() (err error) {
-			rows, err = c.collectMatches()
+			rows, err = c.collectRows(c.matches, reservation)
 			return err
 		})
 		if err != nil || isValidated {
 			return rows, err
 		}
-		isSerializable := len(rows) == c.matches.limit && len(c.matches.order) == 0
-		if !isSerializable && !c.IsAutocommit && !c.Transaction.IsReadCommitted() {
-			return nil, errUnvalidatedSearch
+		isSerializable, isUnchanged := c.isAnyChoiceCorrect(rows), false
+		switch {
+		case !isSerializable && !c.IsAutocommit && !c.Transaction.IsReadCommitted():
+			err = errUnvalidatedSearch
+		case !isSerializable && canWatch && watch == nil:
+			watch, err = c.startWatch() // It must precede the search, and most statements need none.
+		default:
+			isUnchanged, err = c.targets[0].lockIfUnchanged(rows)
 		}
-		isUnchanged, err := c.targets[0].lockIfUnchanged(rows)
-		if isUnchanged && !isSerializable {
-			c.Session.AddWarnings(1, warningUnvalidatedSearch)
-		}
-		if err != nil || isUnchanged {
+		switch {
+		case err != nil || isUnchanged && isSerializable:
 			return rows, err
+		case isUnchanged && watch != nil:
+			return c.completeMatches(watch, rows)
+		case isUnchanged:
+			c.Session.AddWarnings(1, warningUnvalidatedSearch)
+			return rows, nil
 		}
+		reservation.Release()
 		c.targets[0].runCount = 0 // A second run would cache the table, as for a join.
 	}
 	return nil, errSearchConflict
+}
+
+// isAnyChoiceCorrect reports whether rows, which match, are a correct result whatever other rows exist.
+func (c *change) isAnyChoiceCorrect(rows [][]rowcodec.Value) bool {
+	return len(rows) == c.matches.limit && len(c.matches.order) == 0
 }
 
 // lockIfUnchanged reads rows again with the table's lock, and reports whether they have the same values.

@@ -1,0 +1,182 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// RowWatch replaces the validation of a search that is too large for a commit to repeat. The leaders
+// report the rows that are written meanwhile, and range locks then keep further ones out until the commit.
+//
+// Invariant: when VisitChanges returns with the range locks held, each row that matches the filter has either
+// been visited with its current value, or has not been written since StartWatch. The commit succeeds
+// only if those locks have lasted. Otherwise a write could miss a row of a transaction that precedes it.
+type RowWatch struct {
+	transaction *Transaction
+	schema      *rowcodec.Schema
+	selection   *protocol.Selection
+	pieces      []watchedPiece // In key order. They cover selection.
+}
+
+// watchedPiece is a span that one watch of one replica covers.
+type watchedPiece struct {
+	start, end []byte
+	cursor     *protocol.ChangeCursor // Nil before the first request.
+	// From the latest request: the keys that it reported, and whether it started the watch.
+	packedKeys []byte
+	isNew      bool
+}
+
+// CanWatchRows reports whether the stores know the requests of StartWatch.
+func (t *Transaction) CanWatchRows() bool { return t.client.GetClusterVersion() >= clusterversion.V3 }
+
+// StartWatch watches the rows that match filter, from the first of prefixes to the last, in a
+// transaction that has written nothing. There must be a prefix. The caller closes the result.
+func (t *Transaction) StartWatch(
+	ctx context.Context, schema *rowcodec.Schema, prefixes [][]byte, filter []byte,
+) (*RowWatch, error) {
+	tablePrefix := binary.BigEndian.AppendUint32(nil, schema.Table.Id)
+	keys := rowcodec.Range{Prefix: prefixes[0], Lower: tablePrefix, Upper: hashvector.GetPrefixEnd(tablePrefix)}
+	selection := newSelection(Scan{Schema: schema, Range: keys, Filter: filter})
+	for _, prefix := range prefixes {
+		selection.Start = slices.MinFunc([][]byte{selection.Start, prefix}, bytes.Compare)
+		selection.End = slices.MaxFunc([][]byte{selection.End, hashvector.GetPrefixEnd(prefix)}, bytes.Compare)
+	}
+	spans, err := t.client.DivideSpan(ctx, selection.Start, selection.End)
+	if err != nil {
+		return nil, err
+	}
+	w := &RowWatch{transaction: t, schema: schema, selection: selection.CloneVT()}
+	for _, span := range spans {
+		w.pieces = append(w.pieces, watchedPiece{start: span.Start, end: span.End})
+	}
+	if w.pieces, err = w.pollPieces(ctx, w.pieces); err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *RowWatch) newRequest(piece watchedPiece, step *protocol.WatchStep) *protocol.ReadRequest {
+	scan := &protocol.ScanRequest{Selection: w.selection.WithSpan(piece.start, piece.end)}
+	return &protocol.ReadRequest{Key: piece.start, Scan: scan, Watch: step}
+}
+
+// pollPieces returns pieces after one request for each, which waits for the prepared writes
+// in its span. A piece whose partition was split is divided. An error can omit pieces.
+func (w *RowWatch) pollPieces(ctx context.Context, pieces []watchedPiece) ([]watchedPiece, error) {
+	polled := make([][]watchedPiece, len(pieces))
+	err := runUntilError(len(pieces), func(index int) error {
+		for rest := pieces[index]; bytes.Compare(rest.start, rest.end) < 0; {
+			response, err := w.transaction.client.read(ctx, w.schema, w.newRequest(rest, &protocol.WatchStep{Cursor: rest.cursor}))
+			if err != nil {
+				return err
+			}
+			end, err := getResumeKey(rest.start, bytes.Clone(response.ResumeKey))
+			if err != nil {
+				return err
+			}
+			polled[index] = append(polled[index], watchedPiece{
+				start: rest.start, end: end, cursor: response.ChangeCursor,
+				packedKeys: response.Rows, isNew: response.ChangeCursor.GetLogId() != rest.cursor.GetLogId(),
+			})
+			rest.start, rest.cursor = end, nil
+		}
+		return nil
+	})
+	return slices.Concat(polled...), err
+}
+
+// VisitChanges calls visit with the current values, nil if absent, of the rows that have matched after a write since
+// the previous call. A partition that has lost its watch contributes all its matching rows. That can take
+// long, so it releases the range locks and sets hasRescanned. After an error, only Close may be called.
+func (w *RowWatch) VisitChanges(ctx context.Context, visit func([]Row) error) (hasRescanned bool, err error) {
+	var visited []watchedPiece
+	for group := range slices.Chunk(w.pieces, maxParallelRequests) {
+		polled, err := w.pollPieces(ctx, group)
+		if err != nil {
+			return false, err
+		}
+		var keys [][]byte
+		for _, piece := range polled {
+			if piece.isNew {
+				hasRescanned = true
+				w.transaction.ReleaseRangeLocks()
+				err = w.scanPiece(ctx, piece, visit)
+			} else {
+				err = protocol.VisitPackedRows(piece.packedKeys, func(row protocol.PackedRow) { keys = append(keys, row.Key) })
+			}
+			if err != nil {
+				return false, err
+			}
+			visited = append(visited, watchedPiece{start: piece.start, end: piece.end, cursor: piece.cursor})
+		}
+		if err := w.visitKeys(ctx, keys, visit); err != nil {
+			return false, err
+		}
+	}
+	w.pieces = visited
+	return hasRescanned, nil
+}
+
+func (w *RowWatch) visitKeys(ctx context.Context, keys [][]byte, visit func([]Row) error) error {
+	slices.SortFunc(keys, bytes.Compare)
+	for batch := range slices.Chunk(slices.CompactFunc(keys, bytes.Equal), maxKeysPerRead) {
+		values, err := w.transaction.client.GetMany(ctx, w.schema, batch)
+		if err != nil {
+			return err
+		}
+		rows := make([]Row, len(batch))
+		for index, key := range batch {
+			rows[index] = Row{key, values[index]}
+		}
+		if err := visit(rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *RowWatch) scanPiece(ctx context.Context, piece watchedPiece, visit func([]Row) error) error {
+	source := &storageOrderSource{scanContext: scanContext{
+		ctx: ctx, client: w.transaction.client, schema: w.schema, selection: w.selection.WithSpan(piece.start, piece.end),
+	}}
+	defer source.close()
+	for {
+		scanned, isLast, err := source.fetchRows(0)
+		if err != nil {
+			return err
+		}
+		rows := make([]Row, len(scanned))
+		for index := range scanned {
+			rows[index] = scanned[index].Row
+		}
+		if err := visit(rows); isLast || err != nil {
+			return err
+		}
+	}
+}
+
+// LockRange keeps all other writers out of the watched span until the transaction ends, or ReleaseRangeLocks.
+func (w *RowWatch) LockRange(ctx context.Context) error {
+	return w.transaction.acquireRangeLocks(ctx, w.schema, w.selection)
+}
+
+// Close deletes the watches without waiting. One that it does not reach expires. It keeps the range locks.
+func (w *RowWatch) Close() {
+	client := w.transaction.client
+	for _, piece := range w.pieces {
+		if entry := client.routes.Find(piece.start); entry != nil {
+			leader, _ := entry.GetLeader()
+			request := w.newRequest(piece, &protocol.WatchStep{Cursor: piece.cursor, Closes: true})
+			client.config.Pool.Send(leader.GetTarget(), protocol.MethodRead, request)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
+)
+
+// rangeLocks is the first prepare of a transaction's commit, which locks a selection without reading it. A
+// writer that it blocks for lockTimeout records an abort, so a commit under its id proves that it has lasted.
+type rangeLocks struct {
+	attempt commitAttempt
+	// queueKey has a row lock that orders the holders of range locks on one table. Each would block the other's writes.
+	queueKey []byte
+}
+
+func (t *Transaction) acquireRangeLocks(ctx context.Context, schema *rowcodec.Schema, selection *protocol.Selection) error {
+	firstKey := make([]byte, int(selection.VectorLength)+rowcodec.IndexIDLength)
+	copy(firstKey, hashvector.AppendGroupPrefix(nil, schema.Table.GroupId))
+	op, queueKey := t.client.newOperation(ctx), replaceIndexID(schema.Table, firstKey, ^schema.Table.Id)
+	if err := t.getLocks(t.client).acquireDuringCommit(&op, queueKey, heldLock{mode: rowlock.Exclusive}); err != nil {
+		return err
+	}
+	t.rangeLocks = &rangeLocks{queueKey: queueKey}
+	a := &t.rangeLocks.attempt
+	a.client, a.schemas, a.onlyLocksRanges = t.client, schemaSet{schema}, true
+	a.work.rangeChecks = []*protocol.RangeCheck{{Selection: selection, Digest: &protocol.Digest{}}}
+	entry, err := t.client.findRoute(&op, selection.Start)
+	if err != nil {
+		return err
+	}
+	a.begin(entry)
+	parts, err := t.client.divideWorkload(&op, &a.work)
+	if err == nil {
+		err = a.prepareParts(&op, parts)
+	}
+	return convertRefusal(err)
+}
+
+// HasRangeLocks reports whether RowWatch.LockRange was called after the last ReleaseRangeLocks.
+func (t *Transaction) HasRangeLocks() bool { return t.rangeLocks != nil }
+
+// ReleaseRangeLocks undoes RowWatch.LockRange, if that was called.
+func (t *Transaction) ReleaseRangeLocks() {
+	if held := t.rangeLocks; held != nil {
+		t.rangeLocks = nil
+		held.attempt.finish(errConflict)
+		t.locks.setLock(held.queueKey, heldLock{})
+		t.locks.sendCancellation(protocol.LockRequest_UNLOCK, held.queueKey)
+	}
+}
+
+// commit is Client.commit under the id of the range locks. A second attempt would not have them, so there is none.
+func (r *rangeLocks) commit(op operation, buffers *commitBuffers) error {
+	a := &r.attempt
+	defer a.client.releaseCommitBuffers(buffers)
+	op.deadline = op.deadline.Add(buffers.getExtraTimeout())
+	a.buffers, a.locks, a.schemas, a.work, a.onlyLocksRanges = buffers, buffers.locks, buffers.schemas, buffers.work, false
+	a.budget = a.client.newPrepareBudget(&a.work, a.schemas, buffers.size.byteCount)
+	err := a.prepareAll(&op)
+	if a.work = (workload{emptyKey: a.transaction.PrimaryKey}); err == nil {
+		err = a.run(&op)
+	}
+	if a.finish(err); err != nil {
+		buffers.locks.releaseAll()
+	}
+	return convertRefusal(err)
+}
+
+// prepareAll prepares all of a.work. It waits for other transactions' read locks, because a new attempt is expensive.
+func (a *commitAttempt) prepareAll(op *operation) error {
+	isPreparedMutation, isPreparedCheck := map[*protocol.Mutation]bool{}, map[*protocol.RowCheck]bool{}
+	a.onPrepared = func(part *workload) {
+		for _, encoded := range part.mutations {
+			isPreparedMutation[encoded] = true
+		}
+		for _, check := range part.rowChecks {
+			isPreparedCheck[check] = true
+		}
+	}
+	for rest := a.work; ; {
+		parts, err := a.client.divideWorkload(op, &rest)
+		if err != nil {
+			return err
+		}
+		if err = a.prepareParts(op, parts); err == nil {
+			return compareDigests(&rest, &workload{})
+		}
+		detail := findLockDetail(err)
+		if detail == nil || len(rest.rangeChecks) > 0 || a.hasPendingPrepare {
+			return err
+		}
+		if err := a.client.waitForLocks(op, detail.Holders); err != nil {
+			return err
+		}
+		rest.mutations = slices.DeleteFunc(slices.Clone(rest.mutations), func(m *protocol.Mutation) bool { return isPreparedMutation[m] })
+		rest.rowChecks = slices.DeleteFunc(slices.Clone(rest.rowChecks), func(c *protocol.RowCheck) bool { return isPreparedCheck[c] })
+	}
+}
+
+// convertRefusal returns the client's error for that of a commit attempt which is not repeated.
+func convertRefusal(err error) error {
+	refused, isRefused := errors.AsType[*refusedPart](err)
+	if !isRefused {
+		return err
+	}
+	switch refused.response.Failure.Code {
+	case protocol.FailureCode_LOCKED, protocol.FailureCode_ROW_LOCKED, protocol.FailureCode_ABORTED:
+		return errConflict
+	}
+	return convertFailure(refused.response.Failure, refused.response.Detail)
+}
