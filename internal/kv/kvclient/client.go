@@ -115,6 +115,7 @@ type Client struct {
 	writeCount  atomic.Uint64                    // Gives each write its sequence number.
 	slotIDPools [256]slotIDPool
 	pacer       stepPacer
+	wideCommits commitThrottle
 	// preparedBytes has maxPreparedBytes; see prepareBudget.
 	preparedBytes *semaphore.Weighted
 

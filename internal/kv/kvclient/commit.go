@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -193,6 +194,11 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 	if err != nil {
 		return nil, err
 	}
+	if len(parts) > minThrottledParts && len(a.preparedSpans) == 0 {
+		if err := a.client.wideCommits.waitForTurn(op, a.client.config.Timeout); err != nil {
+			return nil, err
+		}
+	}
 	// The first stage is the secondaries, and the second runs only to explain an error.
 	primary, firstStage, secondStage := parts[0], parts[1:], parts[:1]
 	if index := slices.IndexFunc(parts, func(part *workload) bool { return bytes.Equal(part.getFirstKey(), a.blockedKey) }); index >= 0 {
@@ -254,16 +260,23 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction, OnlyLocksRanges: a.onlyLocksRanges,
 	}
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
-	_ = runUntilError(len(parts), func(index int) error {
-		own := shared
+	start, latencies := time.Now(), make([]time.Duration, len(parts))
+	firstErr := runUntilError(len(parts), func(index int) error {
+		own, sendTime := shared, time.Now()
 		if index >= maxParallelRequests {
 			own.extendDeadline(client.config.Timeout)
 		}
 		request := locks.markRequest(parts[index].fillRequest(&protocol.WriteRequest{}, step))
 		request.Budget = shares[index]
 		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
+		if errs[index] == nil {
+			latencies[index] = time.Since(sendTime)
+		}
 		return errs[index]
 	})
+	if len(parts) >= minThrottledParts && op.ctx.Err() == nil {
+		client.wideCommits.recordPrepares(start, latencies, firstErr, client.config.Timeout)
+	}
 	for _, response := range responses { // Before recordPrepare divides the allowance again.
 		if a.budget != nil && response.GetFailure() == nil {
 			a.budget.spent.Add(response.GetCost())

@@ -1,0 +1,88 @@
+package kvclient
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minThrottledParts is the number of prepares from which a commit is wide.
+	minThrottledParts = 8
+	// maxIntervalTimeouts bounds commitThrottle.interval, in multiples of the Client's timeout.
+	maxIntervalTimeouts = 8
+	// minThrottleInterval ends the throttling.
+	minThrottleInterval = time.Millisecond
+	// One commit multiplies the interval by a factor between these.
+	minIntervalFactor, maxIntervalFactor = 0.125, 2
+	// Prepares should take 1/targetLatencyDivisor of the timeout.
+	targetLatencyDivisor = 4
+)
+
+// commitThrottle spaces out the wide commits of a Client once one has timed out on congested stores.
+//
+// A partition's window never fills with them, because each sends it only one request. Without the throttle,
+// every attempt would time out after most of its work, and its retry would keep the stores congested.
+// The zero value delays nothing, and it is safe for concurrent use.
+type commitThrottle struct {
+	mu       sync.Mutex    // Guards the fields below.
+	interval time.Duration // The mean time between two starts.
+	// changeTime is the last change of interval. Commits that started before it say nothing about the new value.
+	changeTime time.Time
+	lastStart  time.Time
+	jitter     float64 // The factor of the next interval, less one. Routers must not start in step.
+}
+
+// waitForTurn precedes the prepares of a wide commit. An error means that nothing was sent.
+func (t *commitThrottle) waitForTurn(op *operation, timeout time.Duration) error {
+	if t.tryStart(time.Now()) {
+		return nil
+	}
+	for waiting := *op; !t.tryStart(time.Now()); {
+		if err := waiting.waitToRetry("the stores are too busy for further commits over many partitions"); err != nil {
+			return err
+		}
+	}
+	op.extendDeadline(timeout)
+	return nil
+}
+
+func (t *commitThrottle) tryStart(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.interval > 0 && now.Sub(t.lastStart) < time.Duration(float64(t.interval)*(1+t.jitter)) {
+		return false
+	}
+	if t.lastStart = now; t.interval > 0 {
+		t.jitter = rand.Float64() - 0.5
+	}
+	return true
+}
+
+// recordPrepares adapts the interval to the prepares that a commit has sent since start, and of which err is the
+// first error. Only an answered one has a latency, so an outage is not taken for congestion.
+func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Duration, err error, timeout time.Duration) {
+	if latencies = slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency == 0 }); len(latencies) == 0 {
+		return
+	}
+	slices.Sort(latencies)
+	load := float64(latencies[len(latencies)/2]) / float64(timeout/targetLatencyDivisor)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case start.Before(t.changeTime):
+		return
+	case err != nil && time.Since(start) > timeout/2 && load > 1:
+		t.interval = maxIntervalFactor * max(t.interval, timeout)
+	case t.interval > 0:
+		// The square root damps the oscillation of many routers that adapt at once.
+		t.interval = time.Duration(min(max(math.Sqrt(load), minIntervalFactor), maxIntervalFactor) * float64(t.interval))
+	default:
+		return
+	}
+	if t.interval, t.changeTime = min(t.interval, maxIntervalTimeouts*timeout), time.Now(); t.interval < minThrottleInterval {
+		t.interval = 0
+	}
+}
