@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 
+	"github.com/minio/highwayhash"
 	"github.com/zeebo/xxh3"
 )
 
@@ -47,13 +48,21 @@ func appendField(buffer, field []byte) []byte {
 
 // AddRow adds the digest of one row to d. An absent row (nil value) adds zero.
 func (d *Digest) AddRow(key, value []byte) {
-	if value != nil {
+	switch {
+	case value == nil:
+	case d.HashKey == 0:
 		hash := xxh3.Hash128Seed(value, xxh3.Hash(key))
 		d.add(hash.Lo, hash.Hi)
+	default:
+		var secret [highwayhash.Size]byte
+		binary.LittleEndian.PutUint64(secret[:], d.HashKey)
+		rowSecret := highwayhash.Sum(key, secret[:])
+		hash := highwayhash.Sum128(value, rowSecret[:])
+		d.add(binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:]))
 	}
 }
 
-// Add adds other to d.
+// Add adds other, which has the same HashKey, to d.
 func (d *Digest) Add(other *Digest) {
 	d.add(other.GetLow(), other.GetHigh())
 }

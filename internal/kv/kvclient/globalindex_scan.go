@@ -106,7 +106,7 @@ func (s *globalIndexSource) readRows(keys [][]byte) ([][]byte, error) {
 			rows[position], err = t.Get(s.ctx, schema, key)
 			continue
 		}
-		read := newKeyRead(schema, Row{key, rows[position]}, partitionVersion{}, nil)
+		read := s.client.newKeyRead(schema, Row{key, rows[position]}, partitionVersion{}, nil)
 		t.recordRange(schema, &protocol.RangeCheck{Selection: read.selection, Digest: read.digest})
 	}
 	return rows, err

@@ -156,7 +156,7 @@ func (s *ReadSet) listValidatedReads() (reads []*recordedRead, isList bool) {
 			continue
 		}
 		for _, row := range page.list.takeRows(page) {
-			reads = append(reads, new(newKeyRead(page.schema, row, page.version, page.cursor)))
+			reads = append(reads, new(s.client.newKeyRead(page.schema, row, page.version, page.cursor)))
 		}
 	}
 	return reads, isList
@@ -302,7 +302,9 @@ func (s *ReadSet) compareDigest(ctx context.Context, read *recordedRead) error {
 	var digest protocol.Digest
 	var version partitionVersion
 	for start := read.selection.Start; bytes.Compare(start, read.selection.End) < 0; {
-		scan := &protocol.ScanRequest{Selection: read.selection.WithSpan(start, read.selection.End), CountOnly: true, ComputeDigest: true}
+		scan := &protocol.ScanRequest{
+			Selection: read.selection.WithSpan(start, read.selection.End), CountOnly: true, ComputeDigest: true, DigestHashKey: read.hashKey,
+		}
 		request := &protocol.ReadRequest{Key: start, Scan: scan}
 		response, err := s.client.read(ctx, read.schema, request)
 		if err != nil {

@@ -130,7 +130,7 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 			}
 			rows[index] = row.Value
 			if reads != nil {
-				reads.addReads(1, len(row.Value), newKeyRead(schema, Row{keys[index], row.Value}, getVersion(request, response), response.ChangeCursor))
+				reads.addReads(1, len(row.Value), c.newKeyRead(schema, Row{keys[index], row.Value}, getVersion(request, response), response.ChangeCursor))
 			}
 		}
 		group = group[response.RowCount:]

@@ -68,6 +68,7 @@ type recordedRead struct {
 	// digest is nil until getDigest has computed it from packedRows.
 	digest     *protocol.Digest
 	packedRows []byte
+	hashKey    uint64          // Of digest.
 	list       *descendingList // Set for a page of a descending scan.
 }
 
@@ -147,7 +148,7 @@ func (s *scanContext) newPageRead(request *protocol.ReadRequest, response *proto
 	}
 	read := recordedRead{
 		schema: s.schema, selection: selection, version: getVersion(request, response), cursor: response.ChangeCursor,
-		digest: response.Digest, packedRows: response.Rows, list: s.list,
+		digest: response.Digest, packedRows: response.Rows, hashKey: s.hashKey, list: s.list,
 	}
 	if len(response.Rows) > maxAliasedPageBytes {
 		read.digest, read.packedRows = read.getDigest(), nil
@@ -168,21 +169,21 @@ func countSkippedKeys(scan *protocol.ScanRequest, response *protocol.ReadRespons
 }
 
 // newKeyRead describes the read of row, whose Value is nil if it is absent.
-func newKeyRead(schema *rowcodec.Schema, row Row, version partitionVersion, cursor *protocol.ChangeCursor) recordedRead {
+func (c *Client) newKeyRead(schema *rowcodec.Schema, row Row, version partitionVersion, cursor *protocol.ChangeCursor) recordedRead {
 	vectorLength := hashvector.GetVectorLength(schema.Table.Layout)
 	key := bytes.Clone(row.Key)
-	read := recordedRead{schema: schema, version: version, cursor: cursor, digest: &protocol.Digest{}, selection: &protocol.Selection{
+	read := recordedRead{schema: schema, version: version, cursor: cursor, hashKey: c.getHashKey(), selection: &protocol.Selection{
 		TableId: schema.Table.Id, TableVersion: schema.Table.Version, VectorLength: uint32(vectorLength),
 		Start: key[:vectorLength:vectorLength], End: hashvector.GetPrefixEnd(key[:vectorLength]),
 		Lower: key[vectorLength:], Upper: protocol.GetNextKey(key[vectorLength:]),
 	}}
-	read.digest.AddRow(row.Key, row.Value)
+	read.getDigest().AddRow(row.Key, row.Value)
 	return read
 }
 
 func (r *recordedRead) getDigest() *protocol.Digest {
 	if r.digest == nil {
-		r.digest = &protocol.Digest{}
+		r.digest = &protocol.Digest{HashKey: r.hashKey}
 		for packed := r.packedRows; len(packed) > 0; {
 			var row protocol.PackedRow
 			row, packed, _ = protocol.ReadPackedRow(packed) // readPage has decoded the same bytes.

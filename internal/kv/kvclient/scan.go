@@ -69,6 +69,7 @@ type rowSource interface {
 
 // scanContext is what both kinds of rowSource need.
 type scanContext struct {
+	hashKey     uint64 // Of all its digests, which are summed.
 	ctx         context.Context
 	client      *Client
 	startTime   time.Time
@@ -118,7 +119,10 @@ func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, s
 	if transaction != nil {
 		selection = selection.CloneVT() // The commit needs it after the caller has reused its buffers.
 	}
-	return scanContext{ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection},
+	return scanContext{
+			ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection,
+			hashKey: c.getHashKey(),
+		},
 		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
 }
 
@@ -244,7 +248,9 @@ func countRowBytes(rows []scannedRow) (byteCount int) {
 
 func (s *scanContext) newPageRequest(scan *protocol.ScanRequest) *protocol.ReadRequest {
 	reads := findReadSet(s.ctx)
-	scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil
+	if scan.ComputeDigest = scan.ComputeDigest || scan.CountOnly && reads != nil; scan.ComputeDigest {
+		scan.DigestHashKey = s.hashKey
+	}
 	return &protocol.ReadRequest{Key: scan.Selection.Start, Scan: scan, TracksChanges: reads.tracksChanges()}
 }
 

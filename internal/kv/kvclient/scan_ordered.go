@@ -255,7 +255,7 @@ func (s *scanContext) recordOrderedRows(rows []scannedRow, frontier []byte, keyC
 	if s.scanned == nil {
 		check := &protocol.RangeCheck{
 			Selection: s.selection.WithSpan(s.selection.Start, s.selection.End),
-			Digest:    &protocol.Digest{},
+			Digest:    &protocol.Digest{HashKey: s.hashKey},
 		}
 		s.scanned = &orderedRange{schema: s.schema, check: check, isExact: true}
 		if t.recordRange(s.schema, check); !t.size.hasUnrecordedRanges {

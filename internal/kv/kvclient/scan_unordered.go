@@ -193,7 +193,7 @@ func (s *storageOrderSource) recordBatch(b *batch) error {
 	}
 	end := bytes.Clone(b.resumeKey)
 	if s.recordCheck == nil {
-		s.recordCheck = &protocol.RangeCheck{Selection: b.selection.WithSpan(b.selection.Start, end), Digest: &protocol.Digest{}}
+		s.recordCheck = &protocol.RangeCheck{Selection: b.selection.WithSpan(b.selection.Start, end), Digest: &protocol.Digest{HashKey: s.hashKey}}
 		s.transaction.recordRange(s.schema, s.recordCheck)
 	}
 	s.recordCheck.Selection.End = end

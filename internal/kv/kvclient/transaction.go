@@ -167,7 +167,7 @@ func (t *Transaction) findLocal(
 		return nil, false
 	}
 	if read.isCached && columns&^getCheckedColumns(read.check) != 0 {
-		setCheckedColumns(read.check, schema, read.value, columns|getCheckedColumns(read.check))
+		t.setCheckedColumns(read.check, schema, read.value, columns|getCheckedColumns(read.check))
 	}
 	return read.value, read.isCached
 }
@@ -246,8 +246,8 @@ func getCheckedColumns(check *protocol.RowCheck) rowcodec.ColumnSet {
 }
 
 // setCheckedColumns makes check expect the values that columns have in row.
-func setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
-	check.Digest, check.UnusedColumns = &protocol.Digest{}, uint64(^columns)
+func (t *Transaction) setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
+	check.Digest, check.UnusedColumns = &protocol.Digest{HashKey: t.client.getHashKey()}, uint64(^columns)
 	check.Digest.AddRow(check.Key, schema.ProjectRow(row, columns))
 }
 
@@ -259,12 +259,12 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 	}
 	if earlier, ok := t.reads[string(row.Key)]; ok {
 		t.hasMixedVersions = t.hasMixedVersions || earlier.check.TableVersion != schema.Table.Version
-		var digest protocol.Digest
+		digest := protocol.Digest{HashKey: earlier.check.Digest.HashKey}
 		checked := getCheckedColumns(earlier.check)
 		if digest.AddRow(row.Key, schema.ProjectRow(row.Value, checked)); !earlier.check.Digest.Equals(&digest) {
 			return errConflict
 		}
-		setCheckedColumns(earlier.check, schema, row.Value, checked|columns)
+		t.setCheckedColumns(earlier.check, schema, row.Value, checked|columns)
 		if earlier.isLocked = earlier.isLocked || isLocked; earlier.isCached {
 			earlier.value = row.Value
 		}
@@ -276,7 +276,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 		return nil
 	}
 	read := rowRead{check: newRowCheck(schema, row.Key), isLocked: isLocked}
-	setCheckedColumns(read.check, schema, row.Value, columns)
+	t.setCheckedColumns(read.check, schema, row.Value, columns)
 	if t.cachedBytes += len(row.Value); t.cachedBytes <= maxCachedBytes {
 		read.value, read.isCached = row.Value, true
 	}

@@ -77,7 +77,7 @@ func (t *Transaction) observeWrite(write *mutation.Write[writeAnnotation]) []byt
 func (t *Transaction) observeColumns(write *mutation.Write[writeAnnotation], columns rowcodec.ColumnSet) []byte {
 	if replayed := write.Annotation.replay; replayed != nil && replayed.assigned&columns == 0 {
 		check := newRowCheck(write.Annotation.schema, write.Key)
-		setCheckedColumns(check, write.Annotation.schema, write.Value, columns)
+		t.setCheckedColumns(check, write.Annotation.schema, write.Value, columns)
 		t.size.addKey(len(write.Key))
 		t.rowChecks, replayed.readColumns = append(t.rowChecks, check), replayed.readColumns|columns
 		return write.Value
@@ -159,7 +159,7 @@ func (t *Transaction) upgradeIncrement(
 	if delete(t.undoneIncrements, string(key)); index >= 0 {
 		t.writes.Writes[index].Value = updated
 	}
-	setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
+	t.setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
 	t.reads[string(key)] = rowRead{check: replayed.check, value: current, isCached: true, isLocked: true}
 	return true, nil
 }

@@ -232,7 +232,7 @@ func (t *Transaction) dropOutdatedChecks() {
 	if t.options.IsReadCommitted || len(t.writes.Writes) == 0 {
 		t.rowChecks = deleteElements(t.rowChecks, t.outdated.rowChecks)
 		for check, rows := range t.outdated.duplicates {
-			check.Digest = &protocol.Digest{}
+			check.Digest = &protocol.Digest{HashKey: check.Digest.HashKey}
 			for key, value := range rows {
 				check.Digest.AddRow([]byte(key), value)
 			}

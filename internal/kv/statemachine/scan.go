@@ -33,7 +33,7 @@ func newPageBuilder(schema *rowcodec.Schema, selection *protocol.Selection, scan
 		page.filter, page.isIndex = selection.Filter, getScannedID(selection) != selection.TableId
 	}
 	if scan.ComputeDigest {
-		page.response.Digest = &protocol.Digest{}
+		page.response.Digest = &protocol.Digest{HashKey: scan.DigestHashKey}
 	}
 	return page
 }

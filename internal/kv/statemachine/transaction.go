@@ -33,7 +33,7 @@ func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol
 		if schema != nil {
 			value = schema.ProjectRow(value, ^rowcodec.ColumnSet(check.UnusedColumns))
 		}
-		var digest protocol.Digest
+		digest := protocol.Digest{HashKey: check.Digest.GetHashKey()}
 		if digest.AddRow(check.Key, value); !digest.Equals(check.Digest) {
 			return newRefusal(protocol.FailureCode_CONFLICT, "row %x changed after it was read; not applied", check.Key)
 		}
@@ -57,7 +57,7 @@ func (a *Applier) verifyRanges(request *protocol.WriteRequest, response *protoco
 			response.RangeDigests = append(response.RangeDigests, &protocol.Digest{})
 			continue
 		}
-		page, err := a.computeRangeDigest(check.Selection, keyBudget)
+		page, err := a.computeRangeDigest(check.Selection, check.Digest.GetHashKey(), keyBudget)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (a *Applier) verifyRanges(request *protocol.WriteRequest, response *protoco
 	return nil
 }
 
-func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget int) (*protocol.ReadResponse, error) {
+func (a *Applier) computeRangeDigest(selection *protocol.Selection, hashKey uint64, keyBudget int) (*protocol.ReadResponse, error) {
 	schema, err := a.current.state.getSchemaForSelection(selection)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (a *Applier) computeRangeDigest(selection *protocol.Selection, keyBudget in
 	if err != nil {
 		return nil, err
 	}
-	builder := newPageBuilder(schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true})
+	builder := newPageBuilder(schema, selection, &protocol.ScanRequest{CountOnly: true, ComputeDigest: true, DigestHashKey: hashKey})
 	builder.evaluator.Meter = a.current.chargeRead
 	page, err := builder.readSelection(iterator, selection, keyBudget, nil)
 	if closeErr := iterator.Close(); closeErr != nil {

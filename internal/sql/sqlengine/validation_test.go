@@ -23,6 +23,7 @@ func TestValidation(t *testing.T) {
 	t.Run("SkipLockedDescending", func(t *testing.T) { testSkipLockedDescending(f.connectToNewDatabase(t, "descending")) })
 	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
 	t.Run("EqualityAfterManyBounds", func(t *testing.T) { testEqualityAfterManyBounds(f.connectToNewDatabase(t, "bounds")) })
+	t.Run("ConstructedCollision", func(t *testing.T) { testConstructedCollision(t, f, f.connectToNewDatabase(t, "collision")) })
 	t.Run("SmallStatements", func(t *testing.T) { testSmallStatements(t, f.connectToNewDatabase(t, "small")) })
 }
 
