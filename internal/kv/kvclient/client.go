@@ -122,6 +122,9 @@ type Client struct {
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 
+	// hashKey must stay secret from SQL clients, which could otherwise construct a change that validation misses.
+	hashKey uint64
+
 	lists       *listScheduler
 	snapshots   sharedSnapshots
 	childTables childTables
@@ -165,6 +168,7 @@ func New(config Config) *Client {
 	c := &Client{
 		config:  config,
 		session: rand.Uint64() | 1,
+		hashKey: rand.Uint64() | 1,
 		lookups: map[lookupKey]*lookup{},
 		retries: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "hotsplit_kv_failed_attempts_total", Help: "Requests to stores that failed or timed out, by reason.",

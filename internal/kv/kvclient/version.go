@@ -1,8 +1,6 @@
 package kvclient
 
 import (
-	"math/rand/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 )
@@ -16,13 +14,10 @@ func (c *Client) UpdateClusterVersion(snapshot *catalog.Snapshot) {
 	c.version.Raise(clusterversion.Decode(snapshot.Catalog.ClusterVersion))
 }
 
-// hashKey must stay secret from SQL clients, which could otherwise construct a change that validation misses.
-var hashKey = rand.Uint64() | 1
-
 // getHashKey returns the protocol.Digest.HashKey of a new digest.
 func (c *Client) getHashKey() uint64 {
 	if c.GetClusterVersion() < clusterversion.V3 {
 		return 0
 	}
-	return hashKey
+	return c.hashKey
 }
