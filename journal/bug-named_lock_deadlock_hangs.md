@@ -9,6 +9,8 @@
 **Fix.** A poll that will be repeated names the session's other locks. The controller keeps that wait in memory, and refuses the poll that closes a cycle.
 The last poll, a release or 2 s of silence ends the wait. A new leader learns the waits from the next polls, and an old one ignores the field.
 
+**Failed attempt.** The first version left the wait of an interrupted statement in place for those 2 s. Another model, testing the fix, got a false 3058 from that. The statement now ends its wait.
+
 **What remains.** A cycle through a row lock ends with `innodb_lock_wait_timeout`, as in MySQL.
 
 **Test.** `TestNamedLockDeadlockHasOneVictim` in `test/clients`.

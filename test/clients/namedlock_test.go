@@ -44,6 +44,11 @@ func TestNamedLockDeadlockHasOneVictim(t *testing.T) {
 		requireEqual(t, queryText(t, session, "SELECT GET_LOCK(?, 0.05)", (index+1)%sessionCount), "0")
 	}
 
+	for index, session := range sessions {
+		const interrupted = "SELECT /*+ MAX_EXECUTION_TIME(100) */ GET_LOCK(?, 60)"
+		requireErrorCode(t, getError(session.Exec(interrupted, (index+1)%sessionCount)), sqlerror.QueryTimeout)
+	}
+
 	errs := make(chan error, sessionCount)
 	for index, session := range sessions {
 		go func() {

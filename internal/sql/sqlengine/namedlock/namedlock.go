@@ -18,12 +18,13 @@ import (
 )
 
 const (
-	maxNameLength      = 64
-	maxLocksPerSession = 100
-	renewalInterval    = protocol.NamedLockLease / 10
-	renewalTimeout     = protocol.NamedLockLease / 2
-	minPollInterval    = 5 * time.Millisecond
-	maxPollInterval    = 200 * time.Millisecond
+	maxNameLength       = 64
+	maxLocksPerSession  = 100
+	renewalInterval     = protocol.NamedLockLease / 10
+	renewalTimeout      = protocol.NamedLockLease / 2
+	cancellationTimeout = time.Second
+	minPollInterval     = 5 * time.Millisecond
+	maxPollInterval     = 200 * time.Millisecond
 )
 
 // Set is the locks of one session. It is not safe for concurrent use.
@@ -74,7 +75,7 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 		holder, err := s.sendRequest(ctx, sendTime, protocol.NamedLockRequest_ACQUIRE, lock, heldLocks...)
 		switch {
 		case err != nil:
-			go s.releaseLease(lock) // The request may have been applied.
+			s.cancelAcquisition(lock) // The request may have been applied.
 			return false, err
 		case holder.Token == lock.Token:
 			s.startHolding(lock, sendTime)
@@ -83,9 +84,21 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 			return false, nil
 		}
 		if err := wait.Sleep(ctx, min(interval, time.Until(deadline))); err != nil {
+			s.cancelAcquisition(lock)
 			return false, err
 		}
 	}
+}
+
+// cancelAcquisition ends the lease or the wait of lock. A wait that outlasts its statement could be taken
+// for part of a deadlock. The request continues in the background after cancellationTimeout.
+func (s *Set) cancelAcquisition(lock *protocol.NamedLock) {
+	ctx, cancel := context.WithTimeout(context.Background(), cancellationTimeout)
+	go func() {
+		defer cancel()
+		s.releaseLease(lock)
+	}()
+	<-ctx.Done()
 }
 
 // sendRequest gives up renewalTimeout after startTime.
