@@ -6,4 +6,6 @@
 
 **Fix.** Such a statement gets 1053 if nothing of it is committed. One that has committed batches, or an open transaction, keeps its own error, which says so.
 
-**Test.** `TestCloseAnswersStatementsAndTransactions` in `mysqlserver`.
+**Failed attempt.** The first fix missed a statement that waited for a store or a row lock, which built its own error 1317. Another model found that on processes.
+
+**Tests.** `TestCloseAnswersStatementsAndTransactions` in `mysqlserver`, and `TestStoppingRouterEndsALockWait` in `test/rowlocks`.

@@ -56,3 +56,18 @@ func TestCheckoutsDoNotFailDuringASplit(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppingRouterEndsALockWait(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{ControllerCount: 1, RouterCount: 2})
+	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 10)")
+	s := newScript(t, func(name byte) string { return c.FormatDSN(int(name-'a'), "shop") })
+	s.runLines(`a> BEGIN
+		a> SELECT n FROM t WHERE id = 1 FOR UPDATE => 10
+		b> BEGIN
+		b> SELECT n FROM t WHERE id = 1 FOR UPDATE => waits`)
+	if err := c.Routers[1].Stop(); err != nil {
+		t.Fatal(err)
+	}
+	s.runLines("b> => error 1053")
+}

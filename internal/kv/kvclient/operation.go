@@ -69,8 +69,8 @@ func (o *operation) waitToRetry(reason string) error {
 
 // checkDeadline returns a "not applied" error if the operation has ended.
 func (o *operation) checkDeadline(reason string) error {
-	if err := o.ctx.Err(); err != nil {
-		return sqlerror.New(sqlerror.Interrupted, "Query execution was interrupted: %v", err)
+	if o.ctx.Err() != nil {
+		return sqlerror.ErrInterrupted
 	}
 	if time.Until(o.deadline) <= 0 {
 		return sqlerror.New(sqlerror.Retryable, "request timed out (%s); not applied, retry", reason)
