@@ -219,10 +219,7 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	rightTypes := make([]Type, len(left))
 	for index, field := range relation.Fields {
 		if rightTypes[index] = field.Type; field.Kind.HasDate() && left[index].Kind.IsString() && !left[index].IsJSON {
-			dropsTime := field.Kind == rowcodec.KindDate && !left[index].IsConstant() && !field.IsConstant()
-			if left[index] = c.toDateComparand(left[index]); dropsTime { // As in convertComparands.
-				left[index] = c.newTemporalCast(left[index], dateType)
-			}
+			left[index] = c.toDateComparand(left[index])
 		}
 	}
 	hashTypes := getHashTypes(ListTypes(left), rightTypes)
