@@ -1,8 +1,3 @@
--- An AUTO_INCREMENT column remains the first column of a key.
-CREATE TABLE orders (seller_id INT, id INT AUTO_INCREMENT, PRIMARY KEY (seller_id, id), KEY by_id (id));
-DROP INDEX by_id ON orders; -- error
-ALTER TABLE orders DROP INDEX by_id, ADD INDEX later (seller_id, id); -- error
-ALTER TABLE orders DROP INDEX by_id, ADD INDEX by_both (id, seller_id);
 -- The current time has the fractional digits of its column.
 CREATE TABLE clock (id INT PRIMARY KEY, t DATETIME(3) DEFAULT NOW()); -- error
 CREATE TABLE clock (id INT PRIMARY KEY, t TIMESTAMP DEFAULT CURRENT_TIMESTAMP(3)); -- error

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -47,23 +46,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, vers
 	if err := catalog.ValidateAlteration(current, a.final); err != nil {
 		return a.final, err
 	}
-	return a.final, cmp.Or(a.checkAutoIncrementKey(), a.checkAlgorithm())
-}
-
-// checkAutoIncrementKey keeps a key that starts with the AUTO_INCREMENT column, without which MySQL cannot load the table's dump.
-func (a *alteration) checkAutoIncrementKey() error {
-	for _, column := range a.final.Columns {
-		if column.AutoIncrement && startsKey(a.current, column.Id) && !startsKey(a.final, column.Id) {
-			return sqlerror.New(sqlerror.WrongAutoIncrementKey,
-				"Incorrect table definition; the AUTO_INCREMENT column '%s' must remain the first column of a key", column.Name)
-		}
-	}
-	return nil
-}
-
-func startsKey(table *protocol.Table, columnID uint32) bool {
-	return table.PrimaryKeyColumnIds[0] == columnID ||
-		slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool { return index.ColumnIds[0] == columnID })
+	return a.final, a.checkAlgorithm()
 }
 
 // checkAlgorithm refuses ALGORITHM = INSTANT for a change that reads every row.

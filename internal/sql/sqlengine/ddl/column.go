@@ -213,7 +213,7 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 	switch {
 	case err != nil:
 		return err
-	case isParenthesized && !value.IsNull() && dependsOnEvaluation(node, column.Type):
+	case isParenthesized && !value.IsNull() && dependsOnEvaluation(node, column.Type), isCoarserClock(node, column.Type):
 		column.DefaultSql = "(" + ast.Format(node) + ")"
 	case formatCurrentTimestamp(node, column.Type) != "" && !hasClockScale(node, column.Type):
 		return newInvalidDefaultError(column)
@@ -242,10 +242,23 @@ func dependsOnEvaluation(node ast.Expr, columnType *protocol.ColumnType) bool {
 
 // hasClockScale reports whether node, a call of NOW or a synonym, has the fractional digits of columnType.
 func hasClockScale(node ast.Expr, columnType *protocol.ColumnType) bool {
+	scale, isClock := getClockScale(node)
+	return isClock && scale == int(columnType.Scale)
+}
+
+// isCoarserClock reports whether node is NOW with some but not all fractional digits of columnType, as MariaDB's dumps can have it.
+func isCoarserClock(node ast.Expr, columnType *protocol.ColumnType) bool {
+	if formatCurrentTimestamp(node, columnType) == "" {
+		return false
+	}
+	scale, _ := getClockScale(node)
+	return scale > 0 && scale < int(columnType.Scale)
+}
+
+func getClockScale(node ast.Expr) (scale int, isClock bool) {
 	call := *node.(*ast.Call)
 	call.Name = "now"
-	scale, isClock := scalar.GetClockScale(&call)
-	return isClock && scale == int(columnType.Scale)
+	return scalar.GetClockScale(&call)
 }
 
 // formatFloatExactly gives more than the six digits of a FLOAT's text if those are another value.
