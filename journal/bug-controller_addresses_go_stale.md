@@ -9,7 +9,6 @@
 | The dashboard knew only `--join` | It had a client of its own | Its client follows the node's member list |
 
 **Failed attempt.** Answering the watches alone left 3 of 4 routers stranded: they were still in their backoff after the first controller's restart.
-Asking the stores for the members cannot help a router that knows no store. A router that is paused or cut off while all the controllers that it knows
-are replaced still needs a restart.
+Asking the stores for the members cannot help a router that knows no store. It does help [one that was absent](bug-absent_node_never_finds_replaced_controllers.md).
 
 **Tests.** `TestRemovedControllerErasesNoAddress`, `TestRoutersLearnOfAGrownControllerGroup`.

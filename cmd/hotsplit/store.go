@@ -174,6 +174,12 @@ func (l *controllerLink) RegisterStore(ctx context.Context, request *protocol.Re
 	}
 }
 
+func (l *controllerLink) GetMembers() []string { return l.client.GetMembers() }
+
+func (l *controllerLink) LearnMembers(ctx context.Context, clusterID uint64, stores []*protocol.NodeAddress) {
+	l.client.LearnMembers(ctx, clusterID, stores)
+}
+
 func (l *controllerLink) SendHeartbeat(ctx context.Context, request *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error) {
 	if l.sampleUtilization != nil {
 		l.samples.Do(func() { l.utilization = l.sampleUtilization() })

@@ -234,11 +234,12 @@ type SurveyRequest struct {
 	// Saved before the response, unless the node has a newer copy.
 	NewCopy *CatalogCopy `protobuf:"bytes,3,opt,name=new_copy,json=newCopy,proto3" json:"new_copy,omitempty"`
 	// If present, the response includes the node's copy if that is newer.
-	KnownVersion  *CatalogCopyVersion `protobuf:"bytes,4,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	IncludeRoutes bool                `protobuf:"varint,5,opt,name=include_routes,json=includeRoutes,proto3" json:"include_routes,omitempty"`
-	IncludeWaits  bool                `protobuf:"varint,6,opt,name=include_waits,json=includeWaits,proto3" json:"include_waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownVersion       *CatalogCopyVersion `protobuf:"bytes,4,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	IncludeRoutes      bool                `protobuf:"varint,5,opt,name=include_routes,json=includeRoutes,proto3" json:"include_routes,omitempty"`
+	IncludeWaits       bool                `protobuf:"varint,6,opt,name=include_waits,json=includeWaits,proto3" json:"include_waits,omitempty"`
+	IncludeControllers bool                `protobuf:"varint,7,opt,name=include_controllers,json=includeControllers,proto3" json:"include_controllers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SurveyRequest) Reset() {
@@ -313,16 +314,25 @@ func (x *SurveyRequest) GetIncludeWaits() bool {
 	return false
 }
 
+func (x *SurveyRequest) GetIncludeControllers() bool {
+	if x != nil {
+		return x.IncludeControllers
+	}
+	return false
+}
+
 type SurveyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each process start.
 	BootId uint64       `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Copy   *CatalogCopy `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	// Of the node's replicas.
-	Routes        []*Route        `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
-	Waits         []*RecoveryWait `protobuf:"bytes,4,rep,name=waits,proto3" json:"waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Routes []*Route        `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Waits  []*RecoveryWait `protobuf:"bytes,4,rep,name=waits,proto3" json:"waits,omitempty"`
+	// The members that a leading controller has last named to this store.
+	ControllerAddresses []string `protobuf:"bytes,5,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -379,6 +389,13 @@ func (x *SurveyResponse) GetRoutes() []*Route {
 func (x *SurveyResponse) GetWaits() []*RecoveryWait {
 	if x != nil {
 		return x.Waits
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetControllerAddresses() []string {
+	if x != nil {
+		return x.ControllerAddresses
 	}
 	return nil
 }
@@ -454,7 +471,7 @@ const file_survey_proto_rawDesc = "" +
 	"\x12CatalogCopyVersion\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x8a\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xbb\x02\n" +
 	"\rSurveyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -462,12 +479,14 @@ const file_survey_proto_rawDesc = "" +
 	"\bnew_copy\x18\x03 \x01(\v2\x15.hotsplit.CatalogCopyR\anewCopy\x12A\n" +
 	"\rknown_version\x18\x04 \x01(\v2\x1c.hotsplit.CatalogCopyVersionR\fknownVersion\x12%\n" +
 	"\x0einclude_routes\x18\x05 \x01(\bR\rincludeRoutes\x12#\n" +
-	"\rinclude_waits\x18\x06 \x01(\bR\fincludeWaits\"\xab\x01\n" +
+	"\rinclude_waits\x18\x06 \x01(\bR\fincludeWaits\x12/\n" +
+	"\x13include_controllers\x18\a \x01(\bR\x12includeControllers\"\xde\x01\n" +
 	"\x0eSurveyResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12)\n" +
 	"\x04copy\x18\x02 \x01(\v2\x15.hotsplit.CatalogCopyR\x04copy\x12'\n" +
 	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12,\n" +
-	"\x05waits\x18\x04 \x03(\v2\x16.hotsplit.RecoveryWaitR\x05waits\"^\n" +
+	"\x05waits\x18\x04 \x03(\v2\x16.hotsplit.RecoveryWaitR\x05waits\x121\n" +
+	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\"^\n" +
 	"\fRecoveryWait\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.hotsplit.NodeAddressR\x04node\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCountB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"

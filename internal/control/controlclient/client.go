@@ -56,6 +56,7 @@ type Client struct {
 
 	mu        sync.Mutex
 	addresses []string // Guarded by mu. The group's members, then the other seeds.
+	members   []string // Guarded by mu. Those that a leader has last named. Never modified in place.
 	leader    string   // Guarded by mu. The address to try next.
 	// rotation advances independently of hints, so that a stale hint cannot
 	// keep the client from trying every address. Guarded by mu.
@@ -87,6 +88,13 @@ func (c *Client) GetAddresses() []string {
 	return slices.Clone(c.addresses)
 }
 
+// GetMembers returns the members that a leader has last named. The caller must not modify them.
+func (c *Client) GetMembers() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.members
+}
+
 // updateAddresses takes the members that the leader names.
 func (c *Client) updateAddresses(members []string) {
 	c.mu.Lock()
@@ -95,7 +103,9 @@ func (c *Client) updateAddresses(members []string) {
 		return
 	}
 	c.addresses = c.addresses[:0]
-	c.appendAddressesLocked(slices.Concat(members, c.seeds))
+	c.appendAddressesLocked(members)
+	c.members = slices.Clone(c.addresses)
+	c.appendAddressesLocked(c.seeds)
 }
 
 // addAddresses takes the members that a follower names. Its list can be older than the

@@ -3,7 +3,6 @@ package controlclient
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -17,8 +16,6 @@ const (
 	minCopyInterval = 50 * time.Millisecond
 	// slowRefreshDelay is how long a Refresh waits before the stores are asked too.
 	slowRefreshDelay = 200 * time.Millisecond
-	// copySourceCount stores are asked at once, because any may be silent or lack the latest copy.
-	copySourceCount = 3
 )
 
 // ReadCatalogCopies makes the Watcher ask stores for a newer catalog. It does not block.
@@ -41,15 +38,14 @@ func (w *Watcher) followCopies(ctx context.Context) {
 	}
 }
 
-// readCopies returns at the first newer copy.
+// readCopies returns at the first newer copy. It also learns of controllers that have replaced the known ones.
 func (w *Watcher) readCopies(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stores := w.config.ListStores()
-	rand.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
 	known := &protocol.CatalogCopyVersion{CatalogVersion: w.Get().GetVersion(), Term: math.MaxUint64}
-	request := &protocol.SurveyRequest{ClusterId: w.clusterID, KnownVersion: known}
-	for _, response := range w.client.SurveyNodes(ctx, stores[:min(len(stores), copySourceCount)], request) {
+	request := &protocol.SurveyRequest{ClusterId: w.clusterID, KnownVersion: known, IncludeControllers: true}
+	for _, response := range w.client.surveyRandomStores(ctx, w.config.ListStores(), request) {
+		w.client.addAddresses(response.ControllerAddresses)
 		if response.Copy == nil || response.Copy.Catalog.GetClusterVersion() > binaryVersion {
 			continue
 		}

@@ -3,6 +3,7 @@ package controlclient
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -24,12 +25,29 @@ func (c *Client) SurveyNode(
 	addressed := &protocol.SurveyRequest{
 		ClusterId: request.ClusterId, StoreId: node.GetStoreId(), NewCopy: request.NewCopy,
 		KnownVersion: request.KnownVersion, IncludeRoutes: request.IncludeRoutes, IncludeWaits: request.IncludeWaits,
+		IncludeControllers: request.IncludeControllers,
 	}
 	response := &protocol.SurveyResponse{}
 	if c.pool.Call(ctx, transport.NewTarget(node), protocol.MethodSurvey, addressed, response) != nil {
 		return nil
 	}
 	return response
+}
+
+// surveyRandomStores is SurveyNodes for a few of stores, which it reorders. Any one may be silent or outdated.
+func (c *Client) surveyRandomStores(
+	ctx context.Context, stores []*protocol.NodeAddress, request *protocol.SurveyRequest,
+) iter.Seq2[uint64, *protocol.SurveyResponse] {
+	const surveyedCount = 3
+	rand.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
+	return c.SurveyNodes(ctx, stores[:min(len(stores), surveyedCount)], request)
+}
+
+// LearnMembers asks some of stores for the controllers, all of which may have been replaced while this node was cut off.
+func (c *Client) LearnMembers(ctx context.Context, clusterID uint64, stores []*protocol.NodeAddress) {
+	for _, response := range c.surveyRandomStores(ctx, stores, &protocol.SurveyRequest{ClusterId: clusterID, IncludeControllers: true}) {
+		c.addAddresses(response.ControllerAddresses)
+	}
 }
 
 // SurveyNodes calls SurveyNode for all nodes concurrently, and yields the answers by store id as they

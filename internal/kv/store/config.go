@@ -24,6 +24,8 @@ const minCatchUpRetentionBytes = 8 << 30
 // ControllerClient delivers heartbeats to the controller.
 type ControllerClient interface {
 	SendHeartbeat(context.Context, *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error)
+	GetMembers() []string
+	LearnMembers(ctx context.Context, clusterID uint64, stores []*protocol.NodeAddress)
 }
 
 // Config configures a Store. Directory, Network, Server and Identity are

@@ -36,6 +36,9 @@ type reportSummary struct {
 	valueSurvey  *valueSurvey
 }
 
+// controllerLookupInterval is how long heartbeats fail before the store asks its peers for the controllers.
+const controllerLookupInterval = 10 * time.Second
+
 // heartbeater is the state of the heartbeat goroutine.
 type heartbeater struct {
 	*Store
@@ -46,6 +49,8 @@ type heartbeater struct {
 	// hasFailed postpones the full report until a controller answers again, so that
 	// the retries of all stores do not overwhelm a new leader.
 	hasFailed bool
+	// lookupTime is the last answered heartbeat, or call of learnControllers.
+	lookupTime time.Time
 	// surgeAlarm is notified by the load trackers.
 	surgeAlarm chan struct{}
 }
@@ -54,7 +59,7 @@ func (s *Store) runHeartbeats() {
 	if s.config.Controller == nil {
 		return
 	}
-	h := heartbeater{Store: s, lastSent: time.Now(), lastCPUTime: s.config.GetCPUTime()}
+	h := heartbeater{Store: s, lastSent: time.Now(), lookupTime: time.Now(), lastCPUTime: s.config.GetCPUTime()}
 	h.surgeAlarm = make(chan struct{}, 1)
 	for s.ctx.Err() == nil {
 		startTime := time.Now()
@@ -132,8 +137,13 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	}
 	if err != nil {
 		h.logger.Debug("heartbeat failed", "error", err)
+		if time.Since(h.lookupTime) > controllerLookupInterval {
+			h.learnControllers()
+			h.lookupTime = time.Now()
+		}
 		return
 	}
+	h.lookupTime = time.Now()
 	for _, newer := range response.NewerDescriptors {
 		newer = newer.CloneVT()
 		h.destroyer.learnDescriptor(newer.PartitionId, newer, false)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -29,6 +31,9 @@ func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest
 	response := &protocol.SurveyResponse{BootId: s.node.GetBootID()}
 	if request.IncludeWaits {
 		response.Waits = s.node.ListWaits()
+	}
+	if request.IncludeControllers && s.config.Controller != nil {
+		response.ControllerAddresses = s.config.Controller.GetMembers()
 	}
 	// The controller relies on the routes being read after this.
 	s.config.Server.RaiseMinAccountsVersion(request.NewCopy.GetMinPrivilegesVersion())
@@ -57,6 +62,18 @@ func (s *Store) serveSurvey(ctx context.Context, request *protocol.SurveyRequest
 		response.Copy = stored
 	}
 	return response, err
+}
+
+// learnControllers asks the store's peers for the controllers.
+func (s *Store) learnControllers() {
+	peers := map[uint64]*protocol.NodeAddress{}
+	for _, r := range s.replicas.list() {
+		for _, node := range r.getPartition().ListNodes() {
+			peers[node.StoreId] = node
+		}
+	}
+	delete(peers, s.config.Identity.StoreId)
+	s.config.Controller.LearnMembers(s.ctx, s.config.Identity.ClusterId, slices.Collect(maps.Values(peers)))
 }
 
 // restoreAccountsFence must precede the service of requests.
