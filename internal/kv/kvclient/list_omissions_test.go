@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -277,4 +278,35 @@ func TestReadAfterFirstQueryIsValidatedAtItsSnapshot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No query validates the range of a list before cluster version 3, so the commit must.
+func TestJoinedListOfTwoStatesDoesNotCommitDuringUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newJoinFixture(t)
+	client := f.store.newClient(Config{})
+	client.version.Raise(clusterversion.V2)
+	transaction := client.Begin()
+	transaction.SetReadOnly()
+	var newest, product order
+	runReadOnlyQuery(t, transaction, func(ctx context.Context) {
+		if newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]; f.lastID == 99 {
+			f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
+		}
+		product = listedTable.decodeOrder(must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))))
+	})
+	require.Equal(t, []int64{99, 1}, []int64{newest[columnID], product[columnAmount]})
+	require.ErrorIs(t, transaction.Commit(t.Context()), errConflict)
+}
+
+// runReadOnlyQuery runs body as a router runs a query of transaction.
+func runReadOnlyQuery(t *testing.T, transaction *Transaction, body func(context.Context)) {
+	if !transaction.IsBeforeReadOnlyQuery() {
+		body(t.Context())
+		return
+	}
+	must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		body(ctx)
+		return nil
+	}))
 }

@@ -29,9 +29,10 @@ func (t *Transaction) trackReads(ctx context.Context) context.Context {
 	return t.readOnlyReads.Attach(ctx)
 }
 
-// IsBeforeReadOnlyQuery reports whether t is read-only and has read nothing, as RunFirstQuery requires.
+// IsBeforeReadOnlyQuery reports whether t is read-only and has read nothing, as RunFirstQuery requires. Before
+// cluster version 3, RunQuery does not validate the range of a list, so Commit must.
 func (t *Transaction) IsBeforeReadOnlyQuery() bool {
-	return t.readOnlyReads != nil && t.client.GetClusterVersion() >= clusterversion.V2 && t.locks == nil && t.size.byteCount == 0 && len(t.readOnlyReads.reads) == 0 &&
+	return t.readOnlyReads != nil && t.client.GetClusterVersion() >= clusterversion.V3 && t.locks == nil && t.size.byteCount == 0 && len(t.readOnlyReads.reads) == 0 &&
 		!t.readOnlyReads.IsAbandoned()
 }
 
@@ -41,8 +42,7 @@ func (t *Transaction) isReadOnlySnapshot() bool {
 }
 
 // RunFirstQuery is Client.RunQuery for a body that reads through t and locks nothing. If no read
-// follows, Commit has nothing left to validate. It does validate a query that is streamed
-// before cluster version 3, so the result always counts as a snapshot.
+// follows, Commit has nothing left to validate.
 func (t *Transaction) RunFirstQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
 	isRetry := false
 	isSnapshot, err = t.client.RunQuery(ctx, func(ctx context.Context, reads *ReadSet) error {
@@ -56,13 +56,13 @@ func (t *Transaction) RunFirstQuery(ctx context.Context, body func(context.Conte
 	})
 	set, pinned := t.readOnlyReads, t.readOnlyReads.snapshot
 	switch set.largeQuery = (largeQuery{}); {
-	case err != nil || !isSnapshot:
+	case err != nil:
 	case pinned != nil:
 		t.readOnlyReads = &ReadSet{client: t.client, anchor: listAnchor{pieces: pinned.listCursors()}}
 	default:
 		set.consistentCount = len(set.reads)
 	}
-	return true, err
+	return isSnapshot, err
 }
 
 // isSerializedAtList reports whether a read-only transaction needs no commit.
