@@ -49,6 +49,8 @@ type largeQuery struct {
 	requiresSnapshot bool
 	scannedSpans     []keySpan // Guarded by ReadSet.mu.
 	snapshot         *snapshotView
+	// hasVaryingSpans says that the previous attempt read other spans, so the next would probably miss a snapshot of these.
+	hasVaryingSpans bool
 	// isComplete says that the snapshot has all extents, and needsExtents that the attempt ended for lack of that.
 	isComplete, needsExtents bool
 	isStreaming              bool
@@ -102,16 +104,23 @@ func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(co
 	return c.runOnSpans(ctx, first, spans, math.MaxInt, body)
 }
 
-// runListOnSnapshot is runOnSnapshot after an attempt that was small, but had conflicts. It expects the next
-// one to read under the same values of the first partition column. It can return errTooManyPartitions.
-func (c *Client) runListOnSnapshot(ctx context.Context, first *ReadSet, body func(context.Context, *ReadSet) error) error {
-	spans := first.scannedSpans
-	for _, read := range first.reads {
+// runListOnSnapshot is runOnSnapshot after the attempts previous and first, which were small, but had conflicts.
+// It can return errTooManyPartitions.
+func (c *Client) runListOnSnapshot(ctx context.Context, previous, first *ReadSet, body func(context.Context, *ReadSet) error) error {
+	spans := first.listExpectedSpans()
+	first.hasVaryingSpans = !slices.Equal(spans, previous.listExpectedSpans())
+	return c.runOnSpans(ctx, first, spans, maxListPins, body)
+}
+
+// listExpectedSpans returns the united spans of the values of the first partition column under which s has read.
+func (s *ReadSet) listExpectedSpans() []keySpan {
+	spans := slices.Clone(s.scannedSpans)
+	for _, read := range s.reads {
 		if length := hashvector.GetPrefixLength(read.schema.Table.Layout, 1); len(read.selection.Start) >= length {
 			spans = append(spans, newPrefixSpan(read.selection.Start[:length]))
 		}
 	}
-	return c.runOnSpans(ctx, first, spans, maxListPins, body)
+	return uniteSpans(spans)
 }
 
 func (s *ReadSet) listExtents() []Extent {
@@ -129,6 +138,14 @@ func (c *Client) runOnSpans(
 	for _, extent := range first.listExtents() {
 		possibleSpans = extent.appendSpans(possibleSpans)
 	}
+	mayRunUnderHold := !first.IsAbandoned()
+	tryUnderHold := func(isUseful bool) error {
+		if !isUseful || !mayRunUnderHold {
+			return errNotValidated
+		}
+		mayRunUnderHold = false
+		return c.runUnderHold(ctx, spans, first.getNextOpenListRows(), body)
+	}
 	for set, sent, lossCount := first, new(sentRows), 0; ; {
 		if set.needsExtents {
 			spans = append(spans, possibleSpans...)
@@ -137,7 +154,10 @@ func (c *Client) runOnSpans(
 		if pieces, err := c.divideAtPartitions(ctx, spans); err != nil || len(pieces) > maxPinCount && !set.isStreaming {
 			return cmp.Or(err, errTooManyPartitions)
 		}
-		taken, err := c.acquireSnapshot(ctx, spans)
+		if err := tryUnderHold(first.hasVaryingSpans); !errors.Is(err, errNotValidated) {
+			return err
+		}
+		taken, err := c.acquireSnapshot(ctx, spans, 0)
 		if err != nil {
 			return err
 		}
@@ -157,6 +177,9 @@ func (c *Client) runOnSpans(
 		case err == nil:
 			return nil
 		case missedKey != nil:
+			if err := tryUnderHold(sent.sentCount == 0); !errors.Is(err, errNotValidated) {
+				return err
+			}
 			spans = append(spans, newGroupSpan(hashvector.GetGroupID(missedKey)))
 		case errors.Is(err, errSnapshotLost) && lossCount < maxLostSnapshots:
 			lossCount++

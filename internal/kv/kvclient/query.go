@@ -51,6 +51,7 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 	var start time.Time // Of the first validation.
 	var locks []*commitAttempt
 	var previousList *descendingList
+	var conflictingSet *ReadSet // The last attempt that had lists and a conflict.
 	minOpenListRows, hasTriedSnapshot := 0, false
 	releaseLocks := func() {
 		for _, lock := range locks {
@@ -93,13 +94,14 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		// New rows keep entering a list's range, so a commit would conflict, and locks would block the inserts.
 		hasLists := set.requiresSnapshot && len(set.listTruncatedLists()) > 0
 		if hasLists && !hasTriedSnapshot {
-			if hasTriedSnapshot = attemptCount > 1; hasTriedSnapshot {
+			if hasTriedSnapshot = conflictingSet != nil; hasTriedSnapshot {
 				releaseLocks()
-				if err := c.runListOnSnapshot(ctx, set, body); !errors.Is(err, errTooManyPartitions) {
+				if err := c.runListOnSnapshot(ctx, conflictingSet, set, body); !errors.Is(err, errTooManyPartitions) {
 					return true, err
 				}
 				op = c.newOperation(ctx)
 			}
+			conflictingSet = set
 			continue
 		}
 		if set.anchor.list.isTruncated() && !hasLists && time.Since(start) < starvationTime {

@@ -51,7 +51,8 @@ type snapshot struct {
 }
 
 // takeSnapshot pins the partitions of spans, which uniteSpans has returned. The caller closes the result.
-func (c *Client) takeSnapshot(ctx context.Context, spans []keySpan) (*snapshot, error) {
+// If keptHoldDuration is positive, the hold starts with that duration, and outlasts the call until it expires or close.
+func (c *Client) takeSnapshot(ctx context.Context, spans []keySpan, keptHoldDuration time.Duration) (*snapshot, error) {
 	s := &snapshot{client: c, id: rand.Uint64(), spans: spans, stores: map[transport.Target]bool{}}
 	renewalContext, cancel := context.WithCancel(c.background)
 	s.stopRenewal = cancel
@@ -61,9 +62,12 @@ func (c *Client) takeSnapshot(ctx context.Context, spans []keySpan) (*snapshot, 
 		}
 	}()
 	op := operation{ctx: ctx, deadline: time.Now().Add(snapshotTimeout)}
-	for holdDuration := minHoldDuration; ; holdDuration = min(2*holdDuration, maxHoldDuration) {
+	for holdDuration := max(minHoldDuration, keptHoldDuration); ; holdDuration = min(2*holdDuration, maxHoldDuration) {
 		holdDelay, err := s.findInstant(ctx, holdDuration)
-		if s.sendToStores(protocol.PinStep_RELEASE_WRITES); err == nil {
+		if err != nil || keptHoldDuration == 0 {
+			s.sendToStores(protocol.PinStep_RELEASE_WRITES)
+		}
+		if err == nil {
 			return s, nil
 		}
 		if sqlerror.HasCode(err, sqlerror.Retryable) && !errors.Is(err, ErrStaleSchema) {

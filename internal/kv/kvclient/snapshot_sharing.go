@@ -14,7 +14,7 @@ import (
 // seller cost its writers one hold and its stores one pin. The zero value is ready to use.
 type sharedSnapshots struct {
 	mu      sync.Mutex
-	pending map[string]*snapshotCall // By spans. Guarded by mu.
+	pending map[string]*snapshotCall // By the arguments of takeSnapshot. Guarded by mu.
 }
 
 // snapshotCall is one call of takeSnapshot. Its context ends when it has no user left.
@@ -38,10 +38,10 @@ type snapshotView struct {
 }
 
 // acquireSnapshot returns a snapshot of spans, which uniteSpans has returned, whose instant
-// follows the call. The caller releases it.
-func (c *Client) acquireSnapshot(ctx context.Context, spans []keySpan) (*snapshotView, error) {
+// follows the call. The caller releases it. keptHoldDuration is as in takeSnapshot.
+func (c *Client) acquireSnapshot(ctx context.Context, spans []keySpan, keptHoldDuration time.Duration) (*snapshotView, error) {
 	for start, isRetry := time.Now(), false; ; isRetry = true {
-		call := c.joinSnapshotCall(spans)
+		call := c.joinSnapshotCall(spans, keptHoldDuration)
 		select {
 		case <-call.done:
 		case <-ctx.Done():
@@ -62,8 +62,8 @@ func (c *Client) acquireSnapshot(ctx context.Context, spans []keySpan) (*snapsho
 func (v *snapshotView) release() { v.client.snapshots.leaveCall(v.call) }
 
 // joinSnapshotCall returns the call that is taking a snapshot of spans, which it starts if there is none.
-func (c *Client) joinSnapshotCall(spans []keySpan) *snapshotCall {
-	shared, key := &c.snapshots, fmt.Sprintf("%x", spans)
+func (c *Client) joinSnapshotCall(spans []keySpan, keptHoldDuration time.Duration) *snapshotCall {
+	shared, key := &c.snapshots, fmt.Sprintf("%x %d", spans, keptHoldDuration)
 	shared.mu.Lock()
 	defer shared.mu.Unlock()
 	call := shared.pending[key]
@@ -74,14 +74,14 @@ func (c *Client) joinSnapshotCall(spans []keySpan) *snapshotCall {
 			shared.pending = map[string]*snapshotCall{}
 		}
 		shared.pending[key] = call
-		go c.runSnapshotCall(ctx, call, slices.Clone(spans))
+		go c.runSnapshotCall(ctx, call, slices.Clone(spans), keptHoldDuration)
 	}
 	call.userCount++
 	return call
 }
 
-func (c *Client) runSnapshotCall(ctx context.Context, call *snapshotCall, spans []keySpan) {
-	call.taken, call.err = c.takeSnapshot(ctx, spans)
+func (c *Client) runSnapshotCall(ctx context.Context, call *snapshotCall, spans []keySpan, keptHoldDuration time.Duration) {
+	call.taken, call.err = c.takeSnapshot(ctx, spans, keptHoldDuration)
 	c.snapshots.mu.Lock()
 	c.snapshots.removeCall(call)
 	c.snapshots.mu.Unlock()

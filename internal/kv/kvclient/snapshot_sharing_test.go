@@ -23,11 +23,11 @@ func TestConcurrentQueriesShareOnlyCurrentSnapshot(t *testing.T) {
 				return
 			}
 			for index := range laterViews {
-				queries.Go(func() { laterViews[index] = must(client.acquireSnapshot(t.Context(), spans)) })
+				queries.Go(func() { laterViews[index] = must(client.acquireSnapshot(t.Context(), spans, 0)) })
 			}
 			waitUntil(t, "all queries wait", func() bool { return client.snapshots.countWaitingQueries() == 1+laterQueryCount })
 		})
-		first := must(client.acquireSnapshot(t.Context(), spans))
+		first := must(client.acquireSnapshot(t.Context(), spans, 0))
 		queries.Wait()
 		for _, view := range laterViews {
 			require.Equal(t, isShared, view.snapshot == first.snapshot, "arrival in round %d", arrivalRound)

@@ -1,0 +1,38 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+var errNotValidated = errors.New("no attempt of the query under a hold was validated")
+
+// runUnderHold runs a small query on the current rows while the partitions of spans hold new writes, and validates
+// it as usual. It returns errNotValidated if every attempt had a conflict, or was too large to validate.
+//
+// It serves a list whose lookups differ in each attempt. The hold keeps new rows out of its range. A snapshot
+// would need the whole table groups of the lookups, and so wait for the commits of all their sellers.
+func (c *Client) runUnderHold(ctx context.Context, spans []keySpan, minOpenListRows int, body func(context.Context, *ReadSet) error) error {
+	for _, holdDuration := range []time.Duration{minHoldDuration, maxHoldDuration, maxHoldDuration} {
+		hold, err := c.acquireSnapshot(ctx, spans, holdDuration)
+		if err != nil {
+			return err
+		}
+		set := &ReadSet{client: c, minOpenListRows: minOpenListRows}
+		set.requiresSnapshot = true
+		var changed []*recordedRead
+		if err = body(set.Attach(ctx), set); err == nil && !set.IsAbandoned() {
+			changed, _, err = c.findChangedReads(ctx, set.listRangeReads())
+		}
+		hold.release()
+		if set.IsAbandoned() {
+			break
+		}
+		if err != nil || len(changed) == 0 {
+			return err
+		}
+		minOpenListRows = set.getNextOpenListRows()
+	}
+	return errNotValidated
+}
