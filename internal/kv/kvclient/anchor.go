@@ -6,10 +6,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// listAnchor is the first list of a ReadSet, or the snapshot of a transaction's first query. The rows of a busy seller's list are soon
+// listAnchor is the first list of a ReadSet, or the instant of a transaction's validated query. The rows of a busy seller's list are soon
 // out of date, so the other reads are first validated at the list's instant.
 type listAnchor struct {
-	list      *descendingList // Nil for a snapshot.
+	list      *descendingList // Nil if the query has left no reads to validate.
 	pieces    []pieceCursor   // With cursors from before the instant.
 	readCount int             // The reads that had ended when the list began.
 }
@@ -28,7 +28,7 @@ func (s *ReadSet) setAnchor(anchor listAnchor) {
 	}
 }
 
-// hasValidatedAnchor reports whether the first list is part of the query that RunFirstQuery has validated.
+// hasValidatedAnchor reports whether the first list is part of the query that RunReadOnlyQuery has validated.
 func (s *ReadSet) hasValidatedAnchor() bool { return s.anchor.readCount < s.consistentCount }
 
 // holdsAtAnchor reports whether all reads are known to have been current at the instant of the

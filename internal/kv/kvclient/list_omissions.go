@@ -16,7 +16,7 @@ func (d *descendingList) mayOmitEntries() bool {
 // known of the keys that the query would have read after an omitted row.
 func (s *ReadSet) needsListedRange() bool {
 	d := s.anchor.list
-	return s.requiresSnapshot && d != nil && (d.mayOmitEntries() || d.result.mayOmitRows() &&
+	return d != nil && (d.mayOmitEntries() || d.result.mayOmitRows() &&
 		slices.ContainsFunc(s.reads[s.anchor.readCount:], func(read recordedRead) bool { return read.list != d }))
 }
 

@@ -2,6 +2,8 @@ package kvclient
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,34 +158,43 @@ func TestListWithLookupsShowsWholeUpdates(t *testing.T) {
 // updates a row in that piece and one in the next, which stand for the items of the new order and of a listed one.
 func TestListJoinedInItsPiecesShowsWholeUpdates(t *testing.T) {
 	t.Parallel()
-	f := newJoinFixture(t)
-	f.listOrders(t.Context()) // Loads the routes.
-	findID := func(firstID int64, isAccepted func(partitionIndex int) bool) int64 {
-		for !isAccepted(f.store.findPartition(listedTable.getKey(order{0, firstID}))) {
-			firstID++
+	for _, isInTransaction := range []bool{false, true} {
+		f := newJoinFixture(t)
+		var executor Executor = f.client
+		runQuery, transaction := f.client.RunQuery, f.client.Begin()
+		if transaction.SetReadOnly(); isInTransaction { // The list is not its first query.
+			executor, runQuery = transaction, transaction.RunReadOnlyQuery
+			must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{1, 1})))
 		}
-		return firstID
+		f.listOrders(t.Context()) // Loads the routes.
+		findID := func(firstID int64, isAccepted func(partitionIndex int) bool) int64 {
+			for !isAccepted(f.store.findPartition(listedTable.getKey(order{0, firstID}))) {
+				firstID++
+			}
+			return firstID
+		}
+		var newID, itemID int64
+		answeredIndex := -1
+		f.store.setReadHook(func(request *protocol.ReadRequest) {
+			if index := f.store.findPartition(request.Key); answeredIndex < 0 {
+				answeredIndex = index
+			} else if newID == 0 {
+				isAnswered := func(index int) bool { return index == answeredIndex }
+				newID, itemID = findID(100, isAnswered), findID(0, func(other int) bool { return other == index })
+				f.store.commitLocked(1, listedTable.newMutation(Insert, order{0, newID}))
+				f.store.commitLocked(2, listedTable.newMutation(Update, order{0, findID(0, isAnswered), 0, 0, 1}),
+					listedTable.newMutation(Update, order{0, itemID, 0, 0, 1}))
+			}
+		})
+		var newest, item order
+		must(runQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			newest = must(listedTable.collectOrders(executor.Scan(ctx, newList(listedTable.Primary, 5))))[0]
+			item = listedTable.decodeOrder(must(executor.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{0, itemID})}))[0])
+			return nil
+		}))
+		require.NoError(t, transaction.Commit(t.Context()))
+		require.Equal(t, []order{{0, newID}, {0, itemID, 0, 0, itemID + 1}}, []order{newest, item}, "in a transaction: %t", isInTransaction)
 	}
-	var newID, itemID int64
-	answeredIndex := -1
-	f.store.setReadHook(func(request *protocol.ReadRequest) {
-		if index := f.store.findPartition(request.Key); answeredIndex < 0 {
-			answeredIndex = index
-		} else if newID == 0 {
-			isAnswered := func(index int) bool { return index == answeredIndex }
-			newID, itemID = findID(100, isAnswered), findID(0, func(other int) bool { return other == index })
-			f.store.commitLocked(1, listedTable.newMutation(Insert, order{0, newID}))
-			f.store.commitLocked(2, listedTable.newMutation(Update, order{0, findID(0, isAnswered), 0, 0, 1}),
-				listedTable.newMutation(Update, order{0, itemID, 0, 0, 1}))
-		}
-	})
-	var newest, item order
-	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
-		newest = f.listOrders(ctx)[0]
-		item = listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{0, itemID})}))[0])
-		return nil
-	}))
-	require.Equal(t, []order{{0, newID}, {0, itemID, 0, 0, itemID + 1}}, []order{newest, item})
 }
 
 // The orders of seller 0 stand for the entries of a covering index. After the first round, one transaction inserts
@@ -230,7 +241,7 @@ func TestReadOnlyTransactionCommitsQueryOfBusyRows(t *testing.T) {
 			f := newJoinFixture(t)
 			transaction := f.client.Begin()
 			transaction.SetReadOnly()
-			must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				must(listedTable.collectOrders(transaction.Scan(ctx, scan)))
 				must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1})))
 				if f.store.countMetadata("p") == 0 { // Otherwise the query has locked its rows.
@@ -261,7 +272,7 @@ func TestReadAfterFirstQueryIsValidatedAtItsSnapshot(t *testing.T) {
 			f := newJoinFixture(t)
 			transaction := f.client.Begin()
 			transaction.SetReadOnly()
-			must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))
 				f.commitMutations(f.newOrderInsert())
 				_, err := transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))
@@ -301,12 +312,57 @@ func TestJoinedListOfTwoStatesDoesNotCommitDuringUpgrade(t *testing.T) {
 
 // runReadOnlyQuery runs body as a router runs a query of transaction.
 func runReadOnlyQuery(t *testing.T, transaction *Transaction, body func(context.Context)) {
-	if !transaction.IsBeforeReadOnlyQuery() {
+	if !transaction.IsBeforeReadOnlyInstant() {
 		body(t.Context())
 		return
 	}
-	must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		body(ctx)
 		return nil
 	}))
+}
+
+// The transaction reads a row, runs a joined list whose range keeps changing, and reads another row. It commits if both
+// rows were current at the instant of the list.
+func TestLaterJoinedListValidatesOtherReadsAtItsInstant(t *testing.T) {
+	t.Parallel()
+	const earlierID, laterID = 1, 2
+	for name, test := range map[string]struct {
+		changedID   int64
+		isCommitted bool
+	}{
+		"listed row":  {changedID: 99, isCommitted: true},
+		"earlier row": {changedID: earlierID},
+		"later row":   {changedID: laterID},
+	} {
+		for _, busyAttemptCount := range []int{1, math.MaxInt} { // Only the second needs a snapshot.
+			t.Run(fmt.Sprint(name, busyAttemptCount), func(t *testing.T) {
+				t.Parallel()
+				f := newJoinFixture(t)
+				transaction := f.client.Begin()
+				transaction.SetReadOnly()
+				readRow := func(ctx context.Context, key order) order {
+					return listedTable.decodeOrder(must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(key))))
+				}
+				readRow(t.Context(), order{0, earlierID})
+				var newest, product order
+				attemptCount := 0
+				runReadOnlyQuery(t, transaction, func(ctx context.Context) {
+					newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]
+					if attemptCount++; attemptCount <= busyAttemptCount {
+						f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
+					}
+					product = readRow(ctx, order{1, 1})
+				})
+				require.Equal(t, newest[columnID]-99, product[columnAmount], "new orders in the list and in the product")
+				f.commitMutations(f.newOrderInsert(), listedTable.newMutation(Update, order{0, test.changedID, 0, 0, 1}))
+				readRow(t.Context(), order{0, laterID})
+				if err := transaction.Commit(t.Context()); test.isCommitted {
+					require.NoError(t, err)
+				} else {
+					require.ErrorIs(t, err, errConflict)
+				}
+			})
+		}
+	}
 }

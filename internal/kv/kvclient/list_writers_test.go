@@ -333,9 +333,9 @@ func TestFirstReadOnlyQueryIsRepeatedUntilConsistent(t *testing.T) {
 	}
 	transaction := client.Begin()
 	transaction.SetReadOnly()
-	require.True(t, transaction.IsBeforeReadOnlyQuery())
+	require.True(t, transaction.IsBeforeReadOnlyInstant())
 	var newest, counter order
-	must(transaction.RunFirstQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		if newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]; newest[columnID] == 99 {
 			addOrder(100)
 		}

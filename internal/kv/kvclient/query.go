@@ -71,7 +71,7 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 		if err != nil || set.IsAbandoned() || set.hasSingleVersion() {
 			return !set.IsAbandoned(), err
 		}
-		if !set.needsListedRange() {
+		if !set.requiresSnapshot || !set.needsListedRange() {
 			if isCurrent, err := set.holdsAtAnchor(ctx); isCurrent || err != nil {
 				return true, err
 			}

@@ -29,40 +29,82 @@ func (t *Transaction) trackReads(ctx context.Context) context.Context {
 	return t.readOnlyReads.Attach(ctx)
 }
 
-// IsBeforeReadOnlyQuery reports whether t is read-only and has read nothing, as RunFirstQuery requires. Before
-// cluster version 3, RunQuery does not validate the range of a list, so Commit must.
-func (t *Transaction) IsBeforeReadOnlyQuery() bool {
-	return t.readOnlyReads != nil && t.client.GetClusterVersion() >= clusterversion.V3 && t.locks == nil && t.size.byteCount == 0 && len(t.readOnlyReads.reads) == 0 &&
-		!t.readOnlyReads.IsAbandoned()
+// IsBeforeReadOnlyInstant reports whether t is read-only, and no list or snapshot has fixed its instant, as RunReadOnlyQuery
+// requires. Before cluster version 3, RunQuery does not validate the range of a list, so Commit must.
+func (t *Transaction) IsBeforeReadOnlyInstant() bool {
+	return t.readOnlyReads != nil && t.client.GetClusterVersion() >= clusterversion.V3 && t.locks == nil &&
+		t.readOnlyReads.anchor.pieces == nil && !t.readOnlyReads.IsAbandoned()
 }
 
-// isReadOnlySnapshot reports whether t, which may be nil, is running its first query on a snapshot.
+// isReadOnlySnapshot reports whether t, which may be nil, is running a query on a snapshot.
 func (t *Transaction) isReadOnlySnapshot() bool {
 	return t != nil && t.readOnlyReads != nil && t.readOnlyReads.snapshot != nil
 }
 
-// RunFirstQuery is Client.RunQuery for a body that reads through t and locks nothing. If no read
-// follows, Commit has nothing left to validate.
-func (t *Transaction) RunFirstQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
-	isRetry := false
+// RunReadOnlyQuery is Client.RunQuery for a body that reads through t and locks nothing. If it makes the only
+// reads of t, Commit has nothing left to validate. After other reads, Commit validates those of body too, unless
+// they need the range of a list: that keeps changing, so body then runs again to find an instant at once.
+func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
+	set, mark := t.readOnlyReads, t.markReads()
+	earlierReads := slices.Clip(set.reads)
+	isFirstQuery := len(earlierReads) == 0 && t.size.byteCount == 0
+	if !isFirstQuery {
+		err := body(ctx, set)
+		if set.ListExtents = nil; set.IsAbandoned() || !set.needsListedRange() || err != nil && !mayDependOnRows(err) {
+			return true, err
+		}
+	}
+	isRetry := !isFirstQuery
 	isSnapshot, err = t.client.RunQuery(ctx, func(ctx context.Context, reads *ReadSet) error {
 		if isRetry {
-			t.size, t.schemas = transactionSize{}, t.schemas[:0]
-			*t = Transaction{commitBuffers: t.commitBuffers, client: t.client, options: t.options, readOnlyCatalog: t.readOnlyCatalog}
-			t.firstRead.disprove()
+			t.forgetReads(mark)
 		}
 		t.readOnlyReads, isRetry = reads, true
 		return body(ctx, reads)
 	})
 	set, pinned := t.readOnlyReads, t.readOnlyReads.snapshot
 	switch set.largeQuery = (largeQuery{}); {
-	case err != nil:
-	case pinned != nil:
-		t.readOnlyReads = &ReadSet{client: t.client, anchor: listAnchor{pieces: pinned.listCursors()}}
+	case err == nil && pinned != nil:
+		t.readOnlyReads = t.client.newAnchoredSet(earlierReads, pinned.listCursors())
+	case isFirstQuery:
+		if err == nil {
+			set.consistentCount = len(set.reads)
+		}
+	case err == nil && set.anchor.pieces != nil:
+		t.readOnlyReads = t.client.newAnchoredSet(earlierReads, set.anchor.pieces)
 	default:
-		set.consistentCount = len(set.reads)
+		set.Abandon() // It lacks earlierReads.
 	}
 	return isSnapshot, err
+}
+
+// newAnchoredSet returns a set of earlierReads, which preceded a validated query whose instant follows the cursors of pieces.
+func (c *Client) newAnchoredSet(earlierReads []recordedRead, pieces []pieceCursor) *ReadSet {
+	return &ReadSet{client: c, reads: earlierReads, anchor: listAnchor{pieces: pieces, readCount: len(earlierReads)}}
+}
+
+// readMark is a position in all reads that a transaction has recorded.
+type readMark struct {
+	scanMark
+	rowCheckCount, cachedBytes int
+	totalSize                  transactionSize
+	schemas                    schemaSet
+	hasMixedVersions           bool
+}
+
+func (t *Transaction) markReads() readMark {
+	return readMark{t.markScans(), len(t.rowChecks), t.cachedBytes, t.size, slices.Clone(t.schemas), t.hasMixedVersions}
+}
+
+// forgetReads removes the reads after mark from the validation and the cache of t, which has no writes or locks.
+func (t *Transaction) forgetReads(mark readMark) {
+	t.forgetScans(mark.scanMark)
+	for _, check := range t.rowChecks[mark.rowCheckCount:] {
+		delete(t.reads, string(check.Key))
+	}
+	t.rowChecks, t.cachedBytes, t.size = t.rowChecks[:mark.rowCheckCount], mark.cachedBytes, mark.totalSize
+	t.schemas, t.hasMixedVersions = append(t.schemas[:0], mark.schemas...), mark.hasMixedVersions
+	t.firstRead.disprove()
 }
 
 // isSerializedAtList reports whether a read-only transaction needs no commit.

@@ -42,7 +42,7 @@ type ReadSet struct {
 	hasNoKeyLimit bool
 	// minOpenListRows is the rows that a descending scan without a limit runs as a list, if above the default.
 	minOpenListRows int
-	// consistentCount is the leading reads that RunFirstQuery has validated.
+	// consistentCount is the leading reads that RunReadOnlyQuery has validated.
 	consistentCount int
 	largeQuery
 

@@ -132,10 +132,10 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 	runQuery := e.kv.RunQuery
 	if isValidatedByCommit {
 		transaction := e.session.GetTransaction()
-		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyQuery() {
+		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyInstant() {
 			return s.scanRanges(ctx, e, reader, bound, offset, nil)
 		}
-		runQuery = transaction.RunFirstQuery
+		runQuery = transaction.RunReadOnlyQuery
 	}
 	e.isSnapshot, err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()

@@ -115,7 +115,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 			return errSnapshotChanged
 		}
 		return err
-	case isValidatedByCommit && (statement.IsLocking || !transaction.IsBeforeReadOnlyQuery()):
+	case isValidatedByCommit && (statement.IsLocking || !transaction.IsBeforeReadOnlyInstant()):
 		return consume(statement, relation)
 	case statement.IsLocking:
 		statement, relation, err := x.readSerializably(node)
@@ -136,7 +136,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 	statement, isRetry := first, false
 	runQuery := x.engine.kv.RunQuery
 	if !first.SkipsValidation {
-		runQuery = first.Transaction.RunFirstQuery
+		runQuery = first.Transaction.RunReadOnlyQuery
 	}
 	isSnapshot, err := runQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
 		if isRetry {
