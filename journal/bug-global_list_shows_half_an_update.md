@@ -34,8 +34,8 @@ Lists, their p50 in ms, and the inserts' p99 in ms:
 | Joined with a busy row | 539; 374; 23 | 875; 195; 46 |
 | Through a global index | 1,816; 82; 31 | 747; 247; 62 |
 
-**What remains.** A list that is not the first query of a `READ ONLY` transaction is placed at its own instant together with the later reads of its
-seller's partitions. Those can show a transaction that committed during the list's first round, after one that the list omits.
+**What remains.** In a `READ ONLY` transaction, a separate query after a plain list can show a transaction that committed during the list's first round, after one
+that the list omits. A joined list that is not the first query [has its own fix](bug-later_joined_list_shows_half_an_update.md).
 
 **Tests.** `TestListWithLookupsShowsWholeUpdates`, `TestCoveringListShowsWholeUpdates`, `TestListJoinedInItsPiecesShowsWholeUpdates` and
 `TestConcurrentQueriesShareOnlyCurrentSnapshot` in `kvclient`; `TestLateRequestDoesNotReopenClosedSnapshot` in `store`.
