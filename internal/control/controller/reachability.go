@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -11,8 +12,15 @@ import (
 // another controller, while it has received none from that kind of node.
 const missedProbeCount = 4
 
+// repairDuration is how much longer than the dead timeout a leader waits before it repeats a handover for routers.
+const repairDuration = 5 * time.Minute
+
 // requestCounts counts the periodic requests that reach this process, as leader or not.
-type requestCounts struct{ fromStores, fromRouters atomic.Uint64 }
+type requestCounts struct {
+	fromStores, fromRouters atomic.Uint64
+	// hasHandedOverForRouters is set from such a handover until the next request of a router.
+	hasHandedOverForRouters atomic.Bool
+}
 
 func (c *requestCounts) addRequest(method protocol.Method) {
 	switch method { //nolint:exhaustive // Other requests are not periodic.
@@ -20,6 +28,7 @@ func (c *requestCounts) addRequest(method protocol.Method) {
 		c.fromStores.Add(1)
 	case protocol.MethodReportRouter, protocol.MethodWatch:
 		c.fromRouters.Add(1)
+		c.hasHandedOverForRouters.Store(false)
 	}
 }
 
@@ -31,16 +40,29 @@ type cutDetector struct {
 	counts   map[uint64]uint64 // At the last answered probe, by controller id.
 	// missedCounts holds, by controller id, the probes with new requests since the leader's last one.
 	missedCounts map[uint64]int
+	// extraProbeCount is added to missedProbeCount until the leader receives a request.
+	extraProbeCount int
+	onHandover      func() // May be nil.
 }
 
-func newCutDetectors() []*cutDetector {
+// newCutDetectors returns the detectors of one term.
+//
+// A successor that only routers reach returns the leadership, and each term restarts the dead timeout.
+// So a controller that leads again, still without a router, first leaves time for repairs.
+func (m *membership) newCutDetectors() []*cutDetector {
 	newDetector := func(nodeKind string, getCount func(*protocol.ProbeControllerResponse) uint64) *cutDetector {
 		return &cutDetector{nodeKind: nodeKind, getCount: getCount, counts: map[uint64]uint64{}, missedCounts: map[uint64]int{}}
 	}
-	return []*cutDetector{
-		newDetector("stores", (*protocol.ProbeControllerResponse).GetStoreRequestCount),
-		newDetector("routers", (*protocol.ProbeControllerResponse).GetRouterRequestCount),
+	routers := newDetector("routers", (*protocol.ProbeControllerResponse).GetRouterRequestCount)
+	hasHandedOver := &m.state.controller.requests.hasHandedOverForRouters
+	routers.onHandover = func() { hasHandedOver.Store(true) }
+	if hasHandedOver.Load() {
+		m.state.mu.Lock()
+		deadTimeout := time.Duration(m.state.cluster.Settings.StoreDeadTimeoutNanoseconds)
+		m.state.mu.Unlock()
+		routers.extraProbeCount = int(deadTimeout/memberProbeInterval + repairDuration/memberProbeInterval)
 	}
+	return []*cutDetector{newDetector("stores", (*protocol.ProbeControllerResponse).GetStoreRequestCount), routers}
 }
 
 // findSuccessor takes one round of probes, and returns the voter that should lead, or nil. own is the leader's answer.
@@ -58,12 +80,13 @@ func (d *cutDetector) findSuccessor(own *protocol.ProbeControllerResponse, probe
 		if member == nil || member.StoreId == own.Identity.StoreId || !hasNewRequests(probe) {
 			continue
 		}
-		if d.missedCounts[member.StoreId]++; d.missedCounts[member.StoreId] >= missedProbeCount && member.Role == protocol.ReplicaRole_ROLE_VOTER {
+		if d.missedCounts[member.StoreId]++; d.missedCounts[member.StoreId] >= missedProbeCount+d.extraProbeCount && member.Role == protocol.ReplicaRole_ROLE_VOTER {
 			successor = member
 		}
 	}
 	if isReached {
 		clear(d.missedCounts)
+		d.extraProbeCount = 0
 		return nil
 	}
 	return successor
@@ -76,6 +99,9 @@ func (m *membership) handOverIfCutOff(detectors []*cutDetector, probes []*protoc
 		if successor := detector.findSuccessor(own, probes); successor != nil {
 			m.state.logger.Warn("handing over the leadership, because nodes reach only another controller",
 				"nodes", detector.nodeKind, "successor", successor.Address)
+			if detector.onHandover != nil {
+				detector.onHandover()
+			}
 			m.transferLeadership(own.Route.Partition, successor)
 			return
 		}

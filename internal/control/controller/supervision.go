@@ -21,7 +21,7 @@ const (
 // Silence is counted in probes, so a pause of this process demotes nobody.
 func (m *membership) superviseMembers() {
 	silentProbes := map[uint64]int{} // By controller id.
-	detectors := newCutDetectors()
+	detectors := m.newCutDetectors()
 	for wait.Sleep(m.state.ctx, memberProbeInterval) == nil {
 		route, _ := m.state.controller.getLeadership()
 		group, previous := route.GetPartition(), silentProbes

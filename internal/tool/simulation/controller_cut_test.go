@@ -60,3 +60,22 @@ func TestControllerKeepsLeadingWhileAllOtherNodesAreDown(t *testing.T) {
 		heal()
 	})
 }
+
+// The routers reach only one controller, and the stores reach only the others.
+func TestControllerLeadershipSettlesWhereTheStoresReachIt(t *testing.T) {
+	runWithControllers(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		first := s.findLeadingController()
+		routerSide := s.controllers[(slices.Index(s.controllers, first)+1)%len(s.controllers)]
+		storeSide := slices.DeleteFunc(slices.Clone(s.controllers), func(n *node) bool { return n == routerSide })
+		defer s.cut(storeSide, s.routers)()
+		defer s.cut([]*node{routerSide}, s.stores)()
+		const settleTimeout, observationSeconds = time.Minute, 45
+		time.Sleep(settleTimeout)
+		for range observationSeconds {
+			if time.Sleep(time.Second); !slices.Contains(storeSide, s.findLeadingController()) {
+				failf("no controller that the stores reach leads, over %v after the cut", settleTimeout)
+			}
+		}
+	})
+}
