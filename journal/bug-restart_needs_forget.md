@@ -7,7 +7,7 @@
 **Cause.** The store receives the partition by snapshot, and cannot prove that it has never run that replica. So it waits for both other voters.
 For a split it had the proof, but dropped it if its log ended in entries that it did not know to be committed, or if the parent's snapshot came before the first report.
 
-**Fix for a new table.** If only two stores have created a partition, the absent store becomes its learner before the statement returns. A learner needs no
+**Fix for a new table.** If only two stores have created a partition, the absent store becomes its learner before the statement returns, [unless it may still run](bug-new_table_loses_failover_without_controllers.md). A learner needs no
 proof, and [substitutes](substitution.md) for the voter that fails.
 
 *Safety.* This is the membership change that follows the dead timeout, made earlier. No rule of voting or recovery changes, and the quorum is the same two stores.

@@ -2,23 +2,51 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"syscall"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
+
+const stopCheckTimeout = time.Second
+
+// stopChecker finds the stores whose process has ended. It dials each address once, and is safe for concurrent use.
+type stopChecker struct {
+	network transport.Network
+	results sync.Map // Of func() bool, by address.
+}
+
+// isStopped reports whether address has refused a connection. A store that is paused or cut off does not.
+func (c *stopChecker) isStopped(ctx context.Context, address string) bool {
+	getResult, _ := c.results.LoadOrStore(address, sync.OnceValue(func() bool {
+		ctx, cancel := context.WithTimeout(ctx, stopCheckTimeout)
+		defer cancel()
+		connection, err := c.network.Dial(ctx, address)
+		if err == nil {
+			_ = connection.Close()
+		}
+		return errors.Is(err, syscall.ECONNREFUSED)
+	}))
+	return getResult.(func() bool)()
+}
 
 // addAbsentLearner gives a new partition of replication factor 3 that only two stores have created an absent
 // store as its learner. missing holds the voters that have not created it.
 //
 // After a restart, an absent voter cannot prove that it has never voted in the partition, so it would wait for
 // both others. A learner can substitute for either. The quorum is the same two stores in both cases.
-func (j *schemaJob) addAbsentLearner(ctx context.Context, partition *protocol.Descriptor, missing []*protocol.Replica) {
+// A voter whose process may still run keeps its vote, because it has that proof, and a promotion needs the controllers.
+func (j *schemaJob) addAbsentLearner(ctx context.Context, partition *protocol.Descriptor, missing []*protocol.Replica, checker *stopChecker) {
 	record := &protocol.OperatorRecord{Partition: partition}
 	for _, replica := range missing {
 		record.Learners = append(record.Learners, replica.StoreId)
 	}
 	record.Voters = subtractIDs(partition.ListVoterStoreIDs(), record.Learners)
-	if len(record.Voters) != 2 {
+	if len(record.Voters) != 2 || slices.ContainsFunc(missing, func(replica *protocol.Replica) bool { return !checker.isStopped(ctx, replica.Address) }) {
 		return
 	}
 	if len(record.Learners) == 0 {

@@ -243,7 +243,7 @@ func (s *Store) IsReady() bool {
 			return false
 		}
 	}
-	return s.ctx.Err() == nil && !s.stopping.Load() && !s.hasLaggingVoter()
+	return s.ctx.Err() == nil && !s.stopping.Load() && !s.hasLaggingVoter() && !s.isAwaitingPromotion()
 }
 
 // GetLeadership returns the route of a local replica, or nil, and whether it leads.

@@ -17,10 +17,7 @@ func TestTableThatAStoreMissedSurvivesALostDisk(t *testing.T) {
 	runWithControllers(t, 2, func(options *clusterOptions) { options.storeCount = 3 }, func(s *scenario) {
 		time.Sleep(time.Second)
 		heal := s.isolate(s.getStore(3))
-		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-		defer cancel()
-		create := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: newTable("missed")}}
-		requireSuccess("create the table", s.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: create}))
+		s.createMissedTable()
 		lost := s.getStore(2)
 		lost.kill()
 		lost.replaceDisk(simdisk.New())
@@ -29,6 +26,67 @@ func TestTableThatAStoreMissedSurvivesALostDisk(t *testing.T) {
 		lost.start()
 		waitUntil("replace the lost replicas", recoveryTimeout, s.checkReplication)
 	})
+}
+
+// failOverMissedTable creates a table during an outage of store 3, which catches up while all controllers
+// are down. It reports whether the table has a leader after store 2 has been killed.
+func (s *scenario) failOverMissedTable(startOutage func(*node) (endOutage func())) bool {
+	s.workloads.stop()
+	time.Sleep(time.Second)
+	endOutage := startOutage(s.getStore(3))
+	partitionID := s.createMissedTable()
+	for _, n := range s.controllers {
+		n.kill()
+	}
+	s.network.ResetConnections("store3") // The creation must not arrive later.
+	endOutage()
+	time.Sleep(stepTimeout)
+	s.getStore(2).kill()
+	time.Sleep(stepTimeout)
+	return s.findLeader(partitionID) != nil
+}
+
+func TestTableThatARunningStoreMissedFailsOverWithoutControllers(t *testing.T) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
+		if !s.failOverMissedTable(s.isolate) {
+			failf("the new table has no leader")
+		}
+	})
+}
+
+func TestTableThatAStoppedStoreMissedFailsOverWithoutControllers(t *testing.T) {
+	const symptom = "the new table has no leader"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() {
+		killStore := func(n *node) func() {
+			n.kill()
+			return func() { n.start() }
+		}
+		if !newScenario(newDefaultOptions()).failOverMissedTable(killStore) {
+			failf(symptom)
+		}
+	})
+	knownissue.Expect(t, "new_table_loses_failover_without_controllers", func() error {
+		if strings.Contains(output, symptom) {
+			return knownissue.NewViolation(symptom)
+		}
+		return err
+	})
+}
+
+// createMissedTable creates a table, and returns the id of its partition, which is the highest on store 1.
+func (s *scenario) createMissedTable() (partitionID uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	defer cancel()
+	create := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: newTable("missed")}}
+	requireSuccess("create the table", s.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: create}))
+	const maxPartitionID = 1000
+	for candidateID := range uint64(maxPartitionID) {
+		if route, _ := s.getStore(1).getLocalRoute(candidateID); route != nil {
+			partitionID = candidateID
+		}
+	}
+	return partitionID
 }
 
 // Store 4 learns the next partition id before it receives an older partition, whose writes its disk has lost.
@@ -63,15 +121,14 @@ func runMissedTable(t *testing.T, outage time.Duration) {
 	runWithControllers(t, 2, nil, func(s *scenario) {
 		s.getStore(3).kill()
 		time.Sleep(outage)
-		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-		defer cancel()
-		create := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: newTable("missed")}}
-		requireSuccess("create the table", s.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: create}))
+		s.createMissedTable()
 		s.getStore(2).loseDisk()
 		s.getStore(3).start()
 		s.writeWatchedRow()
 		s.workloads.stop()
 		time.Sleep(stepTimeout)
+		ctx, cancel := newCallContext()
+		defer cancel()
 		status, err := s.control.GetStatus(ctx)
 		if requireSuccess("get the status", err); status.UnavailableCount > 0 {
 			failf("the new table waits for the lost store")
@@ -82,6 +139,27 @@ func runMissedTable(t *testing.T, outage time.Duration) {
 func TestTableThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) { runMissedTable(t, 0) }
 func TestTableCreatedBesideADownStoreSurvivesALostDisk(t *testing.T) {
 	runMissedTable(t, 5*time.Second)
+}
+
+// Store 3 becomes the new partition's learner, and the controllers cannot promote it at first.
+func TestStoreThatMissedATableIsReadyOnlyAfterItsPromotion(t *testing.T) {
+	runWithControllers(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		third := s.getStore(3)
+		third.stopGracefully()
+		partitionID := s.createMissedTable()
+		heal := s.cut(s.controllers, s.stores)
+		third.start()
+		waitFor("install the partition on store 3", func() bool {
+			route, _ := third.getLocalRoute(partitionID)
+			return route != nil
+		})
+		if time.Sleep(3 * time.Second); third.checkReady() == nil {
+			failf("%s is ready as a learner of p%d", third.name, partitionID)
+		}
+		heal()
+		waitUntil("promote store 3", recoveryTimeout, third.checkReady)
+	})
 }
 
 // Store 3 is killed with entries that it does not know to be committed, and needs snapshots of the parent and the child.
