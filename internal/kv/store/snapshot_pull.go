@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,7 +39,12 @@ const (
 	chunkRetryDelay      = 50 * time.Millisecond
 	// pullAbandonTimeout cancels a copy that no member has asked for lately.
 	pullAbandonTimeout = 30 * time.Second
+	// A full store repeats a copy that did not fit after one to two times fullDiskBackoff.
+	// The jitter separates copies that fit only one at a time.
+	fullDiskBackoff = 5 * time.Second
 )
+
+var errSnapshotTooLarge = errors.New("the disk is full")
 
 // snapshotPulls holds the snapshots that this store is copying. The receiver
 // drives a copy, so it can choose a follower as source, set the pace, and resume.
@@ -50,6 +57,8 @@ type snapshotPulls struct {
 
 	mu     sync.Mutex
 	active map[uint64]*snapshotPull // By partition id.
+	// retryTimes holds the ends of fullDiskBackoff, by partition id.
+	retryTimes map[uint64]time.Time
 }
 
 type snapshotPull struct {
@@ -72,7 +81,7 @@ func (p *snapshotPulls) initialize(s *Store) {
 	p.store, p.pool = s, transport.NewClusterPool(config.Network, s.getCluster())
 	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
 	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), maxChunkGrowth*config.SnapshotChunkBytes)
-	p.active = map[uint64]*snapshotPull{}
+	p.active, p.retryTimes = map[uint64]*snapshotPull{}, map[uint64]time.Time{}
 }
 
 func (p *snapshotPulls) find(partitionID uint64) *snapshotPull {
@@ -108,18 +117,24 @@ func (p *snapshotPulls) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, 
 	}
 	pull.notice.Store(notice)
 	pull.noticeTime.Store(int64(time.Since(p.store.start)))
-	if isNew && len(p.active) < maxWaitingPulls && p.store.hasSpaceForSnapshot(notice, 0) {
+	isInBackoff := p.store.diskFull.Load() && time.Now().Before(p.retryTimes[notice.PartitionId])
+	if isNew && !isInBackoff && len(p.active) < maxWaitingPulls && p.store.hasSpaceForSnapshot(notice, 0) {
 		ctx, cancel := context.WithCancelCause(p.store.ctx)
 		pull.cancel, p.active[notice.PartitionId] = cancel, pull
 		pull.routineCtx, pull.endRoutine = context.WithCancel(ctx)
 		p.store.spawn(func() {
-			if err := pull.run(ctx); err != nil {
+			err := pull.run(ctx)
+			if err != nil {
 				p.store.logger.Debug("snapshot not installed", "partition", notice.PartitionId, "error", err)
 			}
 			cancel(nil)
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			delete(p.active, notice.PartitionId)
+			if now := time.Now(); errors.Is(err, errSnapshotTooLarge) {
+				maps.DeleteFunc(p.retryTimes, func(_ uint64, retryTime time.Time) bool { return retryTime.Before(now) })
+				p.retryTimes[notice.PartitionId] = now.Add(fullDiskBackoff + rand.N(fullDiskBackoff))
+			}
 		})
 	}
 	if notice.Urgent && pull.endRoutine != nil {
@@ -193,7 +208,7 @@ func (p *snapshotPull) checkRequired(index uint64) error {
 		return fmt.Errorf("no member has asked for the snapshot for %v", pullAbandonTimeout)
 	}
 	if totalBytes := p.totalBytes.Load(); !p.store.hasSpaceForSnapshot(p.notice.Load(), totalBytes-min(p.copiedBytes.Load(), totalBytes)) {
-		return errors.New("the disk is full")
+		return errSnapshotTooLarge
 	}
 	return nil
 }
