@@ -11,3 +11,5 @@ INSERT INTO rates (id) VALUES (1);
 INSERT INTO rates VALUES (2, DEFAULT, DEFAULT, DEFAULT), (3, 0, 0, '');
 UPDATE rates SET exact = DEFAULT, inexact = DEFAULT, label = DEFAULT WHERE id = 3;
 SELECT * FROM rates ORDER BY id;
+CREATE TABLE tokens (id INT PRIMARY KEY, a VARBINARY(4) DEFAULT '', b VARBINARY(4) DEFAULT 'ab', c BINARY(0) DEFAULT '');
+SELECT column_default FROM information_schema.columns WHERE table_schema = '~' AND table_name = 'tokens' ORDER BY ordinal_position;

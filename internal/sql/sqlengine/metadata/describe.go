@@ -111,6 +111,8 @@ func describeDefault(text string) any {
 	switch {
 	case text == "":
 		return nil
+	case text == "X''":
+		return ""
 	case strings.HasPrefix(text, "X'"):
 		return "0x" + strings.Trim(text, "X'")
 	case strings.HasPrefix(text, "("):
