@@ -113,8 +113,9 @@ func (m *sessionModel) addRandomStatement() {
 		}
 		form := m.IntN(len(forms) + 1)
 		if form == len(forms) {
-			name := fmt.Sprint("q", len(m.statements))
-			m.addStatement("PREPARE "+name+" FROM '"+effect+"'; EXECUTE "+name, effect)
+			name := fmt.Sprint("q", len(m.statements)%3)
+			m.addStatement("PREPARE "+name+" FROM '"+effect+"'", "")
+			m.addStatement("EXECUTE "+name, effect)
 		} else {
 			m.addStatement(forms[form], effect)
 		}

@@ -24,6 +24,8 @@ var (
 		"an earlier error rolled the transaction back, and no ROLLBACK or BEGIN followed; not applied, reconnect and retry")
 	errSkippedAutocommit = sqlerror.New(sqlerror.Retryable,
 		"an earlier error prevented a SET autocommit, so the bounds of this transaction are unknown; not applied, reconnect and retry")
+	errSkippedPrepare = sqlerror.New(sqlerror.Retryable,
+		"an earlier error prevented a PREPARE, and this statement is unknown; not applied, reconnect and retry")
 )
 
 // abortedTransaction is a transaction that an error has rolled back, and that its client has not ended.

@@ -61,7 +61,10 @@ func (x *execution) prepareNamed(node *syntax.Prepare) error {
 
 func (x *execution) executeNamed(node *syntax.Execute) error {
 	prepared, found := x.namedStatements[strings.ToLower(node.Name)]
-	if !found {
+	if !found && x.hasSkippedPrepare && x.options.CloseAfterResponse != nil {
+		x.options.CloseAfterResponse()
+		return errSkippedPrepare
+	} else if !found {
 		return newUnknownStatementError(node.Name)
 	}
 	statement, err := x.parse(prepared.Text, prepared.Mode)

@@ -62,6 +62,8 @@ type sessionState struct {
 	userVariables   map[string]scalar.Variable
 	// namedStatements holds the statements of PREPARE by name.
 	namedStatements map[string]PreparedStatement
+	// hasSkippedPrepare says that an error which ended a transaction has prevented a PREPARE.
+	hasSkippedPrepare bool
 
 	transaction *kvclient.Transaction
 	aborted     *abortedTransaction

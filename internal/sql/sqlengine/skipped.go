@@ -101,6 +101,7 @@ func (e *expectedState) applyStatement(prepared PreparedStatement) {
 	case *syntax.Prepare:
 		name := strings.ToLower(node.Name)
 		delete(e.namedStatements, name)
+		e.parser.skipPrepare(name)
 		if literal, isLiteral := node.Text.(*ast.Literal); isLiteral && len(e.namedStatements) < maxNamedStatementCount {
 			e.namedStatements[name] = e.parser.BindStatement(literal.Value.String())
 		}
@@ -108,6 +109,13 @@ func (e *expectedState) applyStatement(prepared PreparedStatement) {
 	default:
 		e.isIncomplete = e.isIncomplete || mayBeOff
 	}
+}
+
+// skipPrepare keeps a queued EXECUTE from running the previous statement of that name. The skipped
+// statement may start or end a transaction, so from now on an unknown name closes the connection.
+func (s *Session) skipPrepare(name string) {
+	delete(s.namedStatements, name)
+	s.hasSkippedPrepare = true
 }
 
 func (e *expectedState) applyAssignments(assignments []syntax.VariableAssignment) {
