@@ -354,5 +354,11 @@ func (s *accumulator) GetResult() (Value, error) {
 // NewReference returns the aggregate's value, given that source.Row[index] holds the result of an Accumulator.
 func (a *Aggregate) NewReference(source *Source, index int) *Expression {
 	a.keepsDigits = a.hasExtraDigits
-	return newRoundedIf(a.keepsDigits, NewColumn(source, index, a.Type))
+	column := NewColumn(source, index, a.Type)
+	reference := newRoundedIf(a.keepsDigits, column)
+	if a.name == "avg" && a.Kind == rowcodec.KindDecimal {
+		// MySQL reads an integer from the average as a double, which rounds a tie to even.
+		reference.integer = newUnaryFunction(doubleType, column, doubleType.Cast)
+	}
+	return reference
 }
