@@ -1,8 +1,7 @@
-# ONLY_FULL_GROUP_BY refused queries that MySQL accepts
+# ONLY_FULL_GROUP_BY refused valid queries
 
-- **Found by:** A model that did not write the code, testing the new check against MySQL 8.4. No release has the bug.
-- **Cause:** The check covered clauses that MySQL drops first: the grouping of `EXISTS`, the `ORDER BY` without `LIMIT` of a subquery or of an operand of a set operation, and a `DISTINCT` that
-  `GROUP BY` makes redundant. It compared the spellings of functions, and knew only comparisons to reject NULL.
-- **Fix:** Those clauses are skipped, synonyms are canonicalized, and each strict function, such as `LIKE`, rejects NULL.
-- **Not changed:** `IN (SELECT b ... GROUP BY a)` is refused. MySQL drops the `GROUP BY` there, so accepting it would return other rows than MySQL does.
+- **Found by:** A model that did not write the code, comparing random queries with MySQL 8.4. No release has the bug.
+- **Cause:** The check did not know that `MOD(a, b)` is `a % b`, that `NOT a` fixes `a`, that `NOT IN` rejects NULL, or that a derived table's column is NULL only if its select item is.
+- **Fix:** It has these rules.
+- **Remaining:** `IS TRUE`, `NOT BETWEEN`, `OR` and `IN (subquery)` do not prove that a column is not NULL, so a query that depends on that gets 1055.
 - **Test:** `full_group_by.sql` in `test/conformance/testdata`.

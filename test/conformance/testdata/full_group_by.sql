@@ -112,3 +112,18 @@ SELECT 2 INTERSECT (SELECT DISTINCT a FROM operand ORDER BY b);
 SELECT 5 UNION (SELECT a FROM operand GROUP BY a ORDER BY b LIMIT 1); -- error
 SELECT 5 UNION SELECT b FROM operand GROUP BY a; -- error
 SELECT EXISTS (SELECT b FROM operand GROUP BY a UNION SELECT 1);
+-- Synonyms, negations, and a nullable unique key of a derived table.
+SET sql_mode = 'ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES';
+CREATE TABLE buyers (id INT PRIMARY KEY, email VARCHAR(9) UNIQUE, name VARCHAR(9), tier INT NOT NULL);
+CREATE TABLE visits (id INT PRIMARY KEY, email VARCHAR(9), pages INT);
+INSERT INTO buyers VALUES (1, 'a', 'x', 0), (2, NULL, 'y', 1), (3, NULL, 'z', 0);
+INSERT INTO visits VALUES (1, 'a', 5), (2, NULL, 6), (3, 'a', 7);
+SELECT MOD(pages, 2), COUNT(*) FROM visits GROUP BY pages % 2 ORDER BY 1;
+SELECT MOD(2, pages) FROM visits GROUP BY pages % 2 -- error
+SELECT v.id, b.name FROM visits v JOIN (SELECT * FROM buyers) b ON b.email = v.email GROUP BY v.id ORDER BY 1;
+SELECT v.id, b.name FROM visits v LEFT JOIN (SELECT * FROM buyers) b ON b.email = v.email GROUP BY v.id ORDER BY 1;
+SELECT b.name FROM (SELECT * FROM buyers) b GROUP BY b.email -- error
+SELECT b.name FROM (SELECT * FROM buyers) b LEFT JOIN visits v ON b.email = v.email GROUP BY b.email -- error
+SELECT tier, name FROM buyers WHERE NOT tier GROUP BY name ORDER BY name;
+SELECT tier FROM buyers WHERE tier GROUP BY name -- error
+SELECT name FROM buyers WHERE email NOT IN ('p', 'q') GROUP BY email;

@@ -100,6 +100,9 @@ func (d *dependencies) addJoins(group *joinGroup, isUniform func() bool) {
 		for _, operand := range listNullRejectedOperands(condition) {
 			d.isNotNull[getTermID(operand)] = true
 		}
+		if condition.Operator == expression.Not { // NOT x means x = 0.
+			d.addRule(isUniform, condition.Operands[0])
+		}
 		if condition.Operator == expression.Equal || condition.Operator == expression.In && len(condition.Operands) == 2 {
 			for index, operand := range condition.Operands {
 				d.addRule(func() bool { return d.isDetermined(condition.Operands[1-index]) && isUniform() }, operand)
@@ -147,8 +150,11 @@ func listNullRejectedOperands(condition *scalar.Expression) []*scalar.Expression
 	case expression.In, expression.Between:
 		return expandStrictOperands(condition.Operands[0])
 	case expression.Not:
-		if negated := condition.Operands[0]; negated.Operator == expression.IsNull {
+		switch negated := condition.Operands[0]; {
+		case negated.Operator == expression.IsNull:
 			return expandStrictOperands(negated.Operands...)
+		case negated.Operator == expression.In && len(negated.Operands) > 1:
+			return expandStrictOperands(negated.Operands[0])
 		}
 	}
 	return expandStrictOperands(condition)
@@ -190,8 +196,15 @@ func (d *dependencies) addUniqueKeys(stored *table) {
 }
 
 func (d *dependencies) addDerivedTable(derived *table, definition *scope) {
-	d.addBlock(definition)
 	columns := derived.listColumns()
+	if derived.relation.IsMergeable {
+		for index, column := range columns {
+			if d.isNotNull[getTermID(column)] {
+				d.isNotNull[getTermID(definition.selectList[index].Expression)] = true
+			}
+		}
+	}
+	d.addBlock(definition)
 	// Even a constant of an optional table is NULL in the rows without a match.
 	isUniform := func() bool { return !derived.source.IsOptional || slices.ContainsFunc(columns, d.isDetermined) }
 	for index, column := range columns {

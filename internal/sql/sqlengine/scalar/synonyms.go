@@ -12,6 +12,8 @@ func CanonicalizeSynonym(node ast.Expr) ast.Expr {
 	case *ast.Call:
 		if isDateAdd(node.Name) && len(node.Arguments) == 2 {
 			return canonicalizeDateAdd(node)
+		} else if node.Name == "mod" && len(node.Arguments) == 2 {
+			return &ast.Binary{Operator: "%", Left: node.Arguments[0], Right: node.Arguments[1]}
 		} else if name, isBuiltin := canonicalNames[node.Name]; isBuiltin {
 			renamed := *node
 			renamed.Name = name
