@@ -32,9 +32,11 @@ type scope struct {
 	outerSources []*scalar.Source
 
 	// clause names the clause being compiled, for error messages.
-	clause     string
-	selectList []scalar.Field
-	aliasRule  aliasRule
+	clause string
+	// soughtColumns is set while a WHERE, ON or HAVING clause is compiled.
+	soughtColumns *soughtColumns
+	selectList    []scalar.Field
+	aliasRule     aliasRule
 	// grouping is set once the clauses that run before grouping are compiled.
 	grouping        *grouping
 	windows         *windowStage
@@ -78,7 +80,8 @@ func (s *scope) compile(node ast.Expr) *scalar.Expression {
 }
 
 func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Expression {
-	s.clause = clause
+	s.clause, s.soughtColumns = clause, &soughtColumns{condition: node}
+	defer func() { s.soughtColumns = nil }()
 	return scalar.SplitConjunction(s.getCompiler().CompileCondition(node))
 }
 

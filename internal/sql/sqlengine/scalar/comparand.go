@@ -167,10 +167,10 @@ func (e *Environment) keepInstant(input, local Value) Value {
 }
 
 // hasInstant reports whether constant names one instant in a comparison with timestamp. A local time
-// that the clock repeats does so only for the first column of a primary key, where MySQL seeks the first.
+// that the clock repeats does so only in a primary or unique key, where MySQL seeks the first.
 func (c Compiler) hasInstant(timestamp, constant *Expression) bool {
 	isKeyPrefix := timestamp.isColumn() && len(timestamp.Schema.Primary.Columns) > 0 &&
-		timestamp.Schema.Primary.Columns[0] == timestamp.SchemaColumnIndex
+		(timestamp.Schema.Primary.Columns[0] == timestamp.SchemaColumnIndex || c.Scope.IsSoughtInKey(timestamp))
 	return constant.location != nil || inspectConstant(c, constant, func(value Value) bool {
 		_, exists := value.ToInstant(c.Location)
 		return !value.IsNull() && exists && (isKeyPrefix || !value.IsAmbiguous(c.Location))

@@ -21,6 +21,8 @@ type Scope interface {
 	ResolveInserted(name *ast.Column) *Expression
 	// ResolveFieldVariable returns nil unless LOAD DATA sets the user variable name for each record.
 	ResolveFieldVariable(name string) *Expression
+	// IsSoughtInKey reports whether the current clause looks up a column of a stored table in a unique key.
+	IsSoughtInKey(column *Expression) bool
 	CompileAggregate(node *ast.Call) *Expression
 	CompileWindowFunction(node *ast.Call) *Expression
 	// CompileSubquery may omit the rows that differ from sought, the left side of IN, unless that is nil.

@@ -35,6 +35,8 @@ func (s *testScope) ResolveColumn(name *ast.Column) *Expression {
 	return s.environment.NewStoredColumn(s.source, s.schema, s.schema.FindColumn(name.Name))
 }
 
+func (s *testScope) IsSoughtInKey(*Expression) bool { return false }
+
 func (s *testScope) GetInformation(string) (Value, bool) { return Value{}, false }
 
 func (s *testScope) AddWarnings(_ int, warning *sqlerror.Error) {
