@@ -70,7 +70,7 @@ func (c *compiler) compileNumber(node *Node) resultType {
 }
 
 func (c *compiler) compileArithmetic(node *Node) resultType {
-	left, right := c.compileNumber(node.operands[0]), c.compileNumber(node.operands[1])
+	left, right := c.compileArithmeticOperands(node.operands[0], node.operands[1])
 	result := resultType{kind: rowcodec.GetArithmeticKind(left.kind, right.kind)}
 	switch {
 	case result.kind == rowcodec.KindNull:

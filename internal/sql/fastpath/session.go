@@ -102,16 +102,16 @@ func (s *Statement) getPlan() *plan {
 }
 
 // Describe checks the statement and returns its metadata.
-func (s *Statement) Describe(ctx context.Context) (parameterCount int, columns []mysqlserver.Column, err error) {
+func (s *Statement) Describe(ctx context.Context) (parameterKinds []rowcodec.Kind, columns []mysqlserver.Column, err error) {
 	session := s.session.session
 	// A longer statement's plan would not be kept, and its memory is not reserved.
 	if len(s.source.Text) <= maxPlanBytes && session.AllowsPlanCache() {
 		if plan := s.getPlan(); s.session.canRunTemplate(plan) {
-			return plan.parsed.ParameterCount, plan.columns, nil
+			return plan.ParameterKinds, plan.columns, nil
 		}
 	}
-	parameterCount, described, err := session.Prepare(ctx, s.source.Text)
-	return parameterCount, convertColumns(described), err
+	parameterKinds, described, err := session.Prepare(ctx, s.source.Text)
+	return parameterKinds, convertColumns(described), err
 }
 
 // Execute runs the statement, and may overwrite parameters. isTemplate is false if the engine ran it.

@@ -69,7 +69,8 @@ type Session interface {
 
 // Statement is a prepared statement of one Session.
 type Statement interface {
-	GetParameterCount() int
+	// GetParameterKinds returns an integer kind or KindNull for each parameter.
+	GetParameterKinds() []rowcodec.Kind
 	// GetColumns returns the result columns, if they are known before execution.
 	GetColumns() []Column
 	Execute(ctx context.Context, parameters []rowcodec.Value, writer *ResultWriter) (Result, error)

@@ -197,7 +197,9 @@ type testStatement struct {
 	text    string
 }
 
-func (s *testStatement) GetParameterCount() int { return strings.Count(s.text, "?") }
+func (s *testStatement) GetParameterKinds() []rowcodec.Kind {
+	return make([]rowcodec.Kind, strings.Count(s.text, "?"))
+}
 
 func (s *testStatement) GetColumns() []Column { return []Column{textColumn} }
 

@@ -64,7 +64,7 @@ func startFixedRowServer(b *testing.B, listener net.Listener) {
 func (s *fixedRowSession) OpenSession(context.Context, Client) (Session, error) { return s, nil }
 func (s *fixedRowSession) UseDatabase(context.Context, string) error            { return nil }
 func (s *fixedRowSession) Prepare(context.Context, string) (Statement, error)   { return s, nil }
-func (s *fixedRowSession) GetParameterCount() int                               { return 1 }
+func (s *fixedRowSession) GetParameterKinds() []rowcodec.Kind                   { return make([]rowcodec.Kind, 1) }
 func (s *fixedRowSession) GetColumns() []Column                                 { return s.columns.columns }
 
 func (s *fixedRowSession) Query(ctx context.Context, _ []byte, writer *ResultWriter) (Result, error) {

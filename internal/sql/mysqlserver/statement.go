@@ -3,9 +3,9 @@ package mysqlserver
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // statementTable holds the prepared statements of a connection.
@@ -32,7 +32,21 @@ type preparedStatement struct {
 	longDataErr error
 }
 
-var parameterColumn = Column{Name: "?", CollationID: binaryCollationID, Type: TypeVarString}
+// parameterDefinitions describes a parameter of each kind. A driver whose language has
+// only doubles, such as mysql2, binds an integer only where the definition asks for one.
+var parameterDefinitions = map[rowcodec.Kind][]byte{
+	rowcodec.KindNull: (&Column{Name: "?", CollationID: binaryCollationID, Type: TypeVarString}).appendDefinition(nil),
+	rowcodec.KindInt:  (&Column{Name: "?", CollationID: binaryCollationID, Type: TypeLongLong}).appendDefinition(nil),
+	rowcodec.KindUint: (&Column{Name: "?", CollationID: binaryCollationID, Type: TypeLongLong, Flags: FlagUnsigned}).appendDefinition(nil),
+}
+
+func describeParameters(kinds []rowcodec.Kind) *ColumnSet {
+	definitions := make([][]byte, len(kinds))
+	for index, kind := range kinds {
+		definitions[index] = parameterDefinitions[kind]
+	}
+	return &ColumnSet{definitions: definitions}
+}
 
 func (c *connection) prepareStatement(payload []byte) error {
 	text, rest := cutStatement(payload)
@@ -47,7 +61,7 @@ func (c *connection) prepareStatement(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	parameterCount, columns := statement.GetParameterCount(), statement.GetColumns()
+	parameterCount, columns := len(statement.GetParameterKinds()), statement.GetColumns()
 	if parameterCount > math.MaxUint16 || len(columns) > math.MaxUint16 {
 		return errTooManyParameters
 	}
@@ -61,7 +75,7 @@ func (c *connection) prepareStatement(payload []byte) error {
 	response = binary.LittleEndian.AppendUint16(response, uint16(len(columns)))
 	response = binary.LittleEndian.AppendUint16(response, uint16(parameterCount))
 	c.writePacket(append(response, 0, 0, 0)) // A reserved byte and the warning count.
-	c.writeColumnDefinitions(&ColumnSet{definitions: slices.Repeat([][]byte{parameterColumn.appendDefinition(nil)}, parameterCount)})
+	c.writeColumnDefinitions(describeParameters(statement.GetParameterKinds()))
 	c.writeColumnDefinitions(NewColumnSet(columns))
 	return nil
 }
@@ -116,7 +130,7 @@ func (c *connection) clearLongData(prepared *preparedStatement) {
 
 func (p *preparedStatement) getMetadataBytes() int {
 	const statementBytes, columnBytes = 384, 96
-	return statementBytes + columnBytes*len(p.statement.GetColumns()) + 2*p.binder.parameterCount
+	return statementBytes + columnBytes*len(p.statement.GetColumns()) + 3*p.binder.parameterCount
 }
 
 func (c *connection) chargeStatements() error {

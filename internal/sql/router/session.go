@@ -129,7 +129,7 @@ type statement struct {
 	session        *session
 	fastPath       fastpath.Statement
 	kind           statementKind
-	parameterCount int
+	parameterKinds []rowcodec.Kind
 	columns        []mysqlserver.Column
 }
 
@@ -138,11 +138,11 @@ func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.State
 		return nil, err
 	}
 	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), kind: classifyStatement([]byte(text))}
-	prepared.parameterCount, prepared.columns, err = prepared.fastPath.Describe(ctx)
+	prepared.parameterKinds, prepared.columns, err = prepared.fastPath.Describe(ctx)
 	return prepared, err
 }
 
-func (s *statement) GetParameterCount() int { return s.parameterCount }
+func (s *statement) GetParameterKinds() []rowcodec.Kind { return s.parameterKinds }
 
 func (s *statement) GetColumns() []mysqlserver.Column { return s.columns }
 

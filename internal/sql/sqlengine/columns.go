@@ -147,8 +147,13 @@ func describeExpression(expression *scalar.Expression) Column {
 	if expression.IsJSON {
 		computed.kind = protocol.TypeKind_TYPE_JSON
 	}
-	return describeType(&protocol.ColumnType{
+	column := describeType(&protocol.ColumnType{
 		Kind: computed.kind, Length: computed.length, Unsigned: expression.Kind == rowcodec.KindUint,
 		Scale: uint32(min(expression.Scale, rowcodec.MaxDecimalScale)),
 	})
+	// A quotient of a derived table is the rounded value of its column.
+	if source := expression.GetUnrounded().Source; source != nil {
+		column.Table = source.Alias
+	}
+	return column
 }

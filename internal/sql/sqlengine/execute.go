@@ -112,7 +112,7 @@ func (s *Session) ExecutePrepared(
 
 // Prepare checks a statement and describes it. It keeps no state: the caller
 // passes the result of BindStatement to ExecutePrepared.
-func (s *Session) Prepare(ctx context.Context, text string) (parameterCount int, columns []Column, err error) {
+func (s *Session) Prepare(ctx context.Context, text string) (parameterKinds []rowcodec.Kind, columns []Column, err error) {
 	x, finish := s.startExecution(ctx, text, &err)
 	defer finish()
 	return x.prepare(text)
@@ -169,15 +169,16 @@ func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, err
 	}})
 }
 
-func (x *execution) prepare(text string) (parameterCount int, columns []Column, err error) {
+func (x *execution) prepare(text string) (parameterKinds []rowcodec.Kind, columns []Column, err error) {
 	statement, err := x.parse(text, x.settings.mode)
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	x.parameters = make([]rowcodec.Value, statement.ParameterCount)
 	err = x.retryWithNewerCatalog(func() error {
 		compiler := x.newStatement()
-		compiler.IsPreparing = true
+		parameterKinds = make([]rowcodec.Kind, statement.ParameterCount)
+		compiler.IsPreparing, compiler.ParameterKinds = true, parameterKinds
 		switch node := statement.Node.(type) {
 		case ast.Query:
 			relation, err := compiler.CompileSelect(node)
@@ -198,7 +199,7 @@ func (x *execution) prepare(text string) (parameterCount int, columns []Column, 
 		}
 		return nil
 	})
-	return statement.ParameterCount, columns, err
+	return parameterKinds, columns, err
 }
 
 func (x *execution) runStatement(statement *syntax.Statement) error {

@@ -22,6 +22,8 @@ type Template struct {
 	Schema        *rowcodec.Schema
 	Privileges    accounts.Privilege
 	DerivedValues []DerivedValue
+	// ParameterKinds is the result of scalar.Environment.ParameterKinds.
+	ParameterKinds []rowcodec.Kind
 	// Exactly one of Select, Insert and Change is set.
 	Select *SelectTemplate
 	Insert *InsertTemplate

@@ -46,10 +46,11 @@ func CompileTemplate(
 		snapshot: snapshot, database: database,
 		isParameterUsed: make([]bool, parsed.ParameterCount), valueIndexes: map[*scalar.Expression]int{},
 	}
+	b.ParameterKinds = make([]rowcodec.Kind, parsed.ParameterCount)
 	statement := &Statement{Tables: b, Parsed: parsed, IsPreparing: true, Environment: &scalar.Environment{
 		Context: context.Background(), Parameters: make([]rowcodec.Value, parsed.ParameterCount),
 		Location: time.UTC, Collation: collation, Memory: memory, Inputs: scalar.Inputs{},
-		Session: templateSession{builder: b},
+		Session: templateSession{builder: b}, ParameterKinds: b.ParameterKinds,
 	}}
 	defer func() {
 		statement.ReleaseMemory()
@@ -226,6 +227,9 @@ func (b *templateBuilder) translateExpression(
 		}
 		if _, isAdded := b.valueIndexes[current]; !isAdded {
 			b.valueIndexes[current] = b.addInput(input)
+		}
+		if parameter, isParameter := input.(*ast.Parameter); isParameter && !parameter.IsLiteral {
+			return expression.NewPlaceholder(b.valueIndexes[current]), nil
 		}
 		return expression.NewParameter(b.valueIndexes[current]), nil
 	})

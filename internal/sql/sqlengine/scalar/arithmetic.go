@@ -87,7 +87,7 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 	if !found {
 		return c.Fail(syntax.NewUnsupportedError("the operator %s", operatorText))
 	}
-	operands, hasExtraDigits := []*Expression{left, right}, false
+	operands, hasExtraDigits := c.convertPlaceholders([]*Expression{left, right}), false
 	for index, operand := range operands {
 		if operatorText == "div" && operand.getNumericType().isFloating() {
 			operand = c.toDecimal(operand)
@@ -120,6 +120,10 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 			return value, checkDigitCount(value)
 		}
 	})
+	leftKind, rightKind := left.getDerivedKind(), right.getDerivedKind()
+	if c.ParameterKinds != nil && operatorText != "/" && leftKind.IsInteger() && rightKind.IsInteger() {
+		result.derivedKind = getArithmeticType(operatorText, Type{Kind: leftKind}, Type{Kind: rightKind}).Kind
+	}
 	switch {
 	case c.isUntyped(left) && right.Kind == rowcodec.KindDecimal,
 		c.isUntyped(right) && left.Kind == rowcodec.KindDecimal:

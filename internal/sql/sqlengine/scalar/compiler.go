@@ -178,6 +178,6 @@ func (c Compiler) getParameter(node *ast.Parameter) (Value, error) {
 
 func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 	parameter := c.newInput(func() (Value, error) { return c.getParameter(node) })
-	parameter.isParameter = !node.IsLiteral
+	parameter.isParameter, parameter.parameterIndex = !node.IsLiteral, node.Index
 	return c.applySessionCollation(parameter)
 }

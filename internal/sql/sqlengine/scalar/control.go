@@ -78,6 +78,7 @@ func (c Compiler) newChoice(
 
 // newBranch returns IF or CASE. findBranch returns an index of branches, or -1 for NULL.
 func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func() (int, error)) *Expression {
+	branches = c.convertPlaceholders(branches)
 	choose := func(operands []*Expression) (Value, error) {
 		index, err := findBranch()
 		if err != nil || index < 0 {
@@ -186,7 +187,7 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 }
 
 func newCoalesce(c Compiler, arguments []*Expression) *Expression {
-	result := c.newChoice(nil, arguments, func(operands []*Expression) (value Value, err error) {
+	result := c.newChoice(nil, c.convertPlaceholders(arguments), func(operands []*Expression) (value Value, err error) {
 		for _, operand := range operands {
 			if value, err = operand.Evaluate(); err != nil || !value.IsNull() {
 				break
@@ -223,6 +224,7 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 // newExtreme builds GREATEST for direction 1 and LEAST for -1.
 func newExtreme(direction int) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
+		arguments = c.convertPlaceholders(arguments)
 		resultType := MergeTypes(ListTypes(arguments)...)
 		dates := slices.DeleteFunc(ListTypes(arguments), func(t Type) bool { return !t.Kind.HasDate() })
 		var collation *rowcodec.Collation

@@ -32,7 +32,9 @@ type Environment struct {
 	Context    context.Context
 	Session    Session
 	Parameters []Value
-	Now        time.Time
+	// ParameterKinds, which is nil except during preparation, receives the kind of each placeholder beside an integer.
+	ParameterKinds []rowcodec.Kind
+	Now            time.Time
 	// Location is the session's time zone.
 	Location *time.Location
 	// Collation is the collation of string literals.

@@ -76,8 +76,12 @@ type Expression struct {
 	// such as the hexadecimal literal or date that IF has selected.
 	uncast *Expression
 	// integer is set if MySQL reads an integer otherwise than by rounding that number.
-	integer     *Expression
-	isParameter bool
+	integer *Expression
+	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
+	isParameter    bool
+	parameterIndex int
+	// derivedKind is set during preparation for an integer whose Type comes from placeholders without values.
+	derivedKind rowcodec.Kind
 	// hasSubquery keeps even a constant from being evaluated during compilation.
 	hasSubquery bool
 	// environment is set if the expression can run in several executions, and must be reset between them.

@@ -20,7 +20,7 @@ var numberFunctions = map[string]builtin{
 	"truncate":     {"ai", roundToZero.newCall},
 	"floor":        {"a", roundDown.newCall},
 	"ceil ceiling": {"a", roundUp.newCall},
-	"mod": {"nn", func(c Compiler, arguments []*Expression) *Expression {
+	"mod": {"aa", func(c Compiler, arguments []*Expression) *Expression {
 		return c.newArithmetic("%", arguments[0], arguments[1])
 	}},
 	"pi": {

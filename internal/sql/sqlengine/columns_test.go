@@ -1,0 +1,36 @@
+package sqlengine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+func TestDerivedColumnsNameTheirTable(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "shop")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+	_, columns, err := c.Prepare(t.Context(), `WITH a AS (SELECT COUNT(*) AS n FROM t)
+		SELECT a.n, b.n, c.n, a.n + 1, COUNT(*) FROM a, (SELECT id / 3 AS n FROM t) b, (SELECT 1 AS n UNION SELECT 2) c`)
+	require.NoError(t, err)
+	var tableNames []string
+	for _, column := range columns {
+		tableNames = append(tableNames, column.Table)
+	}
+	require.Equal(t, []string{"a", "b", "c", "", ""}, tableNames)
+}
+
+func TestPlaceholdersBesideIntegersAreDescribed(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "shop")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, b BIGINT, u BIGINT UNSIGNED, d DOUBLE)")
+	const signed, unsigned, unknown = rowcodec.KindInt, rowcodec.KindUint, rowcodec.KindNull
+	for expression, expected := range map[string][]rowcodec.Kind{
+		"b + ? * 2 - ?": {signed, signed}, "? + u": {unsigned}, "IF(?, ?, b)": {unknown, signed}, "GREATEST(b + ?, ?)": {signed, signed},
+		"COALESCE(?, u)": {unsigned}, "d + ?": {unknown}, "b / ? + ?": {signed, unknown}, "? + ?": {unknown, unknown},
+	} {
+		kinds, _, err := c.Prepare(t.Context(), "UPDATE t SET b = "+expression)
+		require.NoError(t, err)
+		require.Equal(t, expected, kinds, expression)
+	}
+}

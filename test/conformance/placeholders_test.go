@@ -1,0 +1,32 @@
+package conformance
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestPlaceholdersMatchMySQL binds doubles and strings beside exact numbers that a double cannot hold.
+func TestPlaceholdersMatchMySQL(t *testing.T) {
+	c := startFixture(t).startComparison(t, "placeholders", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, b BIGINT, u BIGINT UNSIGNED, d DECIMAL(30,2), result DECIMAL(40,4));
+		INSERT INTO t VALUES (1, 9007199254740993, 9007199254740993, 9007199254740993.25, NULL)`)
+	const expressions = `b + ?; ? + b; b - ?; b * ?; b / ?; MOD(b, ?); u - ?; d + ?; ? * d; b + 1 + ?; b + ? * 2; IF(id = 2, ?, b);
+		IF(id = 1, ?, d) + 0; COALESCE(b, ?); IFNULL(?, u); GREATEST(b, ?); CASE WHEN id = 2 THEN ? ELSE b END + 0`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []any{2.0, 2.5, "2", "-2", "2.5", "1e2"} {
+			var outcomes [3]string
+			for index, current := range c.connections {
+				_, err := current.session.ExecContext(t.Context(), "UPDATE t SET result = "+expression+" WHERE id = 1", parameter)
+				require.NoError(t, err, "%s with %#v", expression, parameter)
+				selected := current.formatRows(current.session.QueryContext(t.Context(), "SELECT "+expression+" FROM t", parameter))
+				outcomes[index] = fmt.Sprint(current.run("SELECT result FROM t"), "|", selected)
+			}
+			if difference := c.describeDifference(outcomes); difference != "" {
+				t.Errorf("%s with %#v: %s", expression, parameter, difference)
+			}
+		}
+	}
+}
