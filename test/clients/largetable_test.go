@@ -87,6 +87,7 @@ func TestWritesOnTableAboveTransactionLimits(t *testing.T) {
 // checkLimitedDeleteIsSerializable copies a row for as long as a DELETE has not removed it. Each copy has read that
 // row, so it precedes the DELETE, which must remove it too.
 func checkLimitedDeleteIsSerializable(t *testing.T, deleter, writer *sql.DB) {
+	successCount := 0
 	for id := 1000; id < 1020; id++ {
 		_, err := writer.Exec("UPDATE logs SET age = -1 WHERE id = ?", id)
 		requireNoError(t, err)
@@ -108,7 +109,9 @@ func checkLimitedDeleteIsSerializable(t *testing.T, deleter, writer *sql.DB) {
 			continue
 		}
 		requireEqual(t, queryText(t, writer, "SELECT COUNT(*) FROM logs WHERE age = -1"), "0")
+		successCount++
 	}
+	requireEqual(t, successCount > 0, true)
 }
 
 func TestInsertSelectInBatches(t *testing.T) {

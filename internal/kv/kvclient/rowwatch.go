@@ -2,14 +2,24 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+const (
+	watchPollInterval = 200 * time.Millisecond
+	// maxKeysUnderRangeLocks limits the changed rows that are read while other writers wait.
+	maxKeysUnderRangeLocks = 10_000
 )
 
 // RowWatch replaces the validation of a search that is too large for a commit to repeat. The leaders
@@ -22,7 +32,11 @@ type RowWatch struct {
 	transaction *Transaction
 	schema      *rowcodec.Schema
 	selection   *protocol.Selection
-	pieces      []watchedPiece // In key order. They cover selection.
+	stopPolling func()
+
+	mu      sync.Mutex     // Held during a poll.
+	pieces  []watchedPiece // In key order. They cover selection. Guarded by mu.
+	changes watchedChanges // Guarded by mu.
 }
 
 // watchedPiece is a span that one watch of one replica covers.
@@ -53,13 +67,21 @@ func (t *Transaction) StartWatch(
 	if err != nil {
 		return nil, err
 	}
-	w := &RowWatch{transaction: t, schema: schema, selection: selection.CloneVT()}
+	w := &RowWatch{transaction: t, schema: schema, selection: selection.CloneVT(), stopPolling: func() {}}
+	w.changes.meter = t.client.newRowMeter(context.Background())
 	for _, span := range spans {
 		w.pieces = append(w.pieces, watchedPiece{start: span.Start, end: span.End})
 	}
 	if w.pieces, err = w.pollPieces(ctx, w.pieces); err != nil {
 		w.Close()
 		return nil, err
+	}
+	var polling sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	polling.Go(func() { w.pollInBackground(ctx) })
+	w.stopPolling = func() {
+		cancel()
+		polling.Wait()
 	}
 	return w, nil
 }
@@ -94,36 +116,91 @@ func (w *RowWatch) pollPieces(ctx context.Context, pieces []watchedPiece) ([]wat
 	return slices.Concat(polled...), err
 }
 
-// VisitChanges calls visit with the current values, nil if absent, of the rows that have matched after a write since
-// the previous call. A partition that has lost its watch contributes all its matching rows. That can take
-// long, so it releases the range locks and sets hasRescanned. After an error, only Close may be called.
-func (w *RowWatch) VisitChanges(ctx context.Context, visit func([]Row) error) (hasRescanned bool, err error) {
-	var visited []watchedPiece
-	for group := range slices.Chunk(w.pieces, maxParallelRequests) {
-		polled, err := w.pollPieces(ctx, group)
+// pollInBackground keeps the watches from overflowing during a search. It spends at most half of the time on that.
+func (w *RowWatch) pollInBackground(ctx context.Context) {
+	for pause := watchPollInterval; wait.Sleep(ctx, pause) == nil; {
+		start := time.Now()
+		w.mu.Lock()
+		_ = w.collectChangesLocked(ctx) // VisitChanges repeats it, and meets the error unless it has passed.
+		w.mu.Unlock()
+		pause = max(watchPollInterval, time.Since(start))
+	}
+}
+
+// collectChangesLocked adds the reports of all pieces to w.changes. After an error, the pieces
+// that it has not added keep their cursors, so their changes are reported again.
+func (w *RowWatch) collectChangesLocked(ctx context.Context) error {
+	var collected []watchedPiece
+	defer func() { w.pieces = append(collected, w.pieces...) }()
+	for len(w.pieces) > 0 && w.changes.memoryErr == nil {
+		groupSize := min(len(w.pieces), maxParallelRequests)
+		polled, err := w.pollPieces(ctx, w.pieces[:groupSize])
 		if err != nil {
-			return false, err
+			return err
 		}
-		var keys [][]byte
+		w.pieces = w.pieces[groupSize:]
 		for _, piece := range polled {
-			if piece.isNew {
-				hasRescanned = true
-				w.transaction.ReleaseRangeLocks()
-				err = w.scanPiece(ctx, piece, visit)
-			} else {
-				err = protocol.VisitPackedRows(piece.packedKeys, func(row protocol.PackedRow) { keys = append(keys, row.Key) })
-			}
-			if err != nil {
-				return false, err
-			}
-			visited = append(visited, watchedPiece{start: piece.start, end: piece.end, cursor: piece.cursor})
+			w.changes.addPiece(piece)
+			collected = append(collected, watchedPiece{start: piece.start, end: piece.end, cursor: piece.cursor})
 		}
-		if err := w.visitKeys(ctx, keys, visit); err != nil {
+	}
+	return w.changes.memoryErr
+}
+
+// watchedChanges is what the watches have reported since the last VisitChanges.
+type watchedChanges struct {
+	packedKeys [][]byte
+	lostSpans  []keySpan // Their watches have started again.
+	meter      *rowMeter
+	memoryErr  error
+}
+
+func (c *watchedChanges) addPiece(piece watchedPiece) {
+	if piece.isNew {
+		c.lostSpans = append(c.lostSpans, keySpan{string(piece.start), string(piece.end)})
+	} else if len(piece.packedKeys) > 0 {
+		c.packedKeys = append(c.packedKeys, piece.packedKeys)
+		c.memoryErr = cmp.Or(c.memoryErr, c.meter.addBytes(len(piece.packedKeys)))
+	}
+}
+
+func (w *RowWatch) takeChanges(ctx context.Context) (taken watchedChanges, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err = w.collectChangesLocked(ctx)
+	taken, w.changes = w.changes, watchedChanges{meter: w.transaction.client.newRowMeter(context.Background())}
+	return taken, err
+}
+
+// VisitChanges calls visit with the current values, nil if absent, of the rows that have matched after a write since
+// the previous call. A partition that has lost its watch contributes all its matching rows. If that or many changes
+// make it take long, it releases the range locks and sets isBehind. After an error, only Close may be called.
+func (w *RowWatch) VisitChanges(ctx context.Context, visit func([]Row) error) (isBehind bool, err error) {
+	changes, err := w.takeChanges(ctx)
+	defer changes.meter.release()
+	if err != nil {
+		return false, err
+	}
+	if isBehind = len(changes.lostSpans) > 0; isBehind {
+		w.transaction.ReleaseRangeLocks()
+	}
+	for _, span := range uniteSpans(changes.lostSpans) {
+		if err := w.scanSpan(ctx, span, visit); err != nil {
 			return false, err
 		}
 	}
-	w.pieces = visited
-	return hasRescanned, nil
+	var keys [][]byte
+	for _, packed := range changes.packedKeys {
+		err := protocol.VisitPackedRows(packed, func(row protocol.PackedRow) { keys = append(keys, row.Key) })
+		if err == nil && len(keys) > maxKeysUnderRangeLocks {
+			w.transaction.ReleaseRangeLocks()
+			isBehind, keys, err = true, nil, w.visitKeys(ctx, keys, visit)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return isBehind, w.visitKeys(ctx, keys, visit)
 }
 
 func (w *RowWatch) visitKeys(ctx context.Context, keys [][]byte, visit func([]Row) error) error {
@@ -144,9 +221,9 @@ func (w *RowWatch) visitKeys(ctx context.Context, keys [][]byte, visit func([]Ro
 	return nil
 }
 
-func (w *RowWatch) scanPiece(ctx context.Context, piece watchedPiece, visit func([]Row) error) error {
+func (w *RowWatch) scanSpan(ctx context.Context, span keySpan, visit func([]Row) error) error {
 	source := &storageOrderSource{scanContext: scanContext{
-		ctx: ctx, client: w.transaction.client, schema: w.schema, selection: w.selection.WithSpan(piece.start, piece.end),
+		ctx: ctx, client: w.transaction.client, schema: w.schema, selection: w.selection.WithSpan([]byte(span.start), []byte(span.end)),
 	}}
 	defer source.close()
 	for {
@@ -171,6 +248,8 @@ func (w *RowWatch) LockRange(ctx context.Context) error {
 
 // Close deletes the watches without waiting. One that it does not reach expires. It keeps the range locks.
 func (w *RowWatch) Close() {
+	w.stopPolling()
+	w.changes.meter.release()
 	client := w.transaction.client
 	for _, piece := range w.pieces {
 		if entry := client.routes.Find(piece.start); entry != nil {

@@ -59,10 +59,10 @@ func (c *change) completeMatches(watch *kvclient.RowWatch, rows [][]rowcodec.Val
 		return s.addChanges(changed)
 	}
 	for range maxWatchRounds {
-		hasRescanned, err := watch.VisitChanges(ctx, visit)
+		isBehind, err := watch.VisitChanges(ctx, visit)
 		if err != nil || c.isAnyChoiceCorrect(s.rows) {
 			return s.rows, err
-		} else if hasRescanned { // Many rows may have changed meanwhile.
+		} else if isBehind { // Many rows may have changed meanwhile.
 			continue
 		}
 		if err := watch.LockRange(c.Context); err != nil {
