@@ -63,6 +63,7 @@ type serverConnection struct {
 	lastPongTime    time.Time
 	accountsVersion uint64
 	upstream        *connection // Set in a tunnel.
+	countRelayed    func()      // Set in a tunnel whose target is known.
 }
 
 func (c *serverConnection) serve(socket net.Conn) {
@@ -86,6 +87,9 @@ func (c *serverConnection) serve(socket net.Conn) {
 
 func (c *serverConnection) handleFrame(header Header, payload []byte) {
 	if c.upstream != nil {
+		if header.Kind == KindRequest && c.countRelayed != nil {
+			c.countRelayed()
+		}
 		c.copyTo(c.upstream)(header, payload)
 		return
 	}

@@ -61,14 +61,18 @@ func (t *Tunnel) IsOpen() bool { return t.connection.ctx.Err() == nil }
 
 // relayConfig is what a Server needs to relay tunnels.
 type relayConfig struct {
-	network     Network
-	findAddress func(nodeID uint64) string
+	network    Network
+	findTarget RelayTargetFinder
 }
 
-// RelayTunnels makes the Server relay to the nodes of its cluster for which findAddress, which must not
-// block, returns an address. A client cannot name any other.
-func (s *Server) RelayTunnels(network Network, findAddress func(nodeID uint64) string) {
-	s.relay.Store(&relayConfig{network, findAddress})
+// RelayTargetFinder returns the address of a node, or "", and a function to call for each request
+// that is relayed to it. Neither may block.
+type RelayTargetFinder func(nodeID uint64) (address string, countRequest func())
+
+// RelayTunnels makes the Server relay to the nodes of its cluster for which findTarget
+// returns an address. A client cannot name any other.
+func (s *Server) RelayTunnels(network Network, findTarget RelayTargetFinder) {
+	s.relay.Store(&relayConfig{network, findTarget})
 }
 
 // startTunnel makes c a tunnel to the node of its greeting, or closes it.
@@ -78,7 +82,7 @@ func (c *serverConnection) startTunnel() {
 	identity, relay, nodeID := c.server.identity.Load(), c.server.relay.Load(), c.greeting.nodeID
 	var address string
 	if identity != nil && relay != nil && c.greeting.clusterID == identity.cluster.ID {
-		address = relay.findAddress(nodeID)
+		address, c.countRelayed = relay.findTarget(nodeID)
 	}
 	if address == "" {
 		c.cancel(errors.New("the tunnel's target is unknown"))

@@ -151,7 +151,7 @@ func NewNode(config Config) *Node {
 
 // Start registers the Node's handlers and starts its goroutines.
 func (n *Node) Start(server *transport.Server) {
-	server.RelayTunnels(n.config.Network, n.findPeerAddress)
+	server.RelayTunnels(n.config.Network, n.findRelayTarget)
 	n.rejoin = rejoinState{deadline: time.Now().Add(rejoinQuietTime), hasBacklog: len(n.groups) > 0}
 	n.pool.ReportAccounts(transport.AccountsReport{GetVersion: server.GetMinAccountsVersion})
 	server.Handle(protocol.MethodRaft, n.handleBatch)

@@ -66,14 +66,14 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 	return p
 }
 
-// findPeerAddress returns the address of a live peer, or "".
-func (n *Node) findPeerAddress(storeID uint64) string {
+// findRelayTarget returns the address of a live peer, or "".
+func (n *Node) findRelayTarget(storeID uint64) (address string, countRequest func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if p := n.peers[storeID]; p != nil && p.live {
-		return p.address
+		return p.address, func() { p.performance.sentRedirects.Add(slowness.RedirectsPerRelayedRequest) }
 	}
-	return ""
+	return "", nil
 }
 
 func (p *peer) getTarget() transport.Target {

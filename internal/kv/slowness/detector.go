@@ -17,7 +17,13 @@ import (
 // Period is the intended interval between observations.
 const Period = 200 * time.Millisecond
 
+// RedirectsPerRelayedRequest is what a request counts that a peer relays through a tunnel. It is also in
+// Observation.RequestCount, so with this weight it counts as one redirect that no request has followed.
+const RedirectsPerRelayedRequest = maxRedirectsPerRequest + 1
+
 const (
+	// maxRedirectsPerRequest is the highest ratio for a store that the routers reach.
+	maxRedirectsPerRequest = 2
 	// A delay is an outlier if it exceeds outlierFactor times the peers' median by minDelay.
 	minDelay      = 30 * time.Millisecond
 	outlierFactor = 2
@@ -135,7 +141,7 @@ func (d *Detector) Observe(o Observation) {
 	}
 	// A router with a stale route follows each redirect with a request to the leader. One that
 	// waits for the leader's answer causes a redirect in each period.
-	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, o.RedirectCount > 2*o.RequestCount) {
+	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, o.RedirectCount > maxRedirectsPerRequest*o.RequestCount) {
 		d.markSlow(o.Now, "routers cannot reach it")
 		d.awaitsRequest = true
 	} else if o.RequestCount > 0 {

@@ -32,3 +32,18 @@ func TestRouterReachesALeaderThroughAFollower(t *testing.T) {
 		requireSuccess("write directly again", s.tryWriteWatchedRow())
 	})
 }
+
+// The first router's tunnel brings requests, so the second one's redirects alone do not show the cut.
+func TestStoreThatOnlyTunnelsReachHandsOver(t *testing.T) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
+		leader := s.getStore(s.waitForLeader(s.parentID).LeaderStoreId)
+		for _, router := range s.routers {
+			defer s.cut([]*node{router}, []*node{leader})()
+			time.Sleep(4 * time.Second)
+		}
+		waitFor("hand over the leadership", func() bool {
+			_, isLeader := leader.getLocalRoute(s.parentID)
+			return !isLeader
+		})
+	})
+}
