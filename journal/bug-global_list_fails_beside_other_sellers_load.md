@@ -20,7 +20,7 @@ run with the load in another group. That is still several times the 0.4 s of 558
 | Through a global index, 4 clients | 219; 51 | 86; 33 |
 | Joined, 4 sellers, 48 clients | 214; 112 | 101; 167 |
 
-**What remains.** A list still waits for bulk commits in the partitions that it reads: up to 11 s beside inserts of 80,000 rows into its joined table. Large joins are
-[unchanged](bug-large_join_waits_for_other_sellers.md).
+**What remains.** A list still waits for bulk commits in the partitions that it reads: up to 11 s beside inserts of 80,000 rows into its joined table. With a second cluster on the same CPUs, 1 of 9 lists
+got 1213 from a read that timed out; such a read under a hold now only ends its attempt. Large joins are [unchanged](bug-large_join_waits_for_other_sellers.md).
 
 **Test.** `TestListWithVaryingLookupsDoesNotWaitForOtherSellers` in `kvclient`.

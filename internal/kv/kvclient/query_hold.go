@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 var errNotValidated = errors.New("no attempt of the query under a hold was validated")
 
 // runUnderHold runs a small query on the current rows while the partitions of spans hold new writes, and validates
-// it as usual. It returns errNotValidated if every attempt had a conflict, or was too large to validate.
+// it as usual. It returns errNotValidated if every attempt had a conflict or a timeout, or was too large to validate.
 //
 // It serves a list whose lookups differ in each attempt. The hold keeps new rows out of its range. A snapshot
 // would need the whole table groups of the lookups, and so wait for the commits of all their sellers.
@@ -28,6 +30,9 @@ func (c *Client) runUnderHold(ctx context.Context, spans []keySpan, minOpenListR
 		hold.release()
 		if set.IsAbandoned() {
 			break
+		}
+		if sqlerror.HasCode(err, sqlerror.Retryable) && !errors.Is(err, errConflict) && !errors.Is(err, ErrStaleSchema) {
+			continue // A read may have timed out behind a prepared write whose commit the hold delayed.
 		}
 		if err != nil || len(changed) == 0 {
 			return err

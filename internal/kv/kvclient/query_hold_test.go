@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 // Each new order of seller 0 stands for an entry of a global index, and has its row under another seller. An order is
@@ -16,9 +17,11 @@ func TestListWithVaryingLookupsDoesNotWaitForOtherSellers(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstVaryingID  int64
 		isHoldEffective bool
+		timeoutCount    int // Of the reads under a hold.
 	}{
 		"lookups vary before the snapshot": {firstVaryingID: 0, isHoldEffective: true},
 		"lookups vary in the snapshot":     {firstVaryingID: 100, isHoldEffective: true},
+		"a read times out":                 {isHoldEffective: true, timeoutCount: 1},
 		"each hold expires":                {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -40,6 +43,8 @@ func TestListWithVaryingLookupsDoesNotWaitForOtherSellers(t *testing.T) {
 				newestID, lastID = f.listOrders(ctx)[0][columnID], f.lastID
 				if !test.isHoldEffective || f.store.countSnapshots() == 0 {
 					f.commitMutations(f.newOrderInsert(), listedTable.newMutation(Insert, order{f.lastID, 1}))
+				} else if test.timeoutCount--; test.timeoutCount >= 0 {
+					return sqlerror.New(sqlerror.Retryable, "request timed out")
 				}
 				rows, err := f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{max(newestID, test.firstVaryingID), 1})})
 				if err == nil {
