@@ -12,7 +12,7 @@ scan the router evaluates conditions beyond 256 values. Now 500 UUIDs take 0.2 s
 **Cost.** Such a transaction reads the rows that the list rejects, and depends on them. A [binary search](bug-long_in_list_conflicts_with_other_rows.md) has
 since returned lists of constants to the stores.
 
-**Not covered.** An `INSERT IGNORE` over 800 MB of existing rows takes 0.4 to 0.9 s on idle stores, and gets 1180 on starved ones, as at 55885d9. The stores
-read each row, and the router, which sets the timeout, cannot know their sizes.
+**Not covered.** An `INSERT IGNORE` over 800 MB of existing rows takes 0.4 to 0.9 s on idle stores, and got 1180 on starved ones, as at 55885d9. That has
+[its own fix](bug-bulk_write_of_large_rows_times_out.md).
 
 **Tests.** `TestShortConstantsCountWithoutTheirText`, `TestWriteWithLongListStaysWithinReadLimit`.

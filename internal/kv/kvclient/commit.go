@@ -21,8 +21,8 @@ import (
 // Without other partitions, that entry is all there is.
 func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 	defer c.releaseCommitBuffers(buffers)
-	extraTimeout := buffers.getExtraTimeout()
-	op.deadline, op.isSheddable = op.deadline.Add(extraTimeout), extraTimeout == 0
+	op.deadline = op.deadline.Add(buffers.getExtraTimeout(buffers.getMaxReadBytes()))
+	op.isSheddable = buffers.getExtraTimeout(0) == 0 // Few commits read as much as they could.
 	var blockedKey []byte
 	confirmsError := false
 	for {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // Limits on one transaction or autocommit statement. They do not depend on
@@ -68,10 +69,25 @@ func (s transactionSize) check() error {
 	return nil
 }
 
-// getExtraTimeout returns the time that a large commit gets beyond the
-// timeout. The sum stays below statemachine.RetentionPeriod.
-func (b *commitBuffers) getExtraTimeout() time.Duration {
+// getMaxReadBytes bounds the stored rows that the mutations of a large commit read, whose
+// sizes only the stores know. An insert reads none, or else ends the commit.
+func (b *commitBuffers) getMaxReadBytes() (byteCount int) {
+	if len(b.work.mutations) <= maxPooledWriteCount {
+		return 0
+	}
+	for _, encoded := range b.work.mutations {
+		if encoded.Kind != Insert {
+			byteCount += rowcodec.MaxRowBytes
+		}
+	}
+	return min(byteCount, MaxReadBytes)
+}
+
+// getExtraTimeout returns the time that a large commit, which reads readBytes of stored rows,
+// gets beyond the timeout. The sum stays below statemachine.RetentionPeriod.
+func (b *commitBuffers) getExtraTimeout(readBytes int) time.Duration {
 	s := b.size
+	s.byteCount = max(s.byteCount, readBytes/(MaxReadBytes/MaxTransactionBytes))
 	if len(b.work.mutations) > maxPooledWriteCount {
 		indexBytes := min(b.work.estimateCost(b.schemas).IndexBytes, MaxIndexBytes)
 		s.byteCount = max(s.byteCount, int(indexBytes)/(MaxIndexBytes/MaxTransactionBytes))

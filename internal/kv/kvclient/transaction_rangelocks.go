@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -59,17 +60,34 @@ func (t *Transaction) ReleaseRangeLocks() {
 func (r *rangeLocks) commit(op operation, buffers *commitBuffers) error {
 	a := &r.attempt
 	defer a.client.releaseCommitBuffers(buffers)
-	op.deadline = op.deadline.Add(buffers.getExtraTimeout())
+	op.deadline = op.deadline.Add(buffers.getExtraTimeout(buffers.getMaxReadBytes()))
 	a.buffers, a.locks, a.schemas, a.work, a.onlyLocksRanges = buffers, buffers.locks, buffers.schemas, buffers.work, false
 	a.budget = a.client.newPrepareBudget(&a.work, a.schemas, buffers.size.byteCount)
+	var mutationErr error
 	err := a.prepareAll(&op)
+	if isMutationError(err) {
+		// The error, too, stands only if the locks have lasted. A commit without the prepared writes proves that.
+		mutationErr, err = err, a.discardPrepared()
+	}
 	if a.work = (workload{emptyKey: a.transaction.PrimaryKey}); err == nil {
 		err = a.run(&op)
 	}
 	if a.finish(err); err != nil {
 		buffers.locks.releaseAll()
+		if mutationErr != nil {
+			return errConflict
+		}
 	}
-	return convertRefusal(err)
+	return convertRefusal(cmp.Or(err, mutationErr))
+}
+
+// discardPrepared removes the attempt's locks and writes from all partitions, without recording an abort.
+func (a *commitAttempt) discardPrepared() error {
+	if a.hasPendingPrepare || len(a.work.rangeChecks) > 0 { // A part whose mutation fails returns no digests.
+		return errConflict
+	}
+	record := &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+	return a.client.resolveSpans(record, protocol.TransactionStep_RESOLVE_ABORTED, nil)
 }
 
 // prepareAll prepares all of a.work. It waits for other transactions' read locks, because a new attempt is expensive.
