@@ -11,7 +11,7 @@ it with its whole range, so no result depends on the hold. Only after three such
 
 **Rejected.** A pin that reports only the prepared writes of the query's tables would still hold every partition of the group, and wait for the slowest in each round.
 
-**Cost.** A hold now lasts for the query and its validation. On 4 CPUs of a busy machine, none of 47 lists failed in two runs of the load above; their median was 2.0 to 2.3 s, and 3.5 s in a
+**Cost.** A hold now lasts for the query and its validation. On 4 CPUs of a busy machine, none of 131 lists failed in eight runs of the load above. The longest took 13 s; the median of a run was 2.0 to 6.3 s, and 3.5 s in a
 run with the load in another group. That is still several times the 0.4 s of 55885d9, which validates no range. Without bulk loads, in one run of 12 s each, the p50 of lists and the p99 of inserts in ms:
 
 | List | Before | After |
