@@ -15,5 +15,8 @@
 | Refuse with 1197 | The last statement of every retention loop would fail, on every attempt |
 
 - **Cost:** Such a statement searches twice, and blocks the other writers of its range for one commit. A batch that reaches its limit without `ORDER BY` pays nothing.
+  On 600,000 rows beside four writers, one run each, `ORDER BY ... LIMIT 5000` went from 0.55 to 1.08 s, and the slowest other write from 56 to 169 ms.
+- **Test of the fix:** Another model ran 244 such statements beside splits, moves, kills and `ALTER TABLE`; none was wrong, against 24 of 88 before. Two on the same rows deadlock more often (1213).
+  It also found [one that never ended](bug-ordered_delete_never_ends_beside_inserts.md).
 - **What remains:** A `READ COMMITTED` transaction, which permits this anomaly, and a cluster below version 3 still get the warning.
 - **Tests:** `TestLargeWriteIsSerializable` in `sqlengine` forces eight interleavings. `TestWritesOnTableAboveTransactionLimits` had the expected failure, which is now an assertion.

@@ -20,3 +20,14 @@ No run had a wrong answer or a failed request. The first plain run of 55885d9 mi
 
 The differences are within those between runs. The rate is below saturation, so the highest rate was not compared. This sale has no large query or
 schema change; the costs of those fixes are in their own files.
+
+The run with 10% lists was repeated at 5d93b73, after the keyed digests and the later fixes of lists. That host was contended, and two runs of each commit missed a gate.
+No run had a wrong answer or a failed request.
+
+| Figure | 55885d9 | 5d93b73 |
+|---|---|---|
+| Server CPU for a request, µs | 525, 517, 531 | 543, 510, 540 |
+| Write p99, ms | 116, 54, 21 | 20, 30, 24 |
+| Range read and list p99, ms | 56, 57, 40 | 37, 47, 39 |
+
+Its lists use a local index. Those with a join or a global index [are slower](bug-global_list_shows_half_an_update.md).
