@@ -52,16 +52,19 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 	} else if relation.IsVolatile && len(relation.Fields) > 1 && c.comparisonResets != nil {
 		readRow = c.shareWithinComparison(readRow)
 	}
+	// MySQL replaces a subquery that is only an expression by that expression.
+	block, isBlock := node.Query.(*ast.Select)
+	isReplaced := isBlock && len(block.From) == 0 && block.Where == nil && block.Having == nil && len(relation.Fields) == 1
 	columns := make([]*Expression, len(relation.Fields))
 	for index, field := range relation.Fields {
 		relation.ReplaceField(index, (*Expression).GetUnrounded)
 		columnType := field.Type
-		if columnType.Schema = nil; field.Kind == rowcodec.KindEnum {
+		if columnType.Schema = nil; field.Kind == rowcodec.KindEnum && !isReplaced {
 			columnType.Kind = rowcodec.KindString // As in MySQL, the value loses its ordinal.
 		}
 		columns[index] = newOperation(columnType, c.newOuterOperand(relation), func() (Value, error) {
 			row, err := readRow()
-			if err == nil && field.Kind == rowcodec.KindEnum {
+			if err == nil && field.Kind != columnType.Kind {
 				return columnType.Cast(row[index])
 			}
 			return row[index], err
