@@ -32,6 +32,7 @@ In the last column, **new** says that only the new tests failed without the guar
 | The same, for other partitions, locks and new tables | The list's cursors say nothing of them, so the commit runs | `ReadInOtherPartitionAfterList`, `LockingReadAfterList`, `ReadOfNewerTableAfterList` | Yes, new |
 | The same, for a global index | A list that may omit entries is no anchor | `TestCoveringListShowsWholeUpdates` | Yes, old |
 | The first query of a read-only transaction is validated as a query | Only if no read follows | `ReadAfterFirstQuery` | Yes, new |
+| A later joined list is repeated as a query | The earlier reads stay in the read set; and in the commit | `ReadBeforeJoinedList` | Yes, old; new |
 
 ## Queries
 
@@ -78,6 +79,8 @@ In the last column, **new** says that only the new tests failed without the guar
 | Shortcut | Why it is right | Test | Failed without the guard |
 |---|---|---|---|
 | A locking scan locks no gaps, and forgets its attempts | It repeats if a row has changed, and the last attempt is checked | `RowChangesBetweenScanAndLock`, `RowEntersLockingScan` | Yes, new |
+| `SKIP LOCKED` does not validate its candidates | The row that it locks is read again and checked | `CandidateChangesBeforeAndAfterItsLock` | Yes, old |
+| Rows past `MaxLockCount` are not locked | They are still checked | `RowPastLockLimitChanges` | Yes, new |
 | An unvalidated or discarded scan is forgotten | Earlier scans and kept ones stay checked | `RowEntersScanBeforeForgottenOne`, `RowEntersKeptScan` | Yes, new |
 | A large search is forgotten | A small one is not; a large one's error is not replaced by 1197 | `RowEntersSmallSearch`, `LargeSearchKeepsItsError` | Yes, new |
 | A unique global entry is not validated | Its row is; if the row has left the entry, the entry is too | `TestUniqueEntryShortcuts` | Yes, new |
@@ -94,8 +97,7 @@ In the last column, **new** says that only the new tests failed without the guar
 
 ## Not examined
 
-- The rounds of a list (`list*.go`), the holds and pins of a snapshot (`snapshot*.go`), and the range that a limited scan validates. They have tests of their own.
-- The repetition of a read-only query that follows other reads (`forgetReads`), and queries under a hold (`query_hold.go`).
+- The rounds of a list (`list*.go`), the holds and pins of a snapshot (`snapshot*.go`, `query_hold.go`), and the range that a limited scan validates. They have tests of their own.
 - The guards on the stores: convex filters and batches of prepared increments, the row cache, key ceilings and term reports.
-- Passing a lock on before its commit is applied, beyond the one read above; `SKIP LOCKED` candidates; rows past `MaxLockCount`; backfills and fences.
+- Passing a lock on before its commit is applied, beyond the one read above; backfills and fences.
 - The error of a large search is returned although its scan is forgotten. That is right for an error that one row causes, and nothing enforces that it is one.

@@ -153,6 +153,23 @@ func TestOmittedCommitShortcuts(t *testing.T) {
 			f.readRow(f.Context(), transaction, secondRow)
 			require.ErrorIs(f, transaction.Commit(f.Context()), errConflict)
 		},
+		// The list and its lookup are repeated as one query, which does not include the first read.
+		"ReadBeforeJoinedList": func(f *shortcutFixture) {
+			f.store.split(append(getSellerPrefix(0), 0x80))
+			f.table.insertOrders(f, f.client, 20, func(index int64) order { return order{0, 10 + index} })
+			transaction, attemptCount := f.beginTransaction(lockingOptions), 0
+			transaction.SetReadOnly()
+			f.readRow(f.Context(), transaction, secondRow)
+			f.transferAmount(secondRow, firstRow)
+			must(transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
+				attemptCount++
+				must(f.table.collectOrders(transaction.Scan(ctx, f.newSellerList(0))))
+				f.readRow(ctx, transaction, firstRow)
+				return nil
+			}))
+			require.Greater(f, attemptCount, 1)
+			require.ErrorIs(f, transaction.Commit(f.Context()), errConflict)
+		},
 		// The name of a truncated table denotes a new one, whose keys no write has changed since the list.
 		"ReadOfNewerTableAfterList": func(f *shortcutFixture) {
 			transaction := f.beginTransaction(lockingOptions)
@@ -405,6 +422,25 @@ func TestForgottenScanShortcuts(t *testing.T) {
 			f.scanRows(transaction, f.table.newScan(f.table.Primary, 1))
 			f.scanRows(transaction.NewReader(ReadOptions{IsUnvalidated: true}), f.table.newScan(f.table.Primary, 0))
 			f.writeRows(Insert, absentRow)
+			f.requireConflict(transaction)
+		},
+		"CandidateChangesBeforeAndAfterItsLock": func(f *shortcutFixture) {
+			transaction := f.beginTransaction(lockingOptions)
+			skipping := transaction.NewReader(ReadOptions{Lock: ForUpdate, Policy: SkipLocked})
+			require.Equal(f, []order{firstRow}, f.scanRows(skipping, f.table.newScan(f.table.Primary, 0, 1)))
+			f.writeRows(Put, changedFirstRow)
+			require.Equal(f, changedFirstRow, f.readRow(f.Context(), skipping, firstRow))
+			f.writeRows(Update, firstDecrement)
+			f.requireConflict(transaction)
+		},
+		"RowPastLockLimitChanges": func(f *shortcutFixture) {
+			transaction := f.beginTransaction(lockingOptions)
+			for index := range int64(MaxLockCount) {
+				transaction.getLocks(f.client).setLock(f.table.getKey(order{2, index}), heldLock{})
+			}
+			f.readRow(f.Context(), transaction.NewReader(readForUpdate), firstRow)
+			require.False(f, transaction.locks.findLock(f.table.getKey(firstRow)).isHeld)
+			f.writeRows(Update, firstDecrement)
 			f.requireConflict(transaction)
 		},
 		"RowEntersKeptScan": func(f *shortcutFixture) {
