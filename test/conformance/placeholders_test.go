@@ -30,3 +30,17 @@ func TestPlaceholdersMatchMySQL(t *testing.T) {
 		}
 	}
 }
+
+func TestBoundStringKeepsDigitsInTextColumn(t *testing.T) {
+	c := startFixture(t).startComparison(t, "digits", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, label VARCHAR(20)); INSERT INTO t VALUES (1, NULL)`)
+	for _, expression := range []string{"COALESCE(?, 0)", "IFNULL(?, 0.5)", "GREATEST(?, -9)", "LEAST(?, 9)", "IF(id = 1, ?, 0)", "id + ?"} {
+		for _, parameter := range []string{"2.50", "-3"} {
+			for _, current := range c.connections {
+				_, err := current.session.ExecContext(t.Context(), "UPDATE t SET label = "+expression+" WHERE id = 1", parameter)
+				require.NoError(t, err, "%s with %q", expression, parameter)
+			}
+			require.Empty(t, c.describeDifference(c.run("SELECT label FROM t", false)), "%s with %q", expression, parameter)
+		}
+	}
+}

@@ -234,6 +234,10 @@ func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 	switch {
 	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
+	case e.Kind == rowcodec.KindDecimal && e.Scale == rowcodec.MaxDecimalScale &&
+		column.ValueKind.IsString() && column.Kind != protocol.TypeKind_TYPE_JSON:
+		// A bound string gives a conditional this scale. MySQL stores the digits of the selected branch.
+		return e.getBranchValue()
 	case e.Kind == rowcodec.KindDouble && column.IsLargeObject() && column.Kind != protocol.TypeKind_TYPE_JSON:
 		return convertCharacterSet(e, textType)
 	case e.Kind == rowcodec.KindDate && e.isColumn() && column.ValueKind.IsInteger():
