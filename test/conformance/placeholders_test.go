@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // TestPlaceholdersMatchMySQL binds doubles and strings beside exact numbers that a double cannot hold.
@@ -43,4 +45,21 @@ func TestBoundStringKeepsDigitsInTextColumn(t *testing.T) {
 			require.Empty(t, c.describeDifference(c.run("SELECT label FROM t", false)), "%s with %q", expression, parameter)
 		}
 	}
+}
+
+func TestBoundStringBesideWideDecimal(t *testing.T) {
+	c := startFixture(t).startComparison(t, "wide", "CREATE DATABASE ~; USE ~")
+	knownissue.Expect(t, "bound_string_overflows_wide_decimal", func() error {
+		for _, current := range c.connections {
+			for _, operand := range []string{"CAST(? AS DECIMAL(65))", "?"} {
+				outcome := current.formatRows(current.session.QueryContext(t.Context(), "SELECT CAST(1e36 AS DECIMAL(65)) + "+operand, "3"))
+				if outcome == "error 1690" && operand == "?" {
+					return knownissue.NewViolation("the sum gets %v", current.lastError)
+				} else if current.lastError != nil {
+					return current.lastError
+				}
+			}
+		}
+		return nil
+	})
 }
