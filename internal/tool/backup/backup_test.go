@@ -214,3 +214,28 @@ func TestRestoreKeepsSchemaUsersAndRows(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "000000.rows")
 }
+
+// The index entries of 512 rows exceed a transaction.
+func TestRestoreOfWideGlobalIndexes(t *testing.T) {
+	const rowCount, indexCount = 600, 30
+	options := cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1}
+	source, target := clustertest.Start(t, options), clustertest.Start(t, options)
+	db := source.OpenDatabase(0, "shop")
+	definitions := []string{"name VARCHAR(700) PRIMARY KEY"}
+	for index := range indexCount {
+		definitions = append(definitions, fmt.Sprintf("c%d INT NOT NULL DEFAULT 0, KEY (c%[1]d)", index))
+	}
+	source.Execute(db, "CREATE TABLE wide ("+strings.Join(definitions, ", ")+") PARTITION BY KEY (name) PARTITIONS 1")
+	for first := 0; first < rowCount; first += 20 {
+		var rows []string
+		for id := first; id < first+20; id++ {
+			rows = append(rows, fmt.Sprintf("(LPAD(%d, 440, 'x'))", id))
+		}
+		source.Execute(db, "INSERT INTO wide (name) VALUES "+strings.Join(rows, ", "))
+	}
+	directory := filepath.Join(t.TempDir(), "backup")
+	output, err := runCommand(t, source, "backup", directory)
+	require.NoError(t, err, output)
+	output, err = runCommand(t, target, "restore", directory) // It verifies every row and index.
+	require.NoError(t, err, output)
+}

@@ -80,8 +80,14 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	}
 }
 
+// loadBatch halves a batch whose index entries exceed the limits of a transaction.
 func (s *session) loadBatch(ctx context.Context, batch []kvclient.Mutation) error {
 	_, err := s.rows.Mutate(ctx, batch...)
+	if half := len(batch) / 2; half > 0 && sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+		if err = s.loadBatch(ctx, batch[:half]); err == nil {
+			err = s.loadBatch(ctx, batch[half:])
+		}
+	}
 	return err
 }
 
