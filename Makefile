@@ -29,10 +29,12 @@ compare: build
 
 # Most packages start several clusters. With one package for each CPU, their stores starve beyond the 2 s request timeout.
 PARALLEL_PACKAGE_COUNT := $(shell echo $$((2 + $$(nproc) / 6)))
+# On two cores the simulation takes about 25 minutes.
+TEST_TIMEOUT := $(shell [ $$(nproc) -lt 4 ] && echo 60m || echo 30m)
 test:
 	scripts/install-test-dependencies.sh
 	go build ./...
-	go test -p $(PARALLEL_PACKAGE_COUNT) -timeout 60m ./...
+	go test -p $(PARALLEL_PACKAGE_COUNT) -timeout $(TEST_TIMEOUT) ./...
 	go -C peers test ./...
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.

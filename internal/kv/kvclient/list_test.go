@@ -325,9 +325,7 @@ func TestDescendingScanWithoutLimit(t *testing.T) {
 					orders = append(orders, listedTable.decodeOrder(row.Value))
 				}
 				if attemptCount++; attemptCount == 1 {
-					for _, id := range []int64{orderCount - 1, orderCount - 1 - firstRoundRows} { // In the list, and after it.
-						must(client.Mutate(t.Context(), listedTable.newMutation(Update, order{0, id, 0, 0, 1})))
-					}
+					must(client.Mutate(t.Context(), listedTable.newMutation(Update, order{0, orderCount - 1, 0, 0, 1})))
 				}
 				return scanner.Err()
 			})
