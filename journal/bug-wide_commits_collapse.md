@@ -6,7 +6,7 @@ that insert 128 rows at a time.
 **Cause.** Each commit sends a partition one request, so no window fills. All prepares together queue for longer than the timeout, every attempt is aborted, and its retry keeps the queues full.
 
 **Fix.** After such a timeout, a router spaces out the starts of its commits over more than 8 partitions (`commitThrottle`), and adapts the interval to the latency of their prepares.
-A commit that gets no turn within its timeout gets 1213 without having sent anything. Only answered prepares count, so an outage starts no throttling.
+A commit that gets no turn gets 1213 without having sent anything. The first version [also reacted to an outage](bug-outage_starts_commit_throttle.md).
 
 | Routers | Commits before | Commits after, in 48 s |
 |---|---|---|

@@ -270,7 +270,9 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		request.Budget = shares[index]
 		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		if errs[index] == nil {
-			latencies[index] = time.Since(sendTime)
+			// A large commit has a longer timeout, so its slow prepares are no sign of congestion.
+			timeoutFactor := max(1, float64(own.deadline.Sub(sendTime))/float64(client.config.Timeout))
+			latencies[index] = time.Duration(float64(time.Since(sendTime)) / timeoutFactor)
 		}
 		return errs[index]
 	})

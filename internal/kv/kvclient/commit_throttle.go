@@ -21,7 +21,7 @@ const (
 	targetLatencyDivisor = 4
 )
 
-// commitThrottle spaces out the wide commits of a Client once one has timed out on congested stores.
+// commitThrottle spaces out the wide commits of a Client once two in a row have timed out on congested stores.
 //
 // A partition's window never fills with them, because each sends it only one request. Without the throttle,
 // every attempt would time out after most of its work, and its retry would keep the stores congested.
@@ -29,7 +29,7 @@ const (
 type commitThrottle struct {
 	mu       sync.Mutex    // Guards the fields below.
 	interval time.Duration // The mean time between two starts.
-	// changeTime is the last change of interval. Commits that started before it say nothing about the new value.
+	// changeTime is the last change of interval, or a first timeout. Commits that started before it say nothing about the new value.
 	changeTime time.Time
 	lastStart  time.Time
 	jitter     float64 // The factor of the next interval, less one. Routers must not start in step.
@@ -40,12 +40,15 @@ func (t *commitThrottle) waitForTurn(op *operation, timeout time.Duration) error
 	if t.tryStart(time.Now()) {
 		return nil
 	}
-	for waiting := *op; !t.tryStart(time.Now()); {
+	waiting := *op // The commit needs the rest of its timeout.
+	if limit := time.Now().Add(timeout / targetLatencyDivisor); limit.Before(op.deadline) {
+		waiting.deadline = limit
+	}
+	for !t.tryStart(time.Now()) {
 		if err := waiting.waitToRetry("the stores are too busy for further commits over many partitions"); err != nil {
 			return err
 		}
 	}
-	op.extendDeadline(timeout)
 	return nil
 }
 
@@ -75,7 +78,10 @@ func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Durati
 	case start.Before(t.changeTime):
 		return
 	case err != nil && time.Since(start) > timeout/2 && load > 1:
-		t.interval = maxIntervalFactor * max(t.interval, timeout)
+		// The end of an outage looks the same, but not to a commit that starts after it.
+		if t.interval > 0 || start.Sub(t.changeTime) < timeout {
+			t.interval = maxIntervalFactor * max(t.interval, timeout)
+		}
 	case t.interval > 0:
 		// The square root damps the oscillation of many routers that adapt at once.
 		t.interval = time.Duration(min(max(math.Sqrt(load), minIntervalFactor), maxIntervalFactor) * float64(t.interval))

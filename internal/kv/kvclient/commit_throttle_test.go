@@ -25,7 +25,10 @@ func TestOnlyCongestionThrottlesWideCommits(t *testing.T) {
 	require.True(t, throttle.tryStart(time.Now()))
 	require.True(t, throttle.tryStart(time.Now()))
 
-	record(timeout/2, errTimeout)
+	record(timeout/2, errTimeout) // An outage ends.
+	require.Zero(t, throttle.interval)
+	throttle.changeTime = time.Now().Add(-timeout - time.Minute)
+	throttle.recordPrepares(time.Now().Add(-timeout), []time.Duration{timeout / 2}, errTimeout, timeout)
 	interval := throttle.interval
 	require.False(t, throttle.tryStart(time.Now()))
 	require.True(t, throttle.tryStart(time.Now().Add(2*interval)))
@@ -39,6 +42,19 @@ func TestOnlyCongestionThrottlesWideCommits(t *testing.T) {
 		record(time.Millisecond, nil)
 	}
 	require.Zero(t, throttle.interval)
+}
+
+func TestCommitsAdaptTheThrottle(t *testing.T) {
+	store := newFakeStore(t, 1)
+	store.splitEvenly(4 * minThrottledParts)
+	client := store.newClient(Config{})
+	var mutations []Mutation
+	for seller := range int64(200) {
+		mutations = append(mutations, plainTable.newMutation(Put, order{seller}))
+	}
+	client.wideCommits.interval = minThrottleInterval
+	must(client.Mutate(t.Context(), mutations...))
+	require.NotZero(t, client.wideCommits.changeTime)
 }
 
 func TestThrottleRefusesOnlyWideCommits(t *testing.T) {
