@@ -14,9 +14,9 @@ import (
 const directProbeTimeout = 100 * time.Millisecond
 
 // startTunnel reaches leader through follower for as long as it does not answer directly. A store that
-// only a few routers cannot reach keeps its leaderships.
+// only a few routers cannot reach keeps its leaderships. A follower that needs a tunnel itself cannot be dialed.
 func (c *Client) startTunnel(leader, follower *partitionmap.Store) {
-	if c.GetClusterVersion() < clusterversion.V3 || !leader.HasTunnel.CompareAndSwap(false, true) {
+	if c.GetClusterVersion() < clusterversion.V3 || follower.HasTunnel.Load() || !leader.HasTunnel.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {

@@ -143,7 +143,7 @@ func (d *Detector) Observe(o Observation) {
 	// waits for the leader's answer causes a redirect in each period.
 	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, o.RedirectCount > maxRedirectsPerRequest*o.RequestCount) {
 		d.markSlow(o.Now, "routers cannot reach it")
-		d.awaitsRequest = true
+		d.awaitsRequest = o.RequestCount == 0
 	} else if o.RequestCount > 0 {
 		d.awaitsRequest = false
 	}

@@ -137,3 +137,11 @@ func TestUnreachableStoreWaitsForARequest(t *testing.T) {
 	f.observeFor(period, changeNothing)
 	require.Empty(t, f.GetReason())
 }
+
+// It would otherwise hand over to voters that are no better.
+func TestStoreThatServesThroughTunnelsIsNotUnreachable(t *testing.T) {
+	var f fixture
+	f.observeFor(2*time.Second, func(o *Observation) { o.RequestCount, o.RedirectCount = 5, 5*RedirectsPerRelayedRequest })
+	require.NotEmpty(t, f.GetReason())
+	require.False(t, f.IsUnreachable())
+}

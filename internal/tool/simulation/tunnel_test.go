@@ -47,3 +47,27 @@ func TestStoreThatOnlyTunnelsReachHandsOver(t *testing.T) {
 		})
 	})
 }
+
+// A store that answers through its own tunnel cannot relay another.
+func TestRouterThatLosesTwoStoresUsesTheThird(t *testing.T) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
+		s.router = s.routers[1].current.router
+		var lostStoreIDs []uint64
+		for range 2 {
+			leaderID := s.waitForLeader(s.parentID, lostStoreIDs...).LeaderStoreId
+			leader := s.getStore(leaderID)
+			defer s.cut(s.routers[1:2], []*node{leader})()
+			for start := time.Now(); s.tryWriteWatchedRow() != nil; {
+				if time.Since(start) > 10*time.Second {
+					failf("the router cannot write %v into its cut from %s", time.Since(start), leader.name)
+				}
+			}
+			if lostStoreIDs = append(lostStoreIDs, leaderID); len(lostStoreIDs) == 1 {
+				heal := s.cut([]*node{leader}, s.stores)
+				s.waitForLeader(s.parentID, leaderID)
+				heal()
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}
