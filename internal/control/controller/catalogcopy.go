@@ -25,7 +25,8 @@ var errCatalogNotCopied = errors.New(
 const catalogCopyTimeout = 20 * time.Second
 
 var errCatalogCopyTimeout = sqlerror.New(sqlerror.OutcomeUnknown,
-	`%v, so a router may start without it; start the nodes that "hotsplit status" shows as down, or remove those that will not return`,
+	`%v, so a router may start without it; start the nodes that "hotsplit status" shows as down, or remove those that will not return; `+
+		`if all are up, check for full disks, first on the controllers`,
 	errCatalogNotCopied)
 
 // catalogCopier writes the catalog copies from which a standby answers.

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
 func TestFullControllerHandsOverOrKeepsServing(t *testing.T) {
@@ -20,5 +24,31 @@ func TestFullControllerHandsOverOrKeepsServing(t *testing.T) {
 		c.setDisksFull(true)
 		time.Sleep(3 * time.Second)
 		require.NoError(c.t, c.changeSchema(newDropTable(orders.Table.Id)))
+	})
+}
+
+// The Raft log is preallocated and still commits, but each catalog copy is a new file.
+func TestTruncateWorksWhenTwoControllersCannotExtendFiles(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.waitForVoters(c.controllers...)
+		time.Sleep(10 * time.Second) // The nodes save the cluster version.
+		orders, leader := c.createTable("orders", "", 1), c.findLeader()
+		c.fillTable(orders)
+		for _, node := range c.controllers {
+			node.disk.SetFaults(simdisk.Faults{IsFull: node != leader})
+		}
+		knownissue.Expect(c.t, "full_controllers_fail_truncate", func() error {
+			err := c.changeSchema(newTruncateTable(orders.Table.Id))
+			if !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) {
+				return err
+			}
+			require.ErrorContains(c.t, err, "check for full disks")
+			return knownissue.NewViolation("TRUNCATE failed: %v", err)
+		})
+		for _, node := range c.controllers {
+			node.disk.SetFaults(simdisk.Faults{})
+		}
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("later")))
+		c.assertKeyCount(0)
 	})
 }
