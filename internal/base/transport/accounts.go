@@ -67,7 +67,13 @@ func (c *serverConnection) admitByAccounts(method protocol.Method) bool {
 	case protocol.MethodRaft:
 		c.server.RaiseMinAccountsVersion(c.accountsVersion)
 	case protocol.MethodRead, protocol.MethodWrite, protocol.MethodLock, protocol.MethodRelayList:
-		return c.accountsVersion == 0 || c.accountsVersion >= c.server.GetMinAccountsVersion()
+		minVersion := c.server.GetMinAccountsVersion()
+		// A router of an earlier release sends no greeting and no version. Any store reports 1 to its peers, but a higher
+		// minimum exists only from cluster version 3, of which this store may not have heard.
+		if c.greeting == nil && minVersion > 1 {
+			return false
+		}
+		return c.accountsVersion == 0 || c.accountsVersion >= minVersion
 	}
 	return true
 }

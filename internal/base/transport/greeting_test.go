@@ -61,25 +61,40 @@ func TestOpenConnectionIsCheckedAgainstLaterIdentities(t *testing.T) {
 	require.ErrorIs(t, callEcho(t.Context(), unboundPool, address, nil), ErrWrongNode)
 }
 
+// callWithoutGreeting returns the kind of the answer to a request of an earlier release.
+func callWithoutGreeting(t *testing.T, address string, method protocol.Method) Kind {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = socket.Write(append(handshakeWithoutGreeting[:HandshakeBytes:HandshakeBytes],
+		appendPayload(nil, Header{Kind: KindRequest, Method: method, CallID: 1}, nil)...))
+	require.NoError(t, err)
+	_, err = io.ReadFull(socket, make([]byte, HandshakeBytes))
+	require.NoError(t, err)
+	var header Header
+	for received := make([]byte, HeaderBytes); header.CallID == 0; header = DecodeHeader(received) {
+		_, err = io.ReadFull(socket, received)
+		require.NoError(t, err)
+	}
+	return header.Kind
+}
+
 func TestClientWithoutGreetingIsServedUntilVersion3(t *testing.T) {
 	for version, expected := range map[clusterversion.Version]Kind{clusterversion.V2: KindResponse, clusterversion.V3: KindRefusal} {
 		server, address := startServer(t, TCP{})
 		server.SetIdentity(newCluster(7, version), 2)
-		socket, err := net.Dial("tcp", address)
-		require.NoError(t, err)
-		defer socket.Close()
-		_, err = socket.Write(append(handshakeWithoutGreeting[:HandshakeBytes:HandshakeBytes],
-			appendPayload(nil, Header{Kind: KindRequest, Method: methodEcho, CallID: 1}, nil)...))
-		require.NoError(t, err)
-		_, err = io.ReadFull(socket, make([]byte, HandshakeBytes))
-		require.NoError(t, err)
-		var header Header
-		for received := make([]byte, HeaderBytes); header.CallID == 0; header = DecodeHeader(received) {
-			_, err = io.ReadFull(socket, received)
-			require.NoError(t, err)
-		}
-		require.Equal(t, expected, header.Kind)
+		require.Equal(t, expected, callWithoutGreeting(t, address, methodEcho))
 	}
+}
+
+// The store has heard of a revocation, but not yet of cluster version 3.
+func TestClientWithoutGreetingIsRefusedAfterARevocation(t *testing.T) {
+	server, address := startServer(t, TCP{})
+	server.SetIdentity(newCluster(7, clusterversion.V2), 2)
+	server.RaiseMinAccountsVersion(1)
+	require.NotEqual(t, KindStaleAccounts, callWithoutGreeting(t, address, protocol.MethodRead))
+	server.RaiseMinAccountsVersion(2)
+	require.Equal(t, KindStaleAccounts, callWithoutGreeting(t, address, protocol.MethodRead))
 }
 
 func TestServerWithoutGreetingGetsRequestsUntilVersion3(t *testing.T) {
