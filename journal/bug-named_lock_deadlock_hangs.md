@@ -10,6 +10,7 @@
 The last poll, a release or 2 s of silence ends the wait. A new leader learns the waits from the next polls, and an old one ignores the field.
 
 **Failed attempt.** The first version left the wait of an interrupted statement in place for those 2 s. Another model, testing the fix, got a false 3058 from that. The statement now ends its wait.
+A client that had just disconnected gave the same false error, so a cycle must now last for 4 s.
 
 **What remains.** A cycle through a row lock ends with `innodb_lock_wait_timeout`, as in MySQL.
 

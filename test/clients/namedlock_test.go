@@ -66,6 +66,18 @@ func TestNamedLockDeadlockHasOneVictim(t *testing.T) {
 	requireEqual(t, failureCount, 1)
 }
 
+// The waiter is about to end, as if its client had disconnected.
+func TestBriefCycleOfNamedLocksIsNoDeadlock(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	leaving, staying := f.openConnection(0, "root", ""), f.openConnection(0, "root", "")
+	f.Execute(leaving, "DO GET_LOCK('first', 0)")
+	f.Execute(staying, "DO GET_LOCK('second', 0)")
+	var group errgroup.Group
+	group.Go(func() error { return getError(leaving.Exec("DO GET_LOCK('second', 0.5), RELEASE_ALL_LOCKS()")) })
+	requireEqual(t, queryText(t, staying, "SELECT GET_LOCK('first', 60)"), "1")
+	requireNoError(t, group.Wait())
+}
+
 func TestNamedLockExcludesOtherSessions(t *testing.T) {
 	const clientCount, turnCount = 6, 10
 	f := startShop(t, cluster.Options{RouterCount: 2})

@@ -23,8 +23,10 @@ const (
 	renewalInterval     = protocol.NamedLockLease / 10
 	renewalTimeout      = protocol.NamedLockLease / 2
 	cancellationTimeout = time.Second
-	minPollInterval     = 5 * time.Millisecond
-	maxPollInterval     = 200 * time.Millisecond
+	// deadlockDelay is how long a cycle must last. The wait of a client or router that has just ended lasts a little longer.
+	deadlockDelay   = 4 * time.Second
+	minPollInterval = 5 * time.Millisecond
+	maxPollInterval = 200 * time.Millisecond
 )
 
 // Set is the locks of one session. It is not safe for concurrent use.
@@ -63,7 +65,7 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 		return false, sqlerror.New(sqlerror.CapacityExceeded, "a session can have %d locks of GET_LOCK", len(s.held))
 	}
 	lock := &protocol.NamedLock{Name: name, Token: rand.Uint64() | 1, ConnectionId: s.ConnectionID}
-	deadline := time.Now().Add(timeout)
+	deadline, acyclicTime := time.Now().Add(timeout), time.Now()
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		sendTime := time.Now()
 		var heldLocks []*protocol.NamedLock
@@ -73,7 +75,12 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 			}
 		}
 		holder, err := s.sendRequest(ctx, sendTime, protocol.NamedLockRequest_ACQUIRE, lock, heldLocks...)
+		isInCycle := sqlerror.HasCode(err, sqlerror.NamedLockDeadlock)
+		if !isInCycle {
+			acyclicTime = sendTime
+		}
 		switch {
+		case isInCycle && sendTime.Sub(acyclicTime) < deadlockDelay:
 		case err != nil:
 			s.cancelAcquisition(lock) // The request may have been applied.
 			return false, err
