@@ -3,6 +3,8 @@
 - **Found by:** A model that did not write the code, testing the [fix of large writes](bug-limited_write_misses_row.md) on 2.5 million rows beside 20,000 inserts/s.
 - **Symptom:** `DELETE ... ORDER BY created LIMIT 5000` had no answer after 120 s.
 - **Cause:** The router read the watches only between searches. One overflowed during the search, and again during each search that replaced it.
-- **Fix:** The router fetches the watches' keys every 200 ms, and charges them to its memory. It takes the range lock only once a round has at most 10,000 changed rows.
+- **Fix:** The router fetches the watches' keys every 200 ms, and charges them to its memory. It takes the range lock once a round has at most 10,000 changed rows, or after three rounds.
+- **Failed attempt:** Without those three rounds it never ended beside updates of 15,000 rows, as another model found.
+- **What remains:** Beside 100,000 inserted rows a second that all match, one statement had no answer in 45 s.
 - **Result:** The same statement took 5.9 s (one run).
 - **Test:** `TestWatchOutlastsItsCapacity` in `sqlengine`.

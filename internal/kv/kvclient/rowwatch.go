@@ -18,8 +18,8 @@ import (
 
 const (
 	watchPollInterval = 200 * time.Millisecond
-	// maxKeysUnderRangeLocks limits the changed rows that are read while other writers wait.
-	maxKeysUnderRangeLocks = 10_000
+	// maxKeysPerVisit is the number of changed rows from which a caller is behind.
+	maxKeysPerVisit = 10_000
 )
 
 // RowWatch replaces the validation of a search that is too large for a commit to repeat. The leaders
@@ -173,8 +173,8 @@ func (w *RowWatch) takeChanges(ctx context.Context) (taken watchedChanges, err e
 }
 
 // VisitChanges calls visit with the current values, nil if absent, of the rows that have matched after a write since
-// the previous call. A partition that has lost its watch contributes all its matching rows. If that or many changes
-// make it take long, it releases the range locks and sets isBehind. After an error, only Close may be called.
+// the previous call. A partition that has lost its watch contributes all its matching rows, which first releases the
+// range locks. That or many changes set isBehind. After an error, only Close may be called.
 func (w *RowWatch) VisitChanges(ctx context.Context, visit func([]Row) error) (isBehind bool, err error) {
 	changes, err := w.takeChanges(ctx)
 	defer changes.meter.release()
@@ -192,8 +192,7 @@ func (w *RowWatch) VisitChanges(ctx context.Context, visit func([]Row) error) (i
 	var keys [][]byte
 	for _, packed := range changes.packedKeys {
 		err := protocol.VisitPackedRows(packed, func(row protocol.PackedRow) { keys = append(keys, row.Key) })
-		if err == nil && len(keys) > maxKeysUnderRangeLocks {
-			w.transaction.ReleaseRangeLocks()
+		if err == nil && len(keys) > maxKeysPerVisit {
 			isBehind, keys, err = true, nil, w.visitKeys(ctx, keys, visit)
 		}
 		if err != nil {

@@ -13,6 +13,9 @@ import (
 // maxWatchRounds limits how often a watchedSearch tries to read the last changes under range locks.
 const maxWatchRounds = 30
 
+// maxCatchUpRounds limits the rounds without range locks. One bulk write makes any round a long one.
+const maxCatchUpRounds = 3
+
 // startWatch watches every row that can satisfy the conditions of the only table.
 func (c *change) startWatch() (*kvclient.RowWatch, error) {
 	only := c.targets[0].table
@@ -58,11 +61,11 @@ func (c *change) completeMatches(watch *kvclient.RowWatch, rows [][]rowcodec.Val
 		defer changedRows.Release()
 		return s.addChanges(changed)
 	}
-	for range maxWatchRounds {
+	for round := range maxWatchRounds {
 		isBehind, err := watch.VisitChanges(ctx, visit)
 		if err != nil || c.isAnyChoiceCorrect(s.rows) {
 			return s.rows, err
-		} else if isBehind { // Many rows may have changed meanwhile.
+		} else if isBehind && round < maxCatchUpRounds { // Many rows may have changed meanwhile.
 			continue
 		}
 		if err := watch.LockRange(c.Context); err != nil {
