@@ -29,6 +29,7 @@ const (
 	DefaultSettleTimeout = 15 * time.Second
 
 	concurrency    = 8
+	minRetryCount  = 2
 	retryInterval  = 200 * time.Millisecond
 	callTimeout    = 5 * time.Second
 	inspectTimeout = time.Minute
@@ -118,9 +119,18 @@ func (c *checker) addProblem(subject string, err error) {
 	}
 }
 
-// retryUntilSettled returns attempt's error if it still fails after SettleTimeout.
+// retryUntilSettled returns attempt's error if it still fails SettleTimeout after its first
+// failure, and after minRetryCount retries. One attempt can take longer than SettleTimeout.
 func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) error {
-	return wait.Retry(ctx, c.SettleTimeout, retryInterval, attempt)
+	err := attempt()
+	deadline := time.Now().Add(c.SettleTimeout)
+	for retryCount := 0; err != nil && (retryCount < minRetryCount || time.Now().Before(deadline)); retryCount++ {
+		if wait.Sleep(ctx, retryInterval) != nil {
+			break
+		}
+		err = attempt()
+	}
+	return err
 }
 
 // retryUnlessDropped is retryUntilSettled, except that it accepts a failure once the table group is dropped.
