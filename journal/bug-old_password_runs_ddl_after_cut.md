@@ -1,4 +1,4 @@
-# A replaced password runs DDL when a router's cut ends (open)
+# A replaced password runs DDL when a router's cut ends
 
 **Found by** a model that did not write the code, by cutting a router off from the controllers during a password change.
 
@@ -7,7 +7,9 @@
 **Cause.** The stores' fence covers only row requests. DDL and account statements refresh the catalog and check the new grants, but not the login,
 so they race with `EnforceAccounts`.
 
-**Possible fix, untried.** Send the enforced version with `ChangeSchema` and `SetPrivileges`, and let the controller refuse one below its minimum.
-`KILL`, named locks and settings need the same review.
+**Fix.** After its refresh, such a statement waits for `EnforceAccounts` if the new accounts would not admit its login. That either closes the connection or
+lets it go on. After 2 s it gets 1213.
 
-**Test.** `TestReplacedPasswordRunsNoDDL`, expected to fail.
+**Not examined.** `KILL` and named locks under a replaced password. They change no row and no account.
+
+**Test.** `TestReplacedPasswordRunsNoDDL` in `sqlengine`.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/base/transport"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // disconnectableNetwork closes its connections when initial ends, and refuses new ones while isDown.
@@ -46,11 +45,7 @@ func TestReplacedPasswordRunsNoDDL(t *testing.T) {
 	root.mustRun("ALTER USER clerk IDENTIFIED BY 'new'")
 	clerk := f.connectToEngine(t, engine, "clerk")
 	network.isDown.Store(false)
-	knownissue.Expect(t, "old_password_runs_ddl_after_cut", func() error {
-		_, _ = clerk.run("TRUNCATE shop.items") // The row count decides.
-		if rowCount := root.mustRun("SELECT COUNT(*) FROM items"); rowCount != "1" {
-			return knownissue.NewViolation("a login under the replaced password left %s rows, expected 1", rowCount)
-		}
-		return nil
-	})
+	clerk.expect("TRUNCATE shop.items", "error 1213")
+	clerk.expect("ALTER USER clerk IDENTIFIED BY 'chosen'", "error 1213")
+	root.expect("SELECT COUNT(*) FROM items", "1")
 }

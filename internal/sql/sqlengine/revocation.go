@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 )
 
 const (
-	revocationPollInterval = time.Millisecond
+	revocationPollInterval   = time.Millisecond
+	loginConfirmationTimeout = 2 * time.Second
 	// interruptTimeout ends a statement that waits for its client, by closing the connection.
 	interruptTimeout = 500 * time.Millisecond
 )
@@ -62,11 +64,30 @@ func (e *Engine) EnforceAccounts(ctx context.Context) {
 	e.enforcedVersion.Store(current.version)
 }
 
+// hasDoubtfulLogin reports whether current would not admit the session, and that may have begun after the change.
+func (s *Session) hasDoubtfulLogin(current *accountsVersion, enforcedVersion uint64) bool {
+	identity, passwordHash, _ := current.FindLogin(s.options.User, s.options.Host)
+	return s.login.version >= enforcedVersion && (identity != s.account || !bytes.Equal(passwordHash, s.login.passwordHash))
+}
+
+// confirmLogin waits until EnforceAccounts has kept a doubtful login. It must precede a change at the
+// controllers, which, unlike the stores, do not know the version that the router enforces.
+func (x *execution) confirmLogin(current *accountsVersion) error {
+	for start := time.Now(); ; {
+		if enforced := x.engine.enforcedVersion.Load(); enforced >= current.version || !x.hasDoubtfulLogin(current, enforced) {
+			return nil
+		} else if time.Since(start) > loginConfirmationTimeout {
+			return sqlerror.New(sqlerror.Retryable, "the account has changed since this login; not applied, retry")
+		} else if err := wait.Sleep(x.ctx, revocationPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
 // findRevokedAccess returns nil if current allows what the session has been doing since enforcedVersion.
 // Otherwise it returns a function to call until that has ended. Any goroutine may call both.
 func (s *Session) findRevokedAccess(current *accountsVersion, enforcedVersion uint64) (ending func() (hasEnded bool)) {
-	identity, passwordHash, _ := current.FindLogin(s.options.User, s.options.Host)
-	if s.login.version >= enforcedVersion && (identity != s.account || !bytes.Equal(passwordHash, s.login.passwordHash)) {
+	if s.hasDoubtfulLogin(current, enforcedVersion) {
 		return s.disconnect
 	}
 	a := &s.activity

@@ -56,6 +56,9 @@ func (x *execution) runSchemaChange(change func() error) (err error) {
 	if x.snapshot, err = x.engine.watcher.Refresh(x.ctx); err != nil {
 		return err
 	}
+	if err := x.confirmLogin(x.engine.getAccounts()); err != nil {
+		return err
+	}
 	return convertChangeError(change())
 }
 

@@ -48,6 +48,9 @@ func runScript(t *testing.T, f *fixture, path, database string) {
 				clients[user] = f.connect(t, 1, user)
 				clients[user].mustRun("USE " + database)
 			}
+			if engine := f.engines[1]; user != "" { // As on a router that has learned of each change in time.
+				engine.enforcedVersion.Store(engine.getAccounts().version)
+			}
 			switch {
 			case strings.HasPrefix(line, "#"):
 			case !hasOutput || index < len(lines)-1:

@@ -90,6 +90,9 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 	}
 	for range maxSwapAttempts {
 		current := x.engine.getAccounts()
+		if err := x.confirmLogin(current); err != nil {
+			return err
+		}
 		changed, err := current.Apply(caller, statement)
 		if err != nil {
 			return err
