@@ -71,7 +71,9 @@ func readBatches(directory string, file *protocol.BackupFile, tables map[uint32]
 func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	for start := time.Now(); ; {
 		err := attempt()
-		if !sqlerror.HasCode(err, sqlerror.Retryable) && !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || time.Since(start) > retryTimeout {
+		// A leader with a full disk refuses writes until it has handed over.
+		mayPass := sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || sqlerror.HasCode(err, sqlerror.DiskFull)
+		if !mayPass || time.Since(start) > retryTimeout {
 			return err
 		}
 		if err := wait.Sleep(ctx, 100*time.Millisecond); err != nil {
