@@ -63,3 +63,21 @@ func TestBoundStringBesideWideDecimal(t *testing.T) {
 		return nil
 	})
 }
+
+func TestBoundStringInNestedExpression(t *testing.T) {
+	c := startFixture(t).startComparison(t, "nested", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, big BIGINT, price DECIMAL(5,2), label VARCHAR(50)); INSERT INTO t VALUES (1, 9007199254740993, 1, NULL)`)
+	compareUpdate := func(column, expression string) error {
+		for _, current := range c.connections {
+			if _, err := current.session.ExecContext(t.Context(), "UPDATE t SET "+column+" = "+expression+" WHERE id = 1", "4"); err != nil {
+				return err
+			}
+		}
+		if difference := c.describeDifference(c.run("SELECT "+column+" FROM t", false)); difference != "" {
+			return knownissue.NewViolation("%s", difference)
+		}
+		return nil
+	}
+	knownissue.Expect(t, "bound_string_stores_thirty_zeros", func() error { return compareUpdate("label", "ABS(COALESCE(?, price))") })
+	knownissue.Expect(t, "nested_placeholder_rounds_bigint", func() error { return compareUpdate("big", "big + -?") })
+}

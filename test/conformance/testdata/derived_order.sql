@@ -7,4 +7,4 @@ SELECT MAX(status), MIN(status) FROM orders;
 -- Distinct values are sorted.
 SELECT GROUP_CONCAT(DISTINCT buyer), GROUP_CONCAT(DISTINCT status), GROUP_CONCAT(DISTINCT status, -id) FROM orders;
 -- A subquery that is only an expression keeps the ordinal.
-SELECT (SELECT status), (SELECT status) + 0, (SELECT status) = 2, (SELECT status WHERE id > 0) + 0 FROM orders ORDER BY id;
+SELECT (SELECT status), (SELECT status) + 0, (SELECT status FROM DUAL) + 0, (SELECT status) = 2, (SELECT status WHERE id > 0) + 0 FROM orders ORDER BY id;

@@ -8,7 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// soughtColumns holds the columns that a conjunct of condition compares by =, <=> or IN.
+// soughtColumns holds the columns that a conjunct of condition compares with constants by =, <=> or IN.
 type soughtColumns struct {
 	condition ast.Expr
 	// isSought is nil until its first use.
@@ -53,10 +53,21 @@ func (s *scope) collectSoughtColumns(condition ast.Expr) {
 		if node.IsNegated || node.Quantifier != "" || !isEquality && node.Operator != "in" {
 			return
 		}
-		if s.markSoughtColumns(node.Left); isEquality {
+		if isIndependentOfRows(node.Right) {
+			s.markSoughtColumns(node.Left)
+		} else if isEquality && isIndependentOfRows(node.Left) {
 			s.markSoughtColumns(node.Right)
 		}
 	}
+}
+
+func isIndependentOfRows(root ast.Expr) bool {
+	hasColumn := false
+	ast.Walk(root, func(node ast.Expr) {
+		_, isColumn := node.(*ast.Column)
+		hasColumn = hasColumn || isColumn
+	})
+	return !hasColumn && !ast.ContainsSubquery(root)
 }
 
 func (s *scope) markSoughtColumns(operand ast.Expr) {

@@ -3,6 +3,7 @@ package scalar
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -54,7 +55,7 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 	}
 	// MySQL replaces a subquery that is only an expression by that expression.
 	block, isBlock := node.Query.(*ast.Select)
-	isReplaced := isBlock && len(block.From) == 0 && block.Where == nil && block.Having == nil && len(relation.Fields) == 1
+	isReplaced := isBlock && hasNoTable(block) && block.Where == nil && block.Having == nil && len(relation.Fields) == 1
 	columns := make([]*Expression, len(relation.Fields))
 	for index, field := range relation.Fields {
 		relation.ReplaceField(index, (*Expression).GetUnrounded)
@@ -324,4 +325,12 @@ func (c Compiler) newMembershipTest(left []*Expression, rightTypes []Type, getSe
 		}
 		return result, c.CheckInterrupt()
 	})
+}
+
+func hasNoTable(block *ast.Select) bool {
+	if len(block.From) != 1 {
+		return len(block.From) == 0
+	}
+	table, isTable := block.From[0].(*ast.Table)
+	return isTable && table.Name.Database == "" && strings.EqualFold(table.Name.Name, "dual")
 }
