@@ -139,14 +139,20 @@ func TestSaleSurvivesKilledNodes(t *testing.T) {
 	}
 }
 
-// findLeader returns the leader of a seller's first partition.
+// findLeader returns the leader of a seller's first partition, which has none for a moment after a split.
 func (s *sale) findLeader(seller int) *cluster.Node {
 	connection := s.driver.NewConnection(0)
 	defer connection.Close()
-	partitions, err := connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", seller))
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	var partitions []map[string]string
+	clustertest.WaitUntil(s.t, 10*time.Second, func() (err error) {
+		if partitions, err = connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", seller)); err != nil {
+			s.t.Fatal(err)
+		}
+		if partitions[0]["leader"] == "0" {
+			return fmt.Errorf("no store leads %v", partitions[0])
+		}
+		return nil
+	})
 	status, err := s.Control.GetStatus(s.t.Context())
 	if err != nil {
 		s.t.Fatal(err)
