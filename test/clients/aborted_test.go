@@ -65,6 +65,9 @@ var skipScripts = []struct {
 	{"SET autocommit = 0", []string{"SET autocommit = 1; DO 1!", "SET autocommit = 1; INSERT INTO entries VALUES (2)"}, "2"},
 	{"BEGIN", []string{"COMMIT; SET autocommit = 0!", readCounter + "!"}, ""},
 	{"BEGIN", []string{"PREPARE p FROM 'BEGIN'", "COMMIT; EXECUTE p!", "INSERT INTO entries VALUES (2)!"}, ""},
+	{"BEGIN", []string{"COMMIT; SET @q = 'BEGIN'!", "PREPARE p FROM @q!"}, ""},
+	{"BEGIN", []string{"SET @q = 'DO 1'", "COMMIT; SELECT 'BEGIN' INTO @Q!", "SET @r = @q", "PREPARE p FROM @r!"}, ""},
+	{"BEGIN", []string{"COMMIT; SET @q = 'BEGIN'!", "SET @Q = 'INSERT INTO entries VALUES (2)'", "PREPARE p FROM @q", "EXECUTE p"}, "2"},
 	{"BEGIN", []string{"PREPARE p FROM 'COMMIT'", resetCounter + "; EXECUTE p!", "INSERT INTO entries VALUES (2)"}, "2"},
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -37,6 +38,10 @@ func (x *execution) runInDatabase(database string, statement *syntax.Statement) 
 }
 
 func (x *execution) prepareNamed(node *syntax.Prepare) error {
+	if _, isLiteral := node.Text.(*ast.Literal); !isLiteral && len(x.skippedVariables) > 0 && x.options.CloseAfterResponse != nil {
+		x.options.CloseAfterResponse()
+		return errSkippedAssignment
+	}
 	value, err := x.evaluate(node.Text)
 	if err != nil {
 		return err

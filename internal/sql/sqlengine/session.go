@@ -64,6 +64,8 @@ type sessionState struct {
 	namedStatements map[string]PreparedStatement
 	// hasSkippedPrepare says that an error which ended a transaction has prevented a PREPARE.
 	hasSkippedPrepare bool
+	// skippedVariables holds the user variables whose latest assignment such an error has prevented.
+	skippedVariables map[string]bool
 
 	transaction *kvclient.Transaction
 	aborted     *abortedTransaction

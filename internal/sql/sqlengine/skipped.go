@@ -88,6 +88,9 @@ func (e *expectedState) applyStatement(prepared PreparedStatement) {
 		e.autocommit, e.isIncomplete = autocommitUnknown, true
 		return
 	}
+	for _, name := range statement.Into {
+		e.parser.skipAssignment(name)
+	}
 	// With autocommit off the next statement starts a transaction, so a skipped start loses nothing.
 	mayBeOn, mayBeOff := e.autocommit != autocommitOff, e.autocommit != autocommitOn
 	switch node := statement.Node.(type) {
@@ -118,9 +121,22 @@ func (s *Session) skipPrepare(name string) {
 	s.hasSkippedPrepare = true
 }
 
+// skipAssignment keeps a queued PREPARE from taking its text from an outdated user variable, or from a copy of one.
+func (s *Session) skipAssignment(name string) {
+	if s.skippedVariables == nil {
+		s.skippedVariables = map[string]bool{}
+	}
+	if len(s.skippedVariables) < maxUserVariableCount && len(name) <= maxVariableNameLength {
+		s.skippedVariables[strings.Clone(name)] = true
+	}
+}
+
 func (e *expectedState) applyAssignments(assignments []syntax.VariableAssignment) {
 	changed := e.autocommit
 	for _, assignment := range assignments {
+		if assignment.Scope == ast.ScopeUser {
+			e.parser.skipAssignment(assignment.Name)
+		}
 		if isAutocommitAssignment(assignment) {
 			changed = parseAutocommitValue(assignment.Value)
 		} else if e.autocommit != autocommitOn {

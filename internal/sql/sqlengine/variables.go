@@ -105,5 +105,6 @@ func (s *Session) setUserVariable(name string, variable scalar.Variable) error {
 		s.userVariables = map[string]scalar.Variable{}
 	}
 	s.userVariables[strings.Clone(name)] = variable
+	delete(s.skippedVariables, name)
 	return nil
 }
