@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -61,8 +62,18 @@ func (s *ReadSet) holdsAtAnchor(ctx context.Context) (bool, error) {
 	if len(others) == 0 {
 		return true, nil
 	}
-	changed, _, err := s.client.findChangedReads(ctx, others)
-	return err == nil && len(changed) == 0, err
+	return s.client.areReadsUnchanged(ctx, others)
+}
+
+// hasReadOutsideAnchor reports whether a read after the first list is in none of its partitions, so that holdsAtAnchor fails.
+func (s *ReadSet) hasReadOutsideAnchor() bool {
+	if s.anchor.list == nil {
+		return false
+	}
+	cursors := s.anchor.indexCursors()
+	return slices.ContainsFunc(s.reads[s.anchor.readCount:], func(read recordedRead) bool {
+		return read.list != s.anchor.list && cursors[read.cursor.GetLogId()] == nil
+	})
 }
 
 // indexCursors returns the anchor's cursors by log id.

@@ -9,19 +9,38 @@ import (
 // readGroupID selects the reads that one request can check: those of one log of
 // changes or, without a cursor, those of one state of a partition.
 type readGroupID struct {
-	logID   uint64
-	version partitionVersion
+	logID, position uint64
+	version         partitionVersion
 }
 
 // findChangedReads separates the reads whose rows may have changed since from
-// those whose rows have not. It sends one small request for each partition.
+// those whose rows have not. It sends one small request for each partition, which
+// checks all its reads from the earliest of their cursors.
 func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (changed, unchanged []*recordedRead, err error) {
+	return c.checkReadGroups(ctx, reads, false)
+}
+
+// areReadsUnchanged is findChangedReads for a caller that cannot read again. It does not count a write that precedes
+// the cursor of the affected read, which can take a second round with one request for each cursor.
+func (c *Client) areReadsUnchanged(ctx context.Context, reads []*recordedRead) (bool, error) {
+	changed, _, err := c.findChangedReads(ctx, reads)
+	if len(changed) > 1 {
+		changed, _, err = c.checkReadGroups(ctx, changed, true)
+	}
+	return err == nil && len(changed) == 0, err
+}
+
+func (c *Client) checkReadGroups(
+	ctx context.Context, reads []*recordedRead, groupsByCursor bool,
+) (changed, unchanged []*recordedRead, err error) {
 	var groups [][]*recordedRead
 	groupIndexes := map[readGroupID]int{}
 	for _, read := range reads {
 		id := readGroupID{logID: read.cursor.GetLogId()}
 		if id.logID == 0 {
 			id.version = read.version
+		} else if groupsByCursor {
+			id.position = read.cursor.Position
 		}
 		if id == (readGroupID{}) {
 			changed = append(changed, read)

@@ -43,14 +43,15 @@ func (t *Transaction) isReadOnlySnapshot() bool {
 
 // RunReadOnlyQuery is Client.RunQuery for a body that reads through t and locks nothing. If it makes the only
 // reads of t, Commit has nothing left to validate. After other reads, Commit validates those of body too, unless
-// they need the range of a list: that keeps changing, so body then runs again to find an instant at once.
+// they need the range of a list or leave its partitions: that range keeps changing, so body then runs again to find an instant at once.
 func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
 	set, mark := t.readOnlyReads, t.markReads()
 	earlierReads := slices.Clip(set.reads)
 	isFirstQuery := len(earlierReads) == 0 && t.size.byteCount == 0
 	if !isFirstQuery {
 		err := body(ctx, set)
-		if set.ListExtents = nil; set.IsAbandoned() || !set.needsListedRange() || err != nil && !mayDependOnRows(err) {
+		set.ListExtents = nil
+		if set.IsAbandoned() || !set.needsListedRange() && !set.hasReadOutsideAnchor() || err != nil && !mayDependOnRows(err) {
 			return true, err
 		}
 	}
