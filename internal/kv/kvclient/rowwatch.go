@@ -7,10 +7,12 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -20,6 +22,8 @@ const (
 	watchPollInterval = 200 * time.Millisecond
 	// maxKeysPerVisit is the number of changed rows from which a caller is behind.
 	maxKeysPerVisit = 10_000
+	// baseWatchRowLimit is the rows that a watch may report beyond the keys that its transaction has searched.
+	baseWatchRowLimit = 1_000_000
 )
 
 // RowWatch replaces the validation of a search that is too large for a commit to repeat. The leaders
@@ -33,6 +37,9 @@ type RowWatch struct {
 	schema      *rowcodec.Schema
 	selection   *protocol.Selection
 	stopPolling func()
+	// rowLimit bounds reportedRowCount. The router would never catch up with writers that are faster than its reads.
+	rowLimit         uint64
+	reportedRowCount atomic.Uint64 // Includes the rows of the spans that are scanned again.
 
 	mu      sync.Mutex     // Held during a poll.
 	pieces  []watchedPiece // In key order. They cover selection. Guarded by mu.
@@ -68,6 +75,7 @@ func (t *Transaction) StartWatch(
 		return nil, err
 	}
 	w := &RowWatch{transaction: t, schema: schema, selection: selection.CloneVT(), stopPolling: func() {}}
+	t.watch, w.rowLimit = w, baseWatchRowLimit+t.visitedKeyCount
 	w.changes.meter = t.client.newRowMeter(context.Background())
 	for _, span := range spans {
 		w.pieces = append(w.pieces, watchedPiece{start: span.Start, end: span.End})
@@ -84,6 +92,16 @@ func (t *Transaction) StartWatch(
 		polling.Wait()
 	}
 	return w, nil
+}
+
+// checkRowLimit returns an error once w, which may be nil, has reported more than rowLimit rows.
+func (w *RowWatch) checkRowLimit() error {
+	if w == nil || w.reportedRowCount.Load() <= w.rowLimit {
+		return nil
+	}
+	return sqlerror.New(sqlerror.Retryable,
+		"other transactions wrote matching rows faster than the statement could read them (over %d rows); "+
+			"not applied, retry or narrow its WHERE clause to exclude new rows", w.rowLimit)
 }
 
 func (w *RowWatch) newRequest(piece watchedPiece, step *protocol.WatchStep) *protocol.ReadRequest {
@@ -132,7 +150,7 @@ func (w *RowWatch) pollInBackground(ctx context.Context) {
 func (w *RowWatch) collectChangesLocked(ctx context.Context) error {
 	var collected []watchedPiece
 	defer func() { w.pieces = append(collected, w.pieces...) }()
-	for len(w.pieces) > 0 && w.changes.memoryErr == nil {
+	for len(w.pieces) > 0 && w.changes.memoryErr == nil && w.checkRowLimit() == nil {
 		groupSize := min(len(w.pieces), maxParallelRequests)
 		polled, err := w.pollPieces(ctx, w.pieces[:groupSize])
 		if err != nil {
@@ -141,10 +159,12 @@ func (w *RowWatch) collectChangesLocked(ctx context.Context) error {
 		w.pieces = w.pieces[groupSize:]
 		for _, piece := range polled {
 			w.changes.addPiece(piece)
+			// VisitChanges decodes the same bytes, and returns the error.
+			_ = protocol.VisitPackedRows(piece.packedKeys, func(protocol.PackedRow) { w.reportedRowCount.Add(1) })
 			collected = append(collected, watchedPiece{start: piece.start, end: piece.end, cursor: piece.cursor})
 		}
 	}
-	return w.changes.memoryErr
+	return cmp.Or(w.changes.memoryErr, w.checkRowLimit())
 }
 
 // watchedChanges is what the watches have reported since the last VisitChanges.
@@ -230,6 +250,10 @@ func (w *RowWatch) scanSpan(ctx context.Context, span keySpan, visit func([]Row)
 		if err != nil {
 			return err
 		}
+		w.reportedRowCount.Add(uint64(len(scanned)))
+		if err := w.checkRowLimit(); err != nil {
+			return err
+		}
 		rows := make([]Row, len(scanned))
 		for index := range scanned {
 			rows[index] = scanned[index].Row
@@ -248,6 +272,7 @@ func (w *RowWatch) LockRange(ctx context.Context) error {
 // Close deletes the watches without waiting. One that it does not reach expires. It keeps the range locks.
 func (w *RowWatch) Close() {
 	w.stopPolling()
+	w.transaction.watch = nil
 	w.changes.meter.release()
 	client := w.transaction.client
 	for _, piece := range w.pieces {

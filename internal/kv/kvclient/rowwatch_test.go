@@ -160,3 +160,35 @@ func TestCommitUnderRangeLocks(t *testing.T) {
 		},
 	})
 }
+
+// Without the limit, a statement would follow faster writers without end.
+func TestWatchEndsAtItsRowLimit(t *testing.T) {
+	const rowLimit = 10
+	testLimit := func(f *shortcutFixture, runEvent func()) {
+		transaction := f.beginTransaction(lockingOptions)
+		scan := f.table.newScan(f.table.Primary)
+		searchedCount := must(transaction.Count(f.Context(), scan))
+		watch := f.startWatch(transaction)
+		require.Positive(f, searchedCount)
+		require.GreaterOrEqual(f, watch.rowLimit, baseWatchRowLimit+searchedCount)
+		watch.stopPolling()
+		watch.rowLimit = rowLimit
+		for id := range int64(rowLimit) {
+			f.writeRows(Insert, order{0, 100 + id, 0, minWatchedCode})
+		}
+		changes, _ := f.collectChanges(watch)
+		require.Len(f, changes, rowLimit)
+
+		f.writeRows(Insert, order{0, 100 + rowLimit, 0, minWatchedCode})
+		runEvent()
+		_, err := watch.VisitChanges(f.Context(), func([]Row) error { return nil })
+		require.True(f, sqlerror.HasCode(err, sqlerror.Retryable), "VisitChanges returned %v", err)
+		require.False(f, IsConflict(err), "the router would repeat the statement")
+		_, err = transaction.Count(f.Context(), scan)
+		require.ErrorContains(f, err, "faster than the statement could read")
+	}
+	runShortcutTests(t, map[string]func(*shortcutFixture){
+		"ReportedKeys":  func(f *shortcutFixture) { testLimit(f, func() {}) },
+		"RescannedRows": func(f *shortcutFixture) { testLimit(f, f.replaceLeaders) },
+	})
+}

@@ -29,8 +29,12 @@ func getMaxVectorCost(selection *protocol.Selection) uint64 {
 }
 
 // addScannedKeys counts keyCount more keys against MaxScannedKeys. They are an upper bound
-// for an extension of scanned, unless that is nil.
+// for an extension of scanned, unless that is nil. It also ends a search whose watch has passed its limit.
 func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange, keyCount uint64) error {
+	t.visitedKeyCount += keyCount
+	if err := t.watch.checkRowLimit(); err != nil {
+		return err
+	}
 	if t.size.scannedKeyCount > MaxScannedKeys || t.size.hasFailedCount {
 		return nil
 	}

@@ -29,6 +29,9 @@ type Transaction struct {
 	startedRequest *protocol.LockRequest // Sent by StartInsert.
 	parent         parentInsert
 	rangeLocks     *rangeLocks // Nil unless a RowWatch has locked its span.
+	watch          *RowWatch   // Nil unless one is open.
+	// visitedKeyCount is an upper bound of the keys of all scans, including those that the commit does not validate.
+	visitedKeyCount uint64
 
 	rowChecks   []*protocol.RowCheck
 	reads       map[string]rowRead

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -98,6 +99,32 @@ func isMutation(_ *protocol.ReadRequest, write *protocol.WriteRequest) bool {
 	return len(write.GetMutations()) > 0
 }
 
+// newRoundHooks runs action at the first poll of a watch, and then once in each round of
+// reads of the same keys, until a range is locked. It covers more rounds than a statement makes.
+func newRoundHooks(action func()) []requestHook {
+	const roundCount = 40
+	var firstKey []byte
+	isLocked := false
+	isFirstBatch := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
+		if isLocked = isLocked || isWrite(read, write); isLocked || len(read.GetMoreKeys()) == 0 {
+			return false
+		}
+		if firstKey == nil {
+			firstKey = read.Key
+		}
+		return bytes.Equal(read.Key, firstKey)
+	}
+	// A first batch that action has delayed may be sent again.
+	isLaterBatch := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
+		return !isFirstBatch(read, write) && len(read.GetMoreKeys()) > 0
+	}
+	hooks := []requestHook{{isWatchPoll, action}}
+	for range roundCount {
+		hooks = append(hooks, requestHook{isFirstBatch, action}, requestHook{isLaterBatch, func() {}})
+	}
+	return hooks
+}
+
 // The table is too large for a commit to validate a search of it. Each copy has
 // read a row that the statement writes, so it precedes the statement.
 func TestLargeWriteIsSerializable(t *testing.T) {
@@ -163,6 +190,21 @@ func TestLargeWriteIsSerializable(t *testing.T) {
 		}},
 		requestHook{isUnlock, func() { commit.Go(func() { holder.expect("COMMIT", "affected 0") }) }})
 	commit.Wait()
+
+	// Each round that reads the changed rows of seller 2 has all of them change again, until the range is locked.
+	for first := 0; first < 12_000; first += 4000 {
+		other.mustRun(fmt.Sprintf("INSERT INTO logs SELECT 2, n + %d, -1 FROM numbers WHERE n < 4000", first))
+	}
+	t.Run("BulkUpdateInEveryRound", func(t *testing.T) {
+		other.mustRun("REPLACE INTO logs VALUES (1, 5, -5)")
+		network.replaceHooks(newRoundHooks(newAction("UPDATE logs SET age = -3 - age WHERE seller_id = 2"))...)
+		defer network.replaceHooks()
+		output, err := c.run("DELETE FROM logs WHERE age < 0 ORDER BY age LIMIT 1")
+		require.NoError(t, err)
+		require.Equal(t, "affected 1", output)
+		require.Equal(t, "no rows", other.mustRun("SELECT id FROM logs WHERE seller_id = 1 AND id = 5"))
+	})
+	other.mustRun("DELETE FROM logs WHERE seller_id = 2")
 
 	// The copy waits for the range locks, and then aborts the attempt.
 	check("BlockedWriterAborts", purge, "affected 2", "no rows", requestHook{isMutation, newAction(formatCopy(6))})
