@@ -5,6 +5,9 @@
 - **Cause:** The router read the watches only between searches. One overflowed during the search, and again during each search that replaced it.
 - **Fix:** The router fetches the watches' keys every 200 ms, and charges them to its memory. It takes the range lock once a round has at most 10,000 changed rows, or after three rounds.
 - **Failed attempt:** Without those three rounds it never ended beside updates of 15,000 rows, as another model found.
-- **What remains:** Beside 100,000 inserted rows a second that all match, one statement had no answer in 45 s.
 - **Result:** The same statement took 5.9 s (one run).
-- **Test:** `TestWatchOutlastsItsCapacity` in `sqlengine`.
+- **Faster writers:** Beside 200,000 matching inserted rows a second it still had no answer in 45 s, with 148 MB of keys left to read. The rows that a watch may report
+  are now limited to the keys of the first search plus 1 million. The statement then gets 1213 with advice, after 13 s in one run.
+- **Rejected:** A fixed limit of rows or time would refuse a very large table beside slow writers.
+- **Cost:** A statement that passes the limit is refused even if the writers were about to stop.
+- **Tests:** `TestWatchOutlastsItsCapacity` and `TestLargeWriteIsSerializable/BulkUpdateInEveryRound` in `sqlengine`; `TestWatchEndsAtItsRowLimit` in `kvclient`.
