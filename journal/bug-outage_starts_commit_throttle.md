@@ -6,4 +6,4 @@
 - **Fix:** The throttle starts only if a commit that began after such a timeout times out too. A commit waits for its turn for a quarter of its timeout, which is
   no longer extended. The latency of a large commit counts in proportion to its longer timeout.
 - **Result:** No refusal after four outages. In the original collapse with four routers, 961 commits succeeded, against 1,278 before this change (one run each).
-- **Tests:** `TestOnlyCongestionThrottlesWideCommits` and `TestCommitsAdaptTheThrottle` in `kvclient`.
+- **Tests:** `commit_throttle_test.go` in `kvclient`. `TestSecondTimeoutStartsTheThrottle` and the three tests after it each fail if their part of this fix is removed.

@@ -1,14 +1,22 @@
 package kvclient
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 func TestOnlyCongestionThrottlesWideCommits(t *testing.T) {
@@ -74,4 +82,116 @@ func TestThrottleRefusesOnlyWideCommits(t *testing.T) {
 	_, err := client.commit(operation{ctx: t.Context(), deadline: time.Now().Add(10 * time.Millisecond)}, buffers)
 	expectCode(t, err, sqlerror.Retryable)
 	require.ErrorContains(t, err, "too busy")
+}
+
+func TestSecondTimeoutStartsTheThrottle(t *testing.T) {
+	for _, pause := range []time.Duration{0, 2 * DefaultTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			var throttle commitThrottle
+			recordTimeout := func() {
+				start := time.Now()
+				time.Sleep(DefaultTimeout)
+				throttle.recordPrepares(start, []time.Duration{DefaultTimeout / 2, 0}, errors.New("no answer"), DefaultTimeout)
+			}
+			recordTimeout()
+			require.Zero(t, throttle.interval)
+			time.Sleep(pause)
+			recordTimeout()
+			require.Equal(t, pause == 0, throttle.interval > 0, "interval after a pause of %v", pause)
+		})
+	}
+}
+
+// delayedPartitions is a Client whose 2 * minThrottledParts partitions accept every write.
+type delayedPartitions struct {
+	client *Client
+	// getPrepareDelay returns the latency of a prepare. Set it before the first commit.
+	getPrepareDelay func(key []byte) time.Duration
+	prepareCount    atomic.Int64
+}
+
+func runDelayedPartitions(t *testing.T, body func(*testing.T, *delayedPartitions)) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &delayedPartitions{getPrepareDelay: func([]byte) time.Duration { return 0 }}
+		var routes []*protocol.Route
+		start, end := hashvector.GetGroupSpan(testGroupID)
+		for index := 1; index <= 2*minThrottledParts; index++ {
+			partition := &protocol.Descriptor{
+				PartitionId: uint64(index), Generation: 1, Start: start, End: end, Replicas: []*protocol.Replica{{StoreId: 1, Address: "store:1"}},
+			}
+			if index < 2*minThrottledParts {
+				partition.End = append(hashvector.AppendGroupPrefix(nil, testGroupID), byte(index<<8/(2*minThrottledParts)))
+			}
+			start, routes = partition.End, append(routes, &protocol.Route{Partition: partition, LeaderStoreId: 1, LeaderTerm: 1})
+		}
+		var replies sync.WaitGroup
+		network, server := simnet.New(), transport.NewServer(nil)
+		defer replies.Wait()
+		defer server.Close()
+		server.Handle(protocol.MethodWrite, func(call transport.Call) {
+			var request protocol.WriteRequest
+			must(0, request.UnmarshalVT(call.Payload))
+			replies.Go(func() {
+				if request.GetStep().GetAction() == protocol.TransactionStep_PREPARE {
+					p.prepareCount.Add(1)
+					time.Sleep(p.getPrepareDelay(request.Key))
+				}
+				call.Reply(&protocol.WriteResponse{ResumeKey: end})
+			})
+		})
+		server.Serve(must(network.NewHost("store").Listen("store:1")))
+		pool := transport.NewPool(network.NewHost("router"))
+		defer pool.Close()
+		p.client = New(Config{Pool: pool, Directory: directoryFunc(func() ([]*protocol.Route, error) { return routes, nil })})
+		defer p.client.Close()
+		body(t, p)
+	})
+}
+
+// writeRows commits rowCount rows of different sellers, each padded by paddingBytes.
+func (p *delayedPartitions) writeRows(kind protocol.MutationKind, rowCount int64, paddingBytes int) error {
+	var mutations []Mutation
+	for seller := range rowCount {
+		mutation := plainTable.newMutation(kind, order{seller})
+		mutation.Row = append(mutation.Row, make([]byte, paddingBytes)...)
+		mutations = append(mutations, mutation)
+	}
+	_, err := p.client.Mutate(context.Background(), mutations...)
+	return err
+}
+
+// Prepares of 0.8 s exceed a quarter of DefaultTimeout, but not of the timeout of a commit of 10 MB.
+func TestThrottleScalesLatencyByCommitSize(t *testing.T) {
+	for _, paddingBytes := range []int{0, 50_000} {
+		runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
+			p.getPrepareDelay = func([]byte) time.Duration { return 800 * time.Millisecond }
+			p.client.wideCommits.interval = time.Second
+			require.NoError(t, p.writeRows(Insert, 200, paddingBytes))
+			require.Equal(t, paddingBytes == 0, p.client.wideCommits.interval > time.Second, "paddingBytes %d", paddingBytes)
+			require.Equal(t, paddingBytes > 0, p.client.wideCommits.interval < time.Second, "paddingBytes %d", paddingBytes)
+		})
+	}
+}
+
+func TestThrottledCommitWaitsForAQuarterOfTheTimeout(t *testing.T) {
+	runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
+		start := time.Now()
+		p.client.wideCommits.interval, p.client.wideCommits.lastStart = time.Second, start
+		err := p.writeRows(Insert, 200, 0)
+		expectCode(t, err, sqlerror.Retryable)
+		require.ErrorContains(t, err, "too busy")
+		require.Equal(t, DefaultTimeout/4, time.Since(start))
+		require.Zero(t, p.prepareCount.Load())
+	})
+}
+
+func TestWaitForTheThrottleKeepsTheDeadline(t *testing.T) {
+	runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
+		p.getPrepareDelay = func([]byte) time.Duration { return time.Minute }
+		start := time.Now()
+		p.client.wideCommits.interval, p.client.wideCommits.lastStart = DefaultTimeout/8, start
+		expectCode(t, p.writeRows(Insert, 200, 0), sqlerror.Retryable)
+		require.NotZero(t, p.prepareCount.Load())
+		require.Equal(t, DefaultTimeout, time.Since(start))
+	})
 }
